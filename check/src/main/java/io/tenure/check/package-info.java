@@ -1,0 +1,2 @@
+/** The history checker. */
+package io.tenure.check;

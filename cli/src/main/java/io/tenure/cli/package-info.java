@@ -1,0 +1,2 @@
+/** Commands, lab and load. */
+package io.tenure.cli;

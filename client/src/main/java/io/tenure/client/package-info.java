@@ -1,0 +1,2 @@
+/** The Java client for game servers. */
+package io.tenure.client;

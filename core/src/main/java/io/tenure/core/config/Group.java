@@ -1,0 +1,61 @@
+package io.tenure.core.config;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Drained;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.Seat;
+import org.jspecify.annotations.Nullable;
+
+/** The group of clusters as one host knows it, and what that host may do in it. */
+public interface Group {
+  /** The latest that this host has synced; version 0 and empty before the first. */
+  Configuration configuration();
+
+  /** Called after the configuration, or the set of finished lists, changes. */
+  void onChange(Runnable listener);
+
+  /** Completes once this host has synced the version, or is refused after a short while. */
+  Async<Done> catchUp(long version);
+
+  /** For how long this process has had that version or a later one; negative if it has not. */
+  long heldForNanos(long version);
+
+  /** This cluster's seat, or null while the configuration does not join it. */
+  @Nullable Seat seat();
+
+  /** Whether this host may grant: its cluster is joined, and its lease and the standing hold. */
+  boolean active();
+
+  /** How much standing this host can vouch for on behalf of a seat; 0 if none. */
+  long standingLeftNanos(int seat);
+
+  /** Whether this process has had standing, and it ended less than the isolation limit ago. */
+  boolean maySave();
+
+  /**
+   * One of the few hosts through which this one reaches a seat's cluster; null if none is known.
+   */
+  @Nullable Address contact(Seat seat);
+
+  /** Reports whether a call through a contact was answered, so that a silent one is passed over. */
+  void contacted(Seat seat, Address contact, boolean answered);
+
+  /** Whether the cluster has not been heard of lately. A hint: nothing safe depends on it. */
+  boolean seemsDark(Seat seat);
+
+  /** The measured round trip from this cluster; a cautious guess until there is one. */
+  long roundTripNanos(Seat seat);
+
+  /** Spreads the fact to every host, where it lasts until the configuration drops its list. */
+  void announce(Drained fact);
+
+  /**
+   * Whether a superseded list is known to be finished: drained by its holder or by all of its
+   * standbys, or for the directory by a majority, or covered by a fact about a later list.
+   */
+  boolean finished(ListChain chain, KeeperList list);
+}

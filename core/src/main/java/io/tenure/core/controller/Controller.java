@@ -1,0 +1,44 @@
+package io.tenure.core.controller;
+
+import com.google.protobuf.Message;
+import io.tenure.core.port.Address;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's Raft group, as any of its hosts sees it. */
+public interface Controller {
+  /**
+   * Adds a ledger, before the controller starts. The name is stored, so it never changes.
+   *
+   * @return commits a command from any host; the result arrives once this host has applied it too
+   */
+  <C extends Message, R extends Message, S extends Message> Function<C, Async<R>> register(
+      String name, Ledger<C, R, S> ledger, C commandSample, R resultSample, S snapshotSample);
+
+  /** Random, and chosen by {@code cluster init}; 0 until this host belongs to a cluster. */
+  long clusterId();
+
+  /** Shards in each class, fixed by {@code cluster init}; 0 until known. */
+  int shardCount();
+
+  /** The last position that this host has applied. */
+  long position();
+
+  /** Completes once this host has applied the position, or is refused after a short while. */
+  Async<Done> catchUp(long position);
+
+  @Nullable Address leader();
+
+  /** Whether this host believes that it leads, and has applied everything from earlier leaders. */
+  boolean leading();
+
+  /**
+   * Called whenever {@link #leading} or {@link #leader} changes, and when a leader is re-elected.
+   */
+  void onLeadership(Runnable listener);
+
+  /** Completes if a quorum, asked after this call, still has this host as leader. Batched. */
+  Async<Done> confirmLeadership();
+}

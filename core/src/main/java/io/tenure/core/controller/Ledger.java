@@ -1,0 +1,24 @@
+package io.tenure.core.controller;
+
+import com.google.protobuf.Message;
+
+/**
+ * One part of the controller's replicated state. Every host of the cluster, voter or not, applies
+ * the same committed commands in the same order, so a ledger is also each host's view of that part.
+ * It must be deterministic, and may tell listeners of changes.
+ *
+ * @param <C> its commands, usually a message with one {@code oneof}
+ * @param <R> their results
+ * @param <S> its snapshot
+ */
+public interface Ledger<C extends Message, R extends Message, S extends Message> {
+  /** Positions rise strictly, across recoveries too. A command may be committed more than once. */
+  R apply(long position, C command);
+
+  S snapshot();
+
+  void restore(S snapshot);
+
+  /** An operator recovered the controller, which may have forgotten later commands. */
+  void recovered(long position);
+}

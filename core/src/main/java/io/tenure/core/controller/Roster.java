@@ -1,0 +1,32 @@
+package io.tenure.core.controller;
+
+import io.tenure.core.port.Peer;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The hosts of this cluster, as of this host's {@link Controller#position}. */
+public interface Roster {
+  /**
+   * A host's latest incarnation.
+   *
+   * @param up false once the leader has missed its heartbeats, until it is heard again
+   */
+  record Host(Peer peer, Map<String, String> tags, boolean up) {}
+
+  /** A disk reading from a heartbeat, so somewhat stale. */
+  record DiskReading(long freeBytes, long capacityBytes) {}
+
+  /** Sorted by name. */
+  List<Host> hosts();
+
+  @Nullable Host host(String name);
+
+  /** Whether the roster has this very process. A clone of a running host is never admitted. */
+  boolean admitted();
+
+  /** Known to the leader only. */
+  @Nullable DiskReading disk(String name);
+
+  void onChange(Runnable listener);
+}

@@ -1,0 +1,11 @@
+package io.tenure.core.gateway;
+
+import io.tenure.core.rpc.Async;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+
+/** Where every client call enters the core, from a socket, HTTP or the simulator. */
+public interface Gateway {
+  /** Never refused: a failure is a response too. */
+  Async<Response> handle(Caller caller, Request request);
+}

@@ -1,0 +1,43 @@
+package io.tenure.core.port;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A host's data folder. Writes to one file finish in the order asked. A write that fails stops the
+ * process, since nothing can be assumed of a disk after that.
+ */
+public interface Disk {
+  /** A small file's contents, or null if it is absent or fails its checksum. */
+  @Nullable ByteString load(String name);
+
+  /** Replaces a small file: a crash leaves the old contents or the new. */
+  void save(String name, ByteString contents, Runnable synced);
+
+  /** Opens a large file, creating it empty if it is absent. */
+  File open(String name);
+
+  /** The names of all files, sorted. */
+  List<String> list();
+
+  /** A crash soon after may bring the file back. */
+  void delete(String name);
+
+  /** What is left of the file system, or of the quota if that is less. */
+  long freeBytes();
+
+  long capacityBytes();
+
+  /** A large file. */
+  interface File {
+    long size();
+
+    /** Fills the buffer, or as much of it as the file has. Sees every write that has synced. */
+    void read(long offset, ByteBuffer into);
+
+    /** The buffer is the disk's until {@code synced} runs. A crash before may keep any part. */
+    void write(long offset, ByteBuffer data, Runnable synced);
+  }
+}

@@ -1,0 +1,35 @@
+package io.tenure.core.port;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** Carries packets between hosts. It may lose, delay, repeat or reorder them. */
+public interface Network {
+  /** The largest body that can be sent. */
+  int MAX_BODY_BYTES = 16 << 20;
+
+  void send(Address to, Packet packet);
+
+  void listen(Receiver receiver);
+
+  /** How a body's type is named on the wire. Renaming a message therefore changes the format. */
+  static int typeId(Message body) {
+    var crc = new CRC32();
+    crc.update(body.getDescriptorForType().getFullName().getBytes(StandardCharsets.UTF_8));
+    return (int) crc.getValue();
+  }
+
+  /** The core's side of the network. */
+  interface Receiver {
+    /** Null for a type that this host has no use for; such a packet is dropped. */
+    @Nullable Parser<? extends Message> parser(int typeId);
+
+    void receive(Peer from, Packet packet);
+
+    /** The connection was refused or reset. A silent peer causes no such call. */
+    void disconnected(Address address);
+  }
+}

@@ -1,0 +1,13 @@
+package io.tenure.core.port;
+
+/**
+ * One run of one host process.
+ *
+ * @param incarnation random and new at every start, since a restored disk looks like a restart
+ */
+public record Peer(String cluster, String name, long incarnation, Address address) {
+  @Override
+  public String toString() {
+    return cluster + "/" + name;
+  }
+}

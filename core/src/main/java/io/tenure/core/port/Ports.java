@@ -1,0 +1,12 @@
+package io.tenure.core.port;
+
+import java.util.random.RandomGenerator;
+
+/** Who this process is, and everything outside itself that its core may touch. */
+public record Ports(
+    Peer self,
+    Scheduler scheduler,
+    Network network,
+    Disk disk,
+    RandomGenerator random,
+    Probe probe) {}

@@ -1,0 +1,30 @@
+package io.tenure.core.port;
+
+/** Time, and work that waits for it. */
+public interface Scheduler {
+  /** Monotonic. Only differences mean anything, and only within one process. */
+  long nowNanos();
+
+  /** For showing to people. Nothing is decided by it. */
+  long wallMillis();
+
+  Timer after(long delayNanos, Runnable task);
+
+  /** Runs once the input at hand is handled, which is how work gathers into batches. */
+  void soon(Runnable task);
+
+  /** Repeats for as long as the process lives, first after one period. */
+  default void every(long periodNanos, Runnable task) {
+    after(
+        periodNanos,
+        () -> {
+          task.run();
+          every(periodNanos, task);
+        });
+  }
+
+  /** A task that has yet to run. */
+  interface Timer {
+    void cancel();
+  }
+}

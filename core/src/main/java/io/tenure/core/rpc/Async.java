@@ -1,0 +1,177 @@
+package io.tenure.core.rpc;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value or a {@link Refusal}, now or later, on one thread. A step may throw a refusal. Unlike a
+ * {@code CompletableFuture} it swallows no other exception, and runs listeners in the order added.
+ * The first outcome stands, so racing steps may all try to settle it.
+ */
+public final class Async<T> {
+  public static final Async<Done> DONE = of(Done.DONE);
+
+  private @Nullable T value;
+  private @Nullable Refusal refusal;
+  private @Nullable Runnable listener;
+
+  public static <T> Async<T> of(T value) {
+    var result = new Async<T>();
+    result.value = value;
+    return result;
+  }
+
+  public static <T> Async<T> refused(Refusal refusal) {
+    var result = new Async<T>();
+    result.refusal = refusal;
+    return result;
+  }
+
+  /** Runs a step that may throw a refusal. */
+  public static <T> Async<T> attempt(Supplier<Async<T>> step) {
+    try {
+      return step.get();
+    } catch (Refusal refusal) {
+      return refused(refusal);
+    }
+  }
+
+  /** Every value, in order, or the first refusal. */
+  public static <T> Async<List<T>> all(List<Async<T>> parts) {
+    return first(parts.size(), parts).map(unordered -> parts.stream().map(Async::now).toList());
+  }
+
+  /** The first {@code count} values to arrive, or the refusal that puts so many out of reach. */
+  public static <T> Async<List<T>> first(int count, List<Async<T>> parts) {
+    if (count > parts.size()) {
+      throw new IllegalArgumentException(count + " of " + parts.size());
+    }
+    Async<List<T>> result = count == 0 ? of(List.of()) : new Async<>();
+    var values = new ArrayList<T>();
+    var refusals = new ArrayList<Refusal>();
+    for (Async<T> part : parts) {
+      part.whenDone(
+          value -> {
+            values.add(value);
+            if (values.size() == count) {
+              result.complete(List.copyOf(values));
+            }
+          },
+          refusal -> {
+            refusals.add(refusal);
+            if (parts.size() - refusals.size() < count) {
+              result.refuse(refusal);
+            }
+          });
+    }
+    return result;
+  }
+
+  public boolean isDone() {
+    return value != null || refusal != null;
+  }
+
+  /** The value of a finished result; throws its refusal if it has none. */
+  public T now() {
+    if (value != null) {
+      return value;
+    }
+    throw refusal != null ? refusal : new IllegalStateException("not finished");
+  }
+
+  public void complete(T result) {
+    if (!isDone()) {
+      value = result;
+      fire();
+    }
+  }
+
+  public void refuse(Refusal reason) {
+    if (!isDone()) {
+      refusal = reason;
+      fire();
+    }
+  }
+
+  /** Gives this one's outcome to another. */
+  public void forwardTo(Async<T> other) {
+    always(
+        () -> {
+          if (refusal != null) {
+            other.refuse(refusal);
+          } else {
+            other.complete(now());
+          }
+        });
+  }
+
+  public void whenDone(Consumer<? super T> onValue, Consumer<Refusal> onRefusal) {
+    always(
+        () -> {
+          if (refusal != null) {
+            onRefusal.accept(refusal);
+          } else {
+            onValue.accept(now());
+          }
+        });
+  }
+
+  /** Runs after either outcome. */
+  public void always(Runnable action) {
+    Runnable earlier = listener;
+    if (isDone()) {
+      action.run();
+    } else if (earlier == null) {
+      listener = action;
+    } else {
+      listener =
+          () -> {
+            earlier.run();
+            action.run();
+          };
+    }
+  }
+
+  public <U> Async<U> then(Function<? super T, Async<U>> next) {
+    return handle(next, Async::refused);
+  }
+
+  public <U> Async<U> map(Function<? super T, ? extends U> change) {
+    return then(result -> of(change.apply(result)));
+  }
+
+  public Async<T> recover(Function<Refusal, Async<T>> fallback) {
+    return handle(Async::of, fallback);
+  }
+
+  public <U> Async<U> handle(
+      Function<? super T, Async<U>> next, Function<Refusal, Async<U>> fallback) {
+    if (isDone()) {
+      return step(next, fallback);
+    }
+    var result = new Async<U>();
+    always(() -> step(next, fallback).forwardTo(result));
+    return result;
+  }
+
+  private <U> Async<U> step(
+      Function<? super T, Async<U>> next, Function<Refusal, Async<U>> fallback) {
+    try {
+      return refusal != null ? fallback.apply(refusal) : next.apply(now());
+    } catch (Refusal thrown) {
+      return refused(thrown);
+    }
+  }
+
+  private void fire() {
+    Runnable waiting = listener;
+    listener = null;
+    if (waiting != null) {
+      waiting.run();
+    }
+  }
+}

@@ -1,0 +1,6 @@
+package io.tenure.core.rpc;
+
+/** The result of work that has nothing to return. */
+public enum Done {
+  DONE
+}

@@ -1,0 +1,216 @@
+package io.tenure.core.rpc;
+
+import com.google.protobuf.Internal;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Network;
+import io.tenure.core.port.Packet;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Scheduler;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends and dispatches messages by type, and pairs requests with replies. It stamps each packet
+ * with the sender's group, cluster and configuration version, and drops those from strangers.
+ */
+public final class Messenger {
+  private static final int MAX_OPEN_CALLS = 200_000;
+
+  /** Who may send a message. */
+  public enum Scope {
+    CLUSTER,
+    GROUP
+  }
+
+  private record Handler(Scope scope, BiConsumer<Peer, Packet> action) {}
+
+  private record Call(Address to, Async<Message> reply, Scheduler.Timer deadline) {}
+
+  private final Ports ports;
+  private final Set<Class<?>> known = new HashSet<>();
+  private final Map<Integer, Parser<? extends Message>> parsers = new HashMap<>();
+  private final Map<Class<?>, Handler> handlers = new HashMap<>();
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final List<Consumer<Address>> disconnectListeners = new ArrayList<>();
+  private ObjLongConsumer<Peer> newerVersionListener = (peer, newer) -> {};
+  private long lastCall;
+  private long group;
+  private long clusterId;
+  private long version;
+
+  public Messenger(Ports ports) {
+    this.ports = ports;
+    // A reply meant for an earlier process at this address must match no call of this one.
+    lastCall = ports.random().nextLong(1L << 62);
+    expect(Failure.class);
+    ports.network().listen(new Inbox());
+  }
+
+  public void stampCluster(long clusterId) {
+    this.clusterId = clusterId;
+  }
+
+  public void stampConfiguration(long group, long version) {
+    this.group = group;
+    this.version = version;
+  }
+
+  /** Told of each packet whose sender has a later configuration than the stamped one. */
+  public void onNewerVersion(ObjLongConsumer<Peer> listener) {
+    newerVersionListener = listener;
+  }
+
+  public void onDisconnect(Consumer<Address> listener) {
+    disconnectListeners.add(listener);
+  }
+
+  /** Handles one-way messages of a type. */
+  public <M extends Message> void on(Class<M> type, Scope scope, BiConsumer<Peer, M> handler) {
+    register(type, scope, (from, packet) -> handler.accept(from, type.cast(packet.body())));
+  }
+
+  /** Answers requests of a type. A refusal, thrown or returned, reaches the caller. */
+  public <Q extends Message, R extends Message> void serve(
+      Class<Q> type, Scope scope, BiFunction<Peer, Q, Async<R>> handler) {
+    register(
+        type,
+        scope,
+        (from, packet) ->
+            Async.attempt(() -> handler.apply(from, type.cast(packet.body())))
+                .whenDone(
+                    reply -> reply(from, packet.call(), reply),
+                    refusal -> reply(from, packet.call(), refusal.failure())));
+  }
+
+  public void send(Address to, Message body) {
+    transmit(to, 0, body);
+  }
+
+  /** Asks once. With no reply in time, or a broken connection, the result is {@code UNKNOWN}. */
+  public <R extends Message> Async<R> call(
+      Address to, Message request, Class<R> replyType, long timeoutNanos) {
+    if (calls.size() >= MAX_OPEN_CALLS) {
+      return Async.refused(new Refusal(ErrorCode.OVERLOADED, "too many calls are open", 200));
+    }
+    expect(replyType);
+    long id = ++lastCall;
+    var reply = new Async<Message>();
+    calls.put(id, new Call(to, reply, ports.scheduler().after(timeoutNanos, () -> giveUp(id))));
+    transmit(to, id, request);
+    return reply.map(
+        body -> {
+          if (replyType.isInstance(body)) {
+            return replyType.cast(body);
+          }
+          throw body instanceof Failure failure
+              ? new Refusal(failure)
+              : new Refusal(ErrorCode.UNKNOWN, to + " gave an answer of the wrong kind");
+        });
+  }
+
+  private void reply(Peer to, long call, Message body) {
+    if (call > 0) {
+      transmit(to.address(), -call, body);
+    }
+  }
+
+  private void giveUp(long id) {
+    Call call = calls.remove(id);
+    if (call != null) {
+      call.deadline().cancel();
+      call.reply().refuse(new Refusal(ErrorCode.UNKNOWN, call.to() + " did not answer"));
+    }
+  }
+
+  private void register(
+      Class<? extends Message> type, Scope scope, BiConsumer<Peer, Packet> action) {
+    expect(type);
+    if (handlers.put(type, new Handler(scope, action)) != null) {
+      throw new IllegalStateException("two handlers for " + type);
+    }
+  }
+
+  private void expect(Class<? extends Message> type) {
+    if (known.add(type)) {
+      Message sample = Internal.getDefaultInstance(type);
+      if (parsers.put(Network.typeId(sample), sample.getParserForType()) != null) {
+        throw new IllegalStateException("the type id of " + type + " is taken");
+      }
+    }
+  }
+
+  private void transmit(Address to, long call, Message body) {
+    var packet = new Packet(group, clusterId, version, call, body);
+    if (to.equals(ports.self().address())) {
+      ports.scheduler().soon(() -> dispatch(ports.self(), packet));
+    } else {
+      ports.network().send(to, packet);
+    }
+  }
+
+  private void dispatch(Peer from, Packet packet) {
+    if (differ(group, packet.group())) {
+      return;
+    }
+    if (packet.version() > version) {
+      newerVersionListener.accept(from, packet.version());
+    }
+    if (packet.call() < 0) {
+      Call call = calls.remove(-packet.call());
+      if (call != null) {
+        call.deadline().cancel();
+        call.reply().complete(packet.body());
+      }
+      return;
+    }
+    Handler handler = handlers.get(packet.body().getClass());
+    if (handler != null && (handler.scope() == Scope.GROUP || inThisCluster(from, packet))) {
+      handler.action().accept(from, packet);
+    }
+  }
+
+  private boolean inThisCluster(Peer from, Packet packet) {
+    return from.cluster().equals(ports.self().cluster()) && !differ(clusterId, packet.clusterId());
+  }
+
+  private static boolean differ(long ours, long theirs) {
+    return ours != 0 && theirs != 0 && ours != theirs;
+  }
+
+  private final class Inbox implements Network.Receiver {
+    @Override
+    public @Nullable Parser<? extends Message> parser(int typeId) {
+      return parsers.get(typeId);
+    }
+
+    @Override
+    public void receive(Peer from, Packet packet) {
+      dispatch(from, packet);
+    }
+
+    @Override
+    public void disconnected(Address address) {
+      calls.entrySet().stream()
+          .filter(open -> open.getValue().to().equals(address))
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(Messenger.this::giveUp);
+      disconnectListeners.forEach(listener -> listener.accept(address));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Typed messages, calls and their results, over the ports. Knows no protocol. */
+package io.tenure.core.rpc;

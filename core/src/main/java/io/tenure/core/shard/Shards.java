@@ -1,0 +1,23 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.port.Address;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's durable store of opaque records, as the layers above see it from one host. */
+public interface Shards {
+  /** Null unless this host serves the shard. */
+  @Nullable Primary primary(ShardId shard);
+
+  /** Where the shard is served, or is about to be; null if nowhere. */
+  @Nullable Address primaryAddress(ShardId shard);
+
+  /** Why a shard has no primary, for an error message. */
+  String whyUnavailable(ShardId shard);
+
+  List<Primary> primaries();
+
+  /** Told of each shard that this host starts to serve. */
+  void onServe(Consumer<Primary> listener);
+}

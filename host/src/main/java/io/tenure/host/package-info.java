@@ -1,0 +1,2 @@
+/** Disk, network, HTTP and wiring of a real host. */
+package io.tenure.host;

@@ -1,0 +1,2 @@
+/** Rules and the placer. */
+package io.tenure.placement;

@@ -1,0 +1,62 @@
+package io.tenure.protocol;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32;
+
+/** The arithmetic on object and session ids that clients and hosts must agree on. */
+public final class Ids {
+  private static final int POSITION_BITS = 40;
+  private static final Pattern MINTED = Pattern.compile("~([1-9][0-9]{0,18})-(0|[1-9][0-9]{0,19})");
+
+  /** The activation that a minted id derives from. */
+  public record Minted(long session, long request) {}
+
+  private Ids() {}
+
+  /** The 32-bit hash, unsigned, that picks an object's shard. */
+  public static long hash(String id) {
+    var crc = new CRC32();
+    crc.update(id.getBytes(StandardCharsets.UTF_8));
+    return crc.getValue();
+  }
+
+  public static int shard(long hash, int shards) {
+    return (int) ((hash * shards) >>> 32);
+  }
+
+  /** A session's id names its seat, so that no other cluster or joining mistakes it for its own. */
+  public static long session(int seat, long logPosition) {
+    return (long) seat << POSITION_BITS | logPosition;
+  }
+
+  public static int seatOf(long session) {
+    return (int) (session >>> POSITION_BITS);
+  }
+
+  public static long positionOf(long session) {
+    return session & ((1L << POSITION_BITS) - 1);
+  }
+
+  public static String mint(long session, long request) {
+    return "~" + session + "-" + Long.toUnsignedString(request);
+  }
+
+  /** Empty for an id that a user chose. */
+  public static Optional<Minted> minted(String id) {
+    if (!id.startsWith("~")) {
+      return Optional.empty();
+    }
+    Matcher parts = MINTED.matcher(id);
+    try {
+      return parts.matches()
+          ? Optional.of(
+              new Minted(Long.parseLong(parts.group(1)), Long.parseUnsignedLong(parts.group(2))))
+          : Optional.empty();
+    } catch (NumberFormatException pastSixtyFourBits) {
+      return Optional.empty();
+    }
+  }
+}

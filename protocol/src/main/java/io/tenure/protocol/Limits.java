@@ -1,0 +1,19 @@
+package io.tenure.protocol;
+
+/** The sizes past which a request is refused. */
+public final class Limits {
+  public static final int STATE_BYTES = 4 << 20;
+  public static final int ID_BYTES = 256;
+  public static final int LABEL_BYTES = 256;
+
+  /** A frame between a client and a host: the largest state, with room for what surrounds it. */
+  public static final int FRAME_BYTES = STATE_BYTES + (64 << 10);
+
+  /** The longest that one attempt waits for an owner to let go. */
+  public static final int WAIT_MS = 60_000;
+
+  /** Claimants queued for one object. */
+  public static final int WAITERS = 256;
+
+  private Limits() {}
+}

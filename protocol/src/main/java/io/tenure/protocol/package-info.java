@@ -1,0 +1,2 @@
+/** Ids, errors and the wire schema that clients and hosts share. */
+package io.tenure.protocol;

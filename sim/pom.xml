@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tenure</groupId>
+    <artifactId>tenure</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tenure-sim</artifactId>
+  <description>The core on simulated time, network and disk</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tenure</groupId>
+      <artifactId>tenure-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tenure</groupId>
+      <artifactId>tenure-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tenure</groupId>
+      <artifactId>tenure-check</artifactId>
+    </dependency>
+  </dependencies>
+</project>

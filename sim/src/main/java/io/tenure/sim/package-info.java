@@ -1,0 +1,2 @@
+/** The core on simulated time, network and disk. */
+package io.tenure.sim;
