@@ -6,8 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A host's data folder. Writes to one file finish in the order asked. A write that fails stops the
- * process, since nothing can be assumed of a disk after that.
+ * A host's data folder. Writes to one file finish in the order asked, and wait for no other file. A
+ * write that fails stops the process, since nothing can be assumed of a disk after that. Names are
+ * letters, digits, dots, dashes and underscores.
  */
 public interface Disk {
   /** A small file's contents, or null if it is absent or fails its checksum. */
@@ -36,6 +37,12 @@ public interface Disk {
 
     /** Fills the buffer, or as much of it as the file has. Sees every write that has synced. */
     void read(long offset, ByteBuffer into);
+
+    /** As {@link #read}, but off this thread, for bulk. {@code filled} may run at once. */
+    default void fetch(long offset, ByteBuffer into, Runnable filled) {
+      read(offset, into);
+      filled.run();
+    }
 
     /** The buffer is the disk's until {@code synced} runs. A crash before may keep any part. */
     void write(long offset, ByteBuffer data, Runnable synced);

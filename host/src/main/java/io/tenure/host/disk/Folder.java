@@ -1,0 +1,157 @@
+package io.tenure.host.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A data folder that this process alone uses, in a format that it knows. */
+final class Folder implements AutoCloseable {
+  private static final String FORMAT = "tenure-data 1";
+  private static final String DRAFT_SUFFIX = "~";
+
+  private final Path root;
+  private final FileChannel lock;
+
+  private Folder(Path root, FileChannel lock) {
+    this.root = root;
+    this.lock = lock;
+  }
+
+  static Folder take(Path path) throws IOException {
+    Path root = path.toAbsolutePath();
+    Folder folder;
+    try {
+      createDurably(root);
+      folder = new Folder(root, FileChannel.open(root.resolve("LOCK"), CREATE, WRITE));
+    } catch (FileSystemException refused) {
+      throw new IOException(
+          "Cannot write to the data folder "
+              + root
+              + ". Name a folder that this user may write to.",
+          refused);
+    }
+    try {
+      folder.lock();
+      folder.checkFormat();
+      return folder;
+    } catch (IOException refused) {
+      folder.close();
+      throw refused;
+    }
+  }
+
+  /** Apart from the marker and the lock, so that whatever else is put in the folder is harmless. */
+  Path files() {
+    return root.resolve("files");
+  }
+
+  /**
+   * Each file's size. A killed process leaves writes that can be read but are not yet on the disk,
+   * so everything is synced before it is relied on.
+   */
+  Map<String, Long> recover() throws IOException {
+    var sizes = new TreeMap<String, Long>();
+    for (Path file : contents()) {
+      String name = file.getFileName().toString();
+      if (name.endsWith(DRAFT_SUFFIX)) {
+        Files.delete(file);
+      } else {
+        sync(file);
+        sizes.put(name, Files.size(file));
+      }
+    }
+    sync(files());
+    return sizes;
+  }
+
+  /** A crash leaves the old contents or the new. */
+  static void replace(Path file, byte[] contents) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + DRAFT_SUFFIX);
+    Files.write(draft, contents);
+    sync(draft);
+    Files.move(draft, file, ATOMIC_MOVE);
+    syncName(file);
+  }
+
+  /** A new name is durable only once its directory is synced. */
+  static void syncName(Path path) throws IOException {
+    sync(path.resolveSibling("."));
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private void lock() throws IOException {
+    String inUse =
+        "The data folder "
+            + root
+            + " is in use by another host. Stop that one, or name another folder.";
+    try {
+      if (lock.tryLock() == null) {
+        throw new IOException(inUse);
+      }
+    } catch (OverlappingFileLockException inThisProcess) {
+      throw new IOException(inUse, inThisProcess);
+    }
+  }
+
+  private void checkFormat() throws IOException {
+    Path marker = root.resolve("FORMAT");
+    if (Files.exists(marker)) {
+      String found;
+      try (InputStream in = Files.newInputStream(marker)) {
+        found = new String(in.readNBytes(64), UTF_8).replaceAll("[^ -~]", "").strip();
+      }
+      if (!found.equals(FORMAT)) {
+        throw new IOException(
+            "The data folder %s has the format \"%s\", and this build reads only \"%s\". Run the build that wrote it, or name an empty folder."
+                .formatted(root, found, FORMAT));
+      }
+    } else if (Files.exists(files()) && !contents().isEmpty()) {
+      throw new IOException(
+          "The data folder "
+              + root
+              + " has files but no FORMAT. Restore that file, or name an empty folder.");
+    } else {
+      replace(marker, (FORMAT + "\n").getBytes(UTF_8));
+    }
+    createDurably(files());
+  }
+
+  private List<Path> contents() throws IOException {
+    try (Stream<Path> listed = Files.list(files())) {
+      return listed.toList();
+    }
+  }
+
+  private static void createDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurably(parent);
+      Files.createDirectories(directory);
+      sync(parent);
+    }
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (var channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.tenure.host.disk;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.port.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A data folder, used from the core thread. Names and sizes are kept in memory, so that only reads
+ * touch the file system on that thread: creating, writing and deleting can all wait for its
+ * journal.
+ */
+public final class FolderDisk implements Disk, AutoCloseable {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]*");
+
+  private final Folder folder;
+  private final FileStore fileSystem;
+  private final long quotaBytes;
+  private final Lanes lanes;
+  private final Map<String, Long> sizes = new TreeMap<>();
+  private final Map<String, LargeFile> opened = new HashMap<>();
+  private long usedBytes;
+
+  private FolderDisk(Folder folder, OptionalLong quotaBytes, Executor core) throws IOException {
+    this.folder = folder;
+    this.fileSystem = Files.getFileStore(folder.files());
+    this.quotaBytes = quotaBytes.orElse(Long.MAX_VALUE);
+    this.lanes = new Lanes(core);
+    folder.recover().forEach(this::resize);
+  }
+
+  /**
+   * Takes a folder, creating it if it is absent.
+   *
+   * @param core runs callbacks; a failed write is thrown there, and must stop the process
+   * @throws IOException with a message for the operator, if the folder cannot be used
+   */
+  public static FolderDisk open(Path path, OptionalLong quotaBytes, Executor core)
+      throws IOException {
+    Folder folder = Folder.take(path);
+    try {
+      return new FolderDisk(folder, quotaBytes, core);
+    } catch (IOException unreadable) {
+      folder.close();
+      throw unreadable;
+    }
+  }
+
+  @Override
+  public @Nullable ByteString load(String name) {
+    return sizes.containsKey(name) ? SmallFile.load(path(name)) : null;
+  }
+
+  @Override
+  public void save(String name, ByteString contents, Runnable synced) {
+    Path path = path(name);
+    resize(name, SmallFile.sizeOf(contents));
+    lanes.run(name, () -> SmallFile.save(path, contents), synced);
+  }
+
+  @Override
+  public Disk.File open(String name) {
+    LargeFile file = opened.get(name);
+    if (file == null) {
+      Path path = path(name);
+      Long size = sizes.get(name);
+      file = new LargeFile(path, lanes, grown -> resize(name, grown));
+      if (size == null) {
+        file.create();
+      } else {
+        file.reopen(size);
+      }
+      opened.put(name, file);
+    }
+    return file;
+  }
+
+  @Override
+  public List<String> list() {
+    return List.copyOf(sizes.keySet());
+  }
+
+  @Override
+  public void delete(String name) {
+    Long size = sizes.remove(name);
+    if (size == null) {
+      return;
+    }
+    usedBytes -= size;
+    LargeFile file = opened.remove(name);
+    if (file != null) {
+      file.close();
+    }
+    Path path = path(name);
+    lanes.run(name, () -> Files.deleteIfExists(path));
+  }
+
+  @Override
+  public long freeBytes() {
+    try {
+      return Math.clamp(quotaBytes - usedBytes, 0, fileSystem.getUsableSpace());
+    } catch (IOException failed) {
+      throw new UncheckedIOException("Cannot read the free space of " + folder.files(), failed);
+    }
+  }
+
+  @Override
+  public long capacityBytes() {
+    try {
+      return Math.min(quotaBytes, fileSystem.getTotalSpace());
+    } catch (IOException failed) {
+      throw new UncheckedIOException("Cannot read the capacity of " + folder.files(), failed);
+    }
+  }
+
+  /** Finishes the writes under way, then lets go of the folder. The core must have stopped. */
+  @Override
+  public void close() throws IOException {
+    opened.values().forEach(LargeFile::close);
+    opened.clear();
+    lanes.close();
+    folder.close();
+  }
+
+  private void resize(String name, long size) {
+    Long before = sizes.put(name, size);
+    usedBytes += size - (before == null ? 0 : before);
+  }
+
+  private Path path(String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException("Not a file name: " + name);
+    }
+    return folder.files().resolve(name);
+  }
+}

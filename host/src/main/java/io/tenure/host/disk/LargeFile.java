@@ -1,0 +1,142 @@
+package io.tenure.host.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import io.tenure.core.port.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A file that is written in place. Writes that wait together share one {@code fdatasync}. */
+final class LargeFile implements Disk.File {
+  /** The JDK copies through a native buffer as large as the call, and each thread keeps its own. */
+  private static final int SLICE_BYTES = 256 << 10;
+
+  private record Write(long offset, ByteBuffer data, Runnable synced) {}
+
+  private final Path path;
+  private final String name;
+  private final Lanes lanes;
+  private final LongConsumer onResize;
+  private List<Write> waiting = new ArrayList<>();
+  private volatile @Nullable FileChannel channel;
+  private long size;
+  private boolean closed;
+
+  LargeFile(Path path, Lanes lanes, LongConsumer onResize) {
+    this.path = path;
+    this.name = path.getFileName().toString();
+    this.lanes = lanes;
+    this.onResize = onResize;
+  }
+
+  void create() {
+    onResize.accept(0);
+    lanes.run(
+        name,
+        () -> {
+          channel = FileChannel.open(path, CREATE_NEW, READ, WRITE);
+          Folder.syncName(path);
+        });
+  }
+
+  void reopen(long knownSize) {
+    size = knownSize;
+    try {
+      channel = FileChannel.open(path, READ, WRITE);
+    } catch (IOException failed) {
+      throw new UncheckedIOException("Cannot open " + path, failed);
+    }
+  }
+
+  @Override
+  public long size() {
+    return size;
+  }
+
+  @Override
+  public void read(long offset, ByteBuffer into) {
+    requireOpen();
+    try {
+      fill(offset, into);
+    } catch (IOException failed) {
+      throw new UncheckedIOException("Cannot read " + path, failed);
+    }
+  }
+
+  @Override
+  public void fetch(long offset, ByteBuffer into, Runnable filled) {
+    requireOpen();
+    lanes.run(name, () -> fill(offset, into), filled);
+  }
+
+  @Override
+  public void write(long offset, ByteBuffer data, Runnable synced) {
+    requireOpen();
+    if (offset + data.remaining() > size) {
+      size = offset + data.remaining();
+      onResize.accept(size);
+    }
+    if (enqueue(new Write(offset, data, synced))) {
+      lanes.run(name, this::writeWaiting);
+    }
+  }
+
+  void close() {
+    closed = true;
+    lanes.run(name, () -> requireNonNull(channel).close());
+  }
+
+  /** Whether it is the first to wait, so that no job is on its way for it yet. */
+  private synchronized boolean enqueue(Write write) {
+    waiting.add(write);
+    return waiting.size() == 1;
+  }
+
+  private synchronized List<Write> takeWaiting() {
+    List<Write> taken = waiting;
+    waiting = new ArrayList<>();
+    return taken;
+  }
+
+  private void writeWaiting() throws IOException {
+    FileChannel out = requireNonNull(channel);
+    List<Write> writes = takeWaiting();
+    for (Write write : writes) {
+      ByteBuffer data = write.data();
+      for (int done = 0; done < data.remaining(); ) {
+        int length = Math.min(SLICE_BYTES, data.remaining() - done);
+        done += out.write(data.slice(data.position() + done, length), write.offset() + done);
+      }
+    }
+    out.force(false);
+    lanes.reply(() -> writes.forEach(write -> write.synced().run()));
+  }
+
+  private void fill(long offset, ByteBuffer into) throws IOException {
+    FileChannel in = channel;
+    for (long at = offset; in != null && into.hasRemaining(); ) {
+      int read = in.read(into.slice(into.position(), Math.min(SLICE_BYTES, into.remaining())), at);
+      if (read < 0) {
+        return;
+      }
+      into.position(into.position() + read);
+      at += read;
+    }
+  }
+
+  private void requireOpen() {
+    if (closed) {
+      throw new IllegalStateException(path + " was deleted or closed");
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package io.tenure.host.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.port.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FolderDiskTest {
+  private static final ByteString VOTE = ByteString.copyFromUtf8("term 7");
+
+  @TempDir Path folder;
+  private final BlockingQueue<Runnable> core = new LinkedBlockingQueue<>();
+
+  @Test
+  void filesOutliveTheProcess() throws Exception {
+    var bytes = new byte[1 << 20];
+    new Random(1).nextBytes(bytes);
+    try (FolderDisk disk = open()) {
+      await(done -> disk.save("vote", VOTE, done));
+      await(done -> disk.open("log").write(3, ByteBuffer.wrap(bytes), done));
+    }
+    try (FolderDisk disk = open()) {
+      assertThat(disk.list()).containsExactly("log", "vote");
+      assertThat(disk.load("vote")).isEqualTo(VOTE);
+      var into = ByteBuffer.allocate(bytes.length + 10);
+      await(done -> disk.open("log").fetch(3, into, done));
+      assertThat(into.flip()).isEqualTo(ByteBuffer.wrap(bytes));
+    }
+  }
+
+  @Test
+  void writesToOneFileFinishInOrder() throws Exception {
+    try (FolderDisk disk = open()) {
+      var finished = new ArrayList<Integer>();
+      for (int i = 0; i < 200; i++) {
+        int number = i;
+        disk.open("log").write(i, ByteBuffer.allocate(1), () -> finished.add(number));
+      }
+      while (finished.size() < 200) {
+        core.take().run();
+      }
+      assertThat(finished).isSorted();
+    }
+  }
+
+  @Test
+  void aDeletedNameStartsAgainEmpty() throws Exception {
+    try (FolderDisk disk = open()) {
+      disk.open("log").write(0, ByteBuffer.wrap("older".getBytes(UTF_8)), () -> {});
+      disk.delete("log");
+      Disk.File file = disk.open("log");
+      assertThat(file.size()).isZero();
+      await(done -> file.write(0, ByteBuffer.wrap("new".getBytes(UTF_8)), done));
+    }
+    assertThat(folder.resolve("files/log")).hasContent("new");
+  }
+
+  @Test
+  void aDamagedSmallFileIsAbsent() throws Exception {
+    try (FolderDisk disk = open()) {
+      await(done -> disk.save("vote", VOTE, done));
+      Path path = folder.resolve("files/vote");
+      byte[] bytes = Files.readAllBytes(path);
+      bytes[bytes.length - 1] ^= 1;
+      Files.write(path, bytes);
+      assertThat(disk.load("vote")).isNull();
+    }
+  }
+
+  @Test
+  void theQuotaBoundsFreeSpace() throws Exception {
+    try (var disk = FolderDisk.open(folder, OptionalLong.of(1000), core::add)) {
+      await(done -> disk.open("log").write(0, ByteBuffer.allocate(300), done));
+      assertThat(disk.capacityBytes()).isEqualTo(1000);
+      assertThat(disk.freeBytes()).isEqualTo(700);
+      disk.delete("log");
+      assertThat(disk.freeBytes()).isEqualTo(1000);
+    }
+  }
+
+  @Test
+  void aFolderHasOneHost() throws Exception {
+    try (var _ = open()) {
+      assertThatThrownBy(this::open).hasMessageContaining("in use by another host");
+    }
+  }
+
+  @Test
+  void anUnknownFormatIsRefusedByName() throws Exception {
+    Files.writeString(folder.resolve("FORMAT"), "tenure-data 9\n");
+    assertThatThrownBy(this::open).hasMessageContaining("\"tenure-data 9\"");
+    Files.writeString(folder.resolve("FORMAT"), "\uFEFFtenure-data 1\r\n");
+    open().close();
+  }
+
+  @Test
+  void aFailedWriteIsThrownOnTheCoreThread() throws Exception {
+    try (FolderDisk disk = open()) {
+      Files.delete(folder.resolve("files"));
+      assertThatThrownBy(() -> await(done -> disk.save("vote", VOTE, done)))
+          .hasMessageContaining("The disk failed on vote");
+    }
+  }
+
+  private FolderDisk open() throws IOException {
+    return FolderDisk.open(folder, OptionalLong.empty(), core::add);
+  }
+
+  private void await(Consumer<Runnable> call) throws InterruptedException {
+    var done = new boolean[1];
+    call.accept(() -> done[0] = true);
+    while (!done[0]) {
+      core.take().run();
+    }
+  }
+}
