@@ -1,0 +1,74 @@
+package io.tenure.placement;
+
+import java.util.HashMap;
+import java.util.List;
+
+/** One parsed placement rule. Its {@code toString} is the text that the operator wrote. */
+public final class Rule {
+  private final String text;
+  private final boolean strict;
+  private final Form form;
+
+  Rule(String text, boolean strict, Form form) {
+    this.text = text;
+    this.strict = strict;
+    this.form = form;
+  }
+
+  /**
+   * Reads a rule.
+   *
+   * @throws RuleSyntaxException with the position of the fault and the forms that are allowed
+   */
+  public static Rule parse(String text) {
+    return new RuleParser(text).rule();
+  }
+
+  /** False for a {@code prefer} rule. */
+  public boolean strict() {
+    return strict;
+  }
+
+  /** The one tag that the rule looks at. */
+  public String tag() {
+    return form.tag();
+  }
+
+  /** Whether it asks for more matching replicas than a class of this size has. */
+  public boolean needsMoreThan(int replicas) {
+    return form.cap(Form.FAILS, replicas) < 0;
+  }
+
+  /** Whether any replica on this host is a breach, wherever the others are. */
+  public boolean excludes(Site site, int replicas) {
+    return form.cap(form.group(site), replicas) <= 0;
+  }
+
+  /** How many replicas breach the rule, in a layout that may be only part of {@code replicas}. */
+  public int breaches(List<Site> layout, int replicas) {
+    int breaches = Math.max(0, -form.cap(Form.FAILS, replicas));
+    var held = new HashMap<String, Integer>();
+    for (Site site : layout) {
+      String group = form.group(site);
+      if (held.merge(group, 1, Integer::sum) > form.cap(group, replicas)) {
+        breaches++;
+      }
+    }
+    return breaches;
+  }
+
+  /** What the rule sees on a host, such as {@code rack is r1}. */
+  public String reading(Site site) {
+    String value = site.tag(tag());
+    return value == null ? "it has no tag " + tag() : tag() + " is " + value;
+  }
+
+  Form form() {
+    return form;
+  }
+
+  @Override
+  public String toString() {
+    return text;
+  }
+}
