@@ -38,7 +38,7 @@ sealed interface Condition {
       }
       // 1024MiB is 1GiB, but bare digits are a name: version 1.10 is not version 1.1.
       Quantity quantity = Quantity.parse(value);
-      return quantity != null && quantity.kind() != Quantity.Kind.PLAIN
+      return (quantity != null && quantity.kind() != Quantity.Kind.PLAIN)
           ? site.number(tag, quantity.kind()) == quantity.amount()
           : value.equals(site.tag(tag));
     }
