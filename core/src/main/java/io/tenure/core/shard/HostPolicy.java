@@ -1,0 +1,35 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.ShardState;
+import org.jspecify.annotations.Nullable;
+
+/** A host's last word on what it holds, since what the controller knows of it is stale. */
+public interface HostPolicy {
+  /**
+   * The strict rule of the table that this host breaks right now, in words; null if none. While
+   * there is one, the host's copy does not count toward a saved write. Asked for every batch.
+   */
+  @Nullable String objection(int table);
+
+  /**
+   * Asks to start copying records onto this host. Shards ask fewest copies first, a few at a time,
+   * and ask again a few times a second. A primary that cannot serve without them does not ask.
+   *
+   * @param bytes about how much more the replica will hold
+   * @return null to wait: there is no room, copying is paused, or a lost host may yet return
+   */
+  @Nullable Reservation reserve(ShardState shard, long bytes);
+
+  /** Room for one copy. */
+  interface Reservation {
+    /**
+     * Reports bytes stored; completes when the next page may be fetched. A refusal ends the copy.
+     */
+    Async<Done> pace(long bytes);
+
+    /** Called exactly once, however the copy ends. */
+    void release();
+  }
+}

@@ -1,0 +1,28 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.ShardPlacement;
+import io.tenure.core.wire.ShardState;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Where each shard is and should be, as of this host's controller position. */
+public interface ShardMap {
+  @Nullable ShardState state(ShardId shard);
+
+  /** In order of table and index. A live view. */
+  Collection<ShardState> states();
+
+  /** Told which shards each command changed. */
+  void onChange(Consumer<List<ShardId>> listener);
+
+  /**
+   * Says where shards should be, creating those that are new. Any placement is safe: new hosts join
+   * at once, and a usable host that is no longer placed stays a member until they are complete. A
+   * placed host that is not usable is left out, after a moment's wait for a substitute.
+   */
+  Async<Done> place(List<ShardPlacement> placements);
+}

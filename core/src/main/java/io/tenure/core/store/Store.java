@@ -1,0 +1,125 @@
+package io.tenure.core.store;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.wire.ShardEntry;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shard replicas on one host's disk.
+ *
+ * <p>Every change shows in reads at once. Changes become durable in the order made, over all
+ * replicas, and each is all or nothing: a crash leaves the store as it was after some call, no
+ * earlier than the last finished {@link #sync}. Only {@link Replica#commit} may be forgotten out of
+ * turn, which puts entries back in the tail, and only if no call on that replica but {@link
+ * Replica#append} followed it.
+ *
+ * <p>Bytes that fail their checksum are never returned. If the store can tell whose they were, that
+ * record is {@link Replica#damaged}. If not, each replica that may be affected must come back as it
+ * was at some earlier time, or not at all; it must never come back with a silent hole.
+ */
+public interface Store {
+  /** Every replica that has been changed and not dropped, in order of id. */
+  List<Replica> replicas();
+
+  /** The replica with that id; if there is none, an empty one that costs no disk until changed. */
+  Replica replica(long id);
+
+  /** Calls back, in the order asked, once every change so far is durable. Syncs are shared. */
+  void sync(Runnable synced);
+
+  /** Told, never from inside a call to the store, when a replica has a newly damaged record. */
+  void onDamage(Consumer<Replica> listener);
+
+  /**
+   * Committed records, each with the position of its latest change, and a tail of entries that may
+   * yet be replaced. Reads throw an {@code UNAVAILABLE} refusal when they meet damage.
+   */
+  interface Replica {
+    long id();
+
+    /** Opaque, and a few hundred bytes at most as a rule. Empty for a new replica. */
+    ByteString meta();
+
+    void setMeta(ByteString meta);
+
+    /** The position that the tail follows. */
+    long committed();
+
+    /** The position of the tail's last entry, or {@link #committed} if it has none. */
+    long last();
+
+    /** Adds the entry at {@code last() + 1} to the tail. Reads do not show it. */
+    void append(ShardEntry entry);
+
+    /**
+     * Applies the tail up to a position, which is at most {@link #last}; does nothing for one that
+     * is already committed. A {@code HEAD} entry keeps the record's body, damaged or not, and gives
+     * the record its own position. Needs no write of its own.
+     */
+    void commit(long position);
+
+    /** The tail, with each {@code HEAD} entry turned into a {@code PUT} of the whole record. */
+    List<ShardEntry> tail();
+
+    /**
+     * In one step, sets the metadata, throws the tail away, moves {@link #committed} forward (or
+     * not at all) without changing any record, and appends a new tail.
+     */
+    void reset(ByteString meta, long committed, List<ShardEntry> tail);
+
+    /**
+     * Takes a {@code PUT} or {@code TOMBSTONE} copied from another replica, at or below {@link
+     * #committed}. The higher position wins; at the same position it replaces a damaged record.
+     */
+    void merge(ShardEntry record);
+
+    /**
+     * The committed records and tombstones with positions in {@code (after, through]}, lowest
+     * first. Stops before a damaged record, and after the record that takes it past {@code
+     * maxBytes}.
+     */
+    Page copy(long after, long through, int maxBytes);
+
+    /** Frees the tombstones at or below a position. A crash may bring them back. */
+    void forgetTombstones(long through);
+
+    /** In one step, sets the metadata and removes all records and tombstones up to a position. */
+    void discard(ByteString meta, long through);
+
+    /** Null if there is no committed record, or only a tombstone. */
+    @Nullable ByteString head(ByteString key);
+
+    /** Empty if there is no committed record. */
+    ByteString body(ByteString key);
+
+    /** Meets every committed record that exists throughout the scan at least once. */
+    Keys keys();
+
+    /** The positions of the committed records known to be damaged, ascending. Usually empty. */
+    List<Long> damaged();
+
+    /** About how much disk the records need. */
+    long bytes();
+
+    /** How many committed records there are, tombstones aside. */
+    long records();
+
+    /** Removes everything. This object is not used again; the id may be. */
+    void drop();
+  }
+
+  /**
+   * Part of a copy.
+   *
+   * @param through every record asked for up to this position is in the page
+   */
+  record Page(List<ShardEntry> records, long through) {}
+
+  /** A pass over a replica's keys, which may be spread over time. */
+  interface Keys {
+    /** About {@code limit} more keys; empty only at the end. */
+    List<ByteString> next(int limit);
+  }
+}
