@@ -1,0 +1,45 @@
+package io.tenure.cli;
+
+import io.tenure.protocol.wire.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** Ends a command with one message and no stack trace. */
+public final class CommandFailure extends RuntimeException {
+  /** The exit status when something was refused or a check failed. */
+  public static final int REFUSED = 1;
+
+  /** The exit status for bad usage or input. */
+  public static final int BAD_INPUT = 2;
+
+  private final int status;
+  private final @Nullable ErrorCode code;
+
+  private CommandFailure(int status, @Nullable ErrorCode code, String message) {
+    super(message);
+    this.status = status;
+    this.code = code;
+  }
+
+  public static CommandFailure refused(String message) {
+    return new CommandFailure(REFUSED, null, message);
+  }
+
+  public static CommandFailure badInput(String message) {
+    return new CommandFailure(BAD_INPUT, null, message);
+  }
+
+  /** A host's refusal. */
+  public static CommandFailure of(ErrorCode code, String message) {
+    return new CommandFailure(
+        code == ErrorCode.INVALID ? BAD_INPUT : REFUSED, code, code + ": " + message);
+  }
+
+  public int status() {
+    return status;
+  }
+
+  /** Null unless a host answered with this refusal. */
+  public @Nullable ErrorCode code() {
+    return code;
+  }
+}

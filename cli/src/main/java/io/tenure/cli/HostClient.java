@@ -1,0 +1,106 @@
+package io.tenure.cli;
+
+import io.tenure.host.http.Problem;
+import io.tenure.host.json.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.ConnectException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** Calls one host's HTTP API. Anything but success is thrown as a {@link CommandFailure}. */
+public final class HostClient {
+  private static final int CONNECT_MS = 5_000;
+
+  private final String base;
+  private final Duration timeout;
+
+  public HostClient(String url) {
+    this(url, Duration.ofSeconds(75));
+  }
+
+  public HostClient(String url, Duration timeout) {
+    this.base = checked((url.contains("://") ? url : "http://" + url).replaceFirst("/+$", ""));
+    this.timeout = timeout;
+  }
+
+  /** Makes any text fit to be one part of a path, or a query's value. */
+  public static String encode(String part) {
+    return URLEncoder.encode(part, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+
+  public <T> T get(String path, Class<T> answerType) {
+    return call("GET", path, null, answerType);
+  }
+
+  public <T> T post(String path, Object body, Class<T> answerType) {
+    return call("POST", path, body, answerType);
+  }
+
+  public <T> T delete(String path, Class<T> answerType) {
+    return call("DELETE", path, null, answerType);
+  }
+
+  private <T> T call(String method, String path, @Nullable Object body, Class<T> answerType) {
+    try {
+      var http = (HttpURLConnection) URI.create(base + path).toURL().openConnection(Proxy.NO_PROXY);
+      http.setRequestMethod(method);
+      http.setConnectTimeout(CONNECT_MS);
+      http.setReadTimeout((int) timeout.toMillis());
+      if (body != null) {
+        send(http, Json.write(body));
+      }
+      boolean failed = http.getResponseCode() >= 400;
+      try (InputStream in = failed ? http.getErrorStream() : http.getInputStream()) {
+        byte[] answer = in == null ? new byte[0] : in.readAllBytes();
+        if (failed) {
+          Problem problem = Json.bind(Json.STRICT, answer, Problem.class);
+          throw CommandFailure.of(problem.error(), problem.message());
+        }
+        return Json.bind(Json.TOLERANT, answer, answerType);
+      }
+    } catch (ConnectException down) {
+      throw CommandFailure.refused(
+          "nothing answers at " + base + "; name a running host with --host or TENURE_HOST");
+    } catch (IOException broken) {
+      throw CommandFailure.refused(
+          "no answer from %s (%s)%s"
+              .formatted(
+                  base, broken, body == null ? "" : "; the request may have been carried out"));
+    } catch (JacksonException foreign) {
+      throw CommandFailure.refused(
+          base + " does not answer as a Tenure host does: " + Json.explain(foreign));
+    }
+  }
+
+  private static void send(HttpURLConnection http, byte[] body) throws IOException {
+    http.setDoOutput(true);
+    http.setRequestProperty("Content-Type", "application/json");
+    // Streaming also stops the JDK from silently sending the request twice.
+    http.setFixedLengthStreamingMode(body.length);
+    try (OutputStream out = http.getOutputStream()) {
+      out.write(body);
+    }
+  }
+
+  private static String checked(String url) {
+    String expected = url + " is not a host's HTTP address, such as http://127.0.0.1:7480";
+    try {
+      var uri = new URI(url);
+      if (uri.getHost() == null || uri.getPort() > 65_535 || !url.matches("https?://[^/?#]+")) {
+        throw CommandFailure.badInput(expected);
+      }
+      return url;
+    } catch (URISyntaxException malformed) {
+      throw CommandFailure.badInput(expected);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.tenure.cli;
+
+import io.tenure.cli.file.Size;
+import io.tenure.cli.file.Units;
+import io.tenure.core.rpc.Refusal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code tenure} command. */
+@Command(
+    name = "tenure",
+    description = "Gives each object in a group of clusters at most one owner.",
+    footer = "%nExit status: 0 done, 1 refused or a check failed, 2 bad usage or input.")
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  public static void main(String[] args) {
+    System.exit(commandLine(args).execute(args));
+  }
+
+  /** The parser for these arguments. Tests give it their own streams before they execute it. */
+  public static CommandLine commandLine(String... args) {
+    var root = new CommandLine(new Main());
+    subcommandsFor(args).forEach(type -> root.addSubcommand(type));
+    return root.registerConverter(Duration.class, converter(Units::duration))
+        .registerConverter(Size.class, converter(Size::parse))
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((failure, _) -> badUsage(failure))
+        .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
+  }
+
+  /** Modelling a command takes milliseconds, so only the one that is named is modelled. */
+  private static List<? extends Class<?>> subcommandsFor(String[] args) {
+    var all =
+        ServiceLoader.load(Subcommand.class).stream()
+            .map(ServiceLoader.Provider::type)
+            .sorted(Comparator.comparing(Main::nameOf))
+            .toList();
+    var named = all.stream().filter(t -> args.length > 0 && nameOf(t).equals(args[0])).toList();
+    return named.isEmpty() ? all : named;
+  }
+
+  private static String nameOf(Class<?> type) {
+    return type.getAnnotation(Command.class).name();
+  }
+
+  private static <T> ITypeConverter<T> converter(Function<String, T> parse) {
+    return text -> {
+      try {
+        return parse.apply(text);
+      } catch (IllegalArgumentException bad) {
+        throw new TypeConversionException(bad.getMessage());
+      }
+    };
+  }
+
+  private static int badUsage(ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    command.getErr().println("tenure: " + failure.getMessage());
+    UnmatchedArgumentException.printSuggestions(failure, command.getErr());
+    if (command.getSubcommands().isEmpty()) {
+      command.getErr().println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    } else {
+      command.usage(command.getErr());
+    }
+    return CommandFailure.BAD_INPUT;
+  }
+
+  private static int report(Exception thrown, CommandLine command) throws Exception {
+    CommandFailure failure =
+        switch (thrown) {
+          case CommandFailure known -> known;
+          case Refusal refusal -> CommandFailure.of(refusal.code(), refusal.reason());
+          case UncheckedIOException io -> CommandFailure.refused(String.valueOf(io.getCause()));
+          case IOException io -> CommandFailure.refused(io.toString());
+          default -> throw thrown;
+        };
+    command.getErr().println("tenure: " + Output.printable(String.valueOf(failure.getMessage())));
+    return failure.status();
+  }
+}

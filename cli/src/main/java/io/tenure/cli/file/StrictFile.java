@@ -1,0 +1,143 @@
+package io.tenure.cli.file;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.host.json.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.cfg.MapperBuilder;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/**
+ * Reads a YAML or JSON file into a record, by the strict rules of {@link Json}. The key of a
+ * component {@code hostLease} is {@code host-lease}; a {@link Duration} or {@link Size} needs its
+ * unit. Every fault is reported with the file, the line and the cause.
+ */
+public final class StrictFile {
+  private static final int MAX_BYTES = 3 << 20;
+
+  private StrictFile() {}
+
+  public static <T> T read(Path file, Class<T> type) {
+    byte[] text = text(file).getBytes(StandardCharsets.UTF_8);
+    try {
+      return Json.bind(mapperFor(file), text, type);
+    } catch (JacksonException first) {
+      JacksonException bad = misspeltKeyOr(first, file, text, type);
+      List<?> path =
+          bad.getPath().stream()
+              .map(at -> at.getPropertyName() != null ? at.getPropertyName() : "" + at.getIndex())
+              .toList();
+      int line = bad.getLocation() == null ? 1 : Math.max(1, bad.getLocation().getLineNr());
+      throw failure(file, path.isEmpty() ? line : lineOf(file, path), Json.explain(bad));
+    }
+  }
+
+  /** A fault found after reading, placed at the keys and list indexes that lead to it. */
+  public static CommandFailure fault(Path file, String cause, Object... path) {
+    return failure(file, lineOf(file, List.of(path)), cause);
+  }
+
+  /** Any text file, without its byte-order mark and with Unix line ends. */
+  public static String text(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      byte[] bytes = in.readNBytes(MAX_BYTES + 1);
+      if (bytes.length > MAX_BYTES) {
+        throw CommandFailure.badInput(file + " is larger than the limit of 3 MiB");
+      }
+      boolean utf16 = bytes.length > 1 && (bytes[0] & 0xfe) == 0xfe && (bytes[1] & 0xfe) == 0xfe;
+      String text = new String(bytes, utf16 ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8);
+      return (text.startsWith("\uFEFF") ? text.substring(1) : text).replace("\r\n", "\n");
+    } catch (NoSuchFileException missing) {
+      throw CommandFailure.badInput(file + ": no such file");
+    } catch (IOException unreadable) {
+      throw CommandFailure.badInput(file + " cannot be read: " + unreadable);
+    }
+  }
+
+  /** A key that seems to be missing is usually misspelt, and that is the fault to report. */
+  private static JacksonException misspeltKeyOr(
+      JacksonException first, Path file, byte[] text, Class<?> type) {
+    var nothingRequired = new JacksonAnnotationIntrospector();
+    try {
+      mapperFor(file)
+          .rebuild()
+          .annotationIntrospector(nothingRequired)
+          .build()
+          .readValue(text, type);
+      return first;
+    } catch (JacksonException other) {
+      return other instanceof UnrecognizedPropertyException ? other : first;
+    }
+  }
+
+  private static CommandFailure failure(Path file, int line, String cause) {
+    return CommandFailure.badInput(file + ":" + line + ": " + cause);
+  }
+
+  /** The line of the longest start of the path that the file has, or of a fault of syntax. */
+  private static int lineOf(Path file, List<?> path) {
+    JsonPointer pointer = JsonPointer.empty();
+    for (Object step : path) {
+      pointer = pointer.appendProperty(step.toString());
+    }
+    String wanted = pointer + "/";
+    int line = 1;
+    int longest = 0;
+    try (JsonParser tokens = mapperFor(file).createParser(text(file))) {
+      while (tokens.nextToken() != null) {
+        String here = tokens.streamReadContext().pathAsPointer() + "/";
+        if (here.length() > longest && wanted.startsWith(here)) {
+          longest = here.length();
+          line = tokens.currentTokenLocation().getLineNr();
+        }
+      }
+    } catch (JacksonException syntax) {
+      return syntax.getLocation() == null ? line : Math.max(1, syntax.getLocation().getLineNr());
+    }
+    return line;
+  }
+
+  private static ObjectMapper mapperFor(Path file) {
+    return file.toString().endsWith(".json")
+        ? build(JsonMapper.builder())
+        : build(YAMLMapper.builder(new YAMLAnchorReplayingFactory()));
+  }
+
+  private static <M extends ObjectMapper, B extends MapperBuilder<M, B>> M build(B builder) {
+    return Json.strict(builder)
+        .propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
+        .addModule(
+            new SimpleModule()
+                .addDeserializer(Duration.class, scalar(Units::duration))
+                .addDeserializer(Size.class, scalar(Size::parse)))
+        .build();
+  }
+
+  private static <T> ValueDeserializer<T> scalar(Function<String, T> parse) {
+    return new ValueDeserializer<>() {
+      @Override
+      public T deserialize(JsonParser parser, DeserializationContext context) {
+        return parse.apply(parser.getString());
+      }
+    };
+  }
+}

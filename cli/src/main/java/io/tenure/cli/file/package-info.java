@@ -1,0 +1,2 @@
+/** Reads the YAML and JSON files that users write, and the units in them. */
+package io.tenure.cli.file;

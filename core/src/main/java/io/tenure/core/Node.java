@@ -1,0 +1,4 @@
+package io.tenure.core;
+
+/** One host's core: every protocol, wired together. */
+public final class Node {}

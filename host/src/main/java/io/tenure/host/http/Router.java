@@ -1,0 +1,97 @@
+package io.tenure.host.http;
+
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.host.json.Json;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Finds the handler for a method and a path such as {@code /v1/objects/{class}/{id}}. Handlers run
+ * on the core's thread. A value is answered as JSON ({@code Done} as an empty object, {@link
+ * Content} as it is), and a refusal, thrown or returned, as a {@link Problem}.
+ */
+public final class Router {
+  private static final byte[] NO_FIELDS = {'{', '}'};
+
+  record Route(
+      String method, List<String> pattern, Role role, BiFunction<Call, byte[], Async<?>> handler) {}
+
+  record Match(Route route, Map<String, String> parts) {}
+
+  private final List<Route> routes = new ArrayList<>();
+
+  public void get(String path, Role role, Function<Call, Async<?>> handler) {
+    add("GET", path, role, (call, body) -> handler.apply(call));
+  }
+
+  public void delete(String path, Role role, Function<Call, Async<?>> handler) {
+    add("DELETE", path, role, (call, body) -> handler.apply(call));
+  }
+
+  /** A POST that needs no body. */
+  public void post(String path, Role role, Function<Call, Async<?>> handler) {
+    add("POST", path, role, (call, body) -> handler.apply(call));
+  }
+
+  /** A POST whose body is a record, read by the strict rules of {@link Json}. */
+  public <B> void post(
+      String path, Role role, Class<B> bodyType, BiFunction<Call, B, Async<?>> handler) {
+    add("POST", path, role, (call, body) -> handler.apply(call, parse(body, bodyType)));
+  }
+
+  List<Match> matching(List<String> segments) {
+    var matches = new ArrayList<Match>(1);
+    for (Route route : routes) {
+      Map<String, String> parts = bind(route.pattern(), segments);
+      if (parts != null) {
+        matches.add(new Match(route, parts));
+      }
+    }
+    return matches;
+  }
+
+  static List<String> segments(String path) {
+    return List.of(path.split("/", -1));
+  }
+
+  private void add(
+      String method, String path, Role role, BiFunction<Call, byte[], Async<?>> handler) {
+    List<String> pattern = segments(path);
+    if (routes.stream().anyMatch(r -> r.method().equals(method) && r.pattern().equals(pattern))) {
+      throw new IllegalStateException("two handlers for " + method + " " + path);
+    }
+    routes.add(new Route(method, pattern, role, handler));
+  }
+
+  private static @Nullable Map<String, String> bind(List<String> pattern, List<String> segments) {
+    if (pattern.size() != segments.size()) {
+      return null;
+    }
+    var parts = new HashMap<String, String>();
+    for (int i = 0; i < pattern.size(); i++) {
+      String expected = pattern.get(i);
+      if (expected.startsWith("{")) {
+        parts.put(expected.substring(1, expected.length() - 1), segments.get(i));
+      } else if (!expected.equals(segments.get(i))) {
+        return null;
+      }
+    }
+    return parts;
+  }
+
+  private static <B> B parse(byte[] body, Class<B> type) {
+    try {
+      return Json.bind(Json.STRICT, body.length == 0 ? NO_FIELDS : body, type);
+    } catch (JacksonException bad) {
+      throw new Refusal(ErrorCode.INVALID, "in the body: " + Json.explain(bad));
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.tenure.host.json;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tenure.core.rpc.Refusal;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.cfg.MapperBuilder;
+import tools.jackson.databind.exc.InvalidNullException;
+import tools.jackson.databind.exc.MismatchedInputException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Input is read strictly: unknown and repeated keys are refused, and a record's component is
+ * required unless it is {@code @Nullable} or a {@code boolean}. A record's constructor may refuse a
+ * value by throwing {@link IllegalArgumentException}. Output leaves nulls out.
+ */
+public final class Json {
+  public static final JsonMapper STRICT = strict(JsonMapper.builder()).build();
+
+  /** For a host's answers, to which a later release may add keys. */
+  public static final JsonMapper TOLERANT =
+      JsonMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .changeDefaultPropertyInclusion(
+              inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
+          .build();
+
+  private Json() {}
+
+  public static <M extends ObjectMapper, B extends MapperBuilder<M, B>> B strict(B builder) {
+    return builder
+        .annotationIntrospector(new RequiredComponents())
+        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+        .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+        .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+        .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .withCoercionConfig(
+            byte[].class,
+            bytes -> bytes.setCoercion(CoercionInputShape.Array, CoercionAction.Fail));
+  }
+
+  public static <T> T bind(ObjectMapper mapper, byte[] input, Class<T> type) {
+    T value = mapper.readValue(input, type);
+    if (value == null) {
+      throw MismatchedInputException.from(null, type, "null");
+    }
+    return value;
+  }
+
+  public static byte[] write(Object value) {
+    return TOLERANT.writeValueAsBytes(value);
+  }
+
+  /** What is wrong and under which key, in words that name no Java type. */
+  public static String explain(JacksonException failure) {
+    String where =
+        failure.getPath().stream()
+            .map(at -> at.getPropertyName() != null ? at.getPropertyName() : "" + at.getIndex())
+            .collect(joining("."));
+    return (where.isEmpty() ? "" : where + ": ") + cause(failure);
+  }
+
+  private static String cause(JacksonException failure) {
+    if (failure.getCause() instanceof IllegalArgumentException
+        || failure.getCause() instanceof Refusal) {
+      return String.valueOf(failure.getCause().getMessage());
+    }
+    return switch (failure) {
+      case UnrecognizedPropertyException unknown ->
+          "unknown key; the keys here are "
+              + unknown.getKnownPropertyIds().stream()
+                  .map(String::valueOf)
+                  .sorted()
+                  .collect(joining(", "));
+      case InvalidNullException _ -> "a value is required";
+      case MismatchedInputException mismatch when mismatch.getTargetType() != null ->
+          "expected " + describe(mismatch.getTargetType());
+      default -> firstWords(failure.getOriginalMessage());
+    };
+  }
+
+  private static String describe(Class<?> type) {
+    if (type.isEnum()) {
+      return Arrays.stream(type.getEnumConstants())
+          .map(constant -> constant.toString().toLowerCase(Locale.ROOT))
+          .collect(joining(", ", "one of ", ""));
+    }
+    if (Collection.class.isAssignableFrom(type)) {
+      return "a list";
+    }
+    if (type.isRecord() || Map.class.isAssignableFrom(type)) {
+      return "one set of keys and values";
+    }
+    return switch (type.getSimpleName()) {
+      case "int", "Integer", "long", "Long", "BigInteger" -> "a whole number";
+      case "double", "Double" -> "a number";
+      case "boolean", "Boolean" -> "true or false";
+      case "byte[]" -> "base64 text";
+      default -> "text";
+    };
+  }
+
+  /** The parsers quote the input and their own settings after the sentence that matters. */
+  private static String firstWords(@Nullable String message) {
+    return String.valueOf(message)
+        .lines()
+        .filter(line -> !line.isBlank() && !line.startsWith(" "))
+        .map(line -> line.replaceFirst(" ?\\((for|start marker|enable|consider) .*", ""))
+        .collect(joining(": "));
+  }
+}
