@@ -1,0 +1,191 @@
+package io.tenure.sim.world;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A computer with a disk, which runs one program and can be made to fail. Each start calls the
+ * program afresh, with new ports and a new incarnation.
+ *
+ * @param <T> what the program builds
+ */
+public final class Machine<T> {
+  private final World world;
+  private final int id;
+  private final String cluster;
+  private final String name;
+  private final Function<Ports, T> program;
+  private final SimDisk disk;
+  private Address address;
+  private @Nullable SimProcess process;
+  private @Nullable T built;
+  private boolean powered = true;
+  private long wallErrorMillis;
+
+  /** The connections that this machine has opened, by their far end. */
+  final Map<Machine<?>, SimNetwork.Link> links = new LinkedHashMap<>();
+
+  /** The connections opened to this machine, by their near end. */
+  final Map<Machine<?>, SimNetwork.Link> callers = new LinkedHashMap<>();
+
+  Machine(
+      World world,
+      int id,
+      String cluster,
+      String name,
+      Address address,
+      Function<Ports, T> program) {
+    this.world = world;
+    this.id = id;
+    this.cluster = cluster;
+    this.name = name;
+    this.address = address;
+    this.program = program;
+    disk = new SimDisk(world);
+  }
+
+  public String cluster() {
+    return cluster;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Address address() {
+    return address;
+  }
+
+  public SimDisk disk() {
+    return disk;
+  }
+
+  /** Whether there is a process, paused or not. */
+  public boolean running() {
+    return process != null;
+  }
+
+  public boolean paused() {
+    return process != null && process.paused();
+  }
+
+  /** What the running process built. */
+  public T get() {
+    if (built == null) {
+      throw new IllegalStateException(this + " is not running");
+    }
+    return built;
+  }
+
+  /** Does nothing if it is running. */
+  public Machine<T> start() {
+    if (process == null) {
+      world.trace().note("start " + this);
+      world.network().plugIn(this);
+      if (!powered) {
+        powered = true;
+        world.network().resetConnections(this);
+      }
+      var started = new SimProcess(world, this);
+      process = started;
+      world.within(started, () -> built = program.apply(started.ports()));
+    }
+    return this;
+  }
+
+  /** Ends the process at once. Its peers see their connections reset. */
+  public void kill() {
+    if (stop("kill ")) {
+      world.network().resetConnections(this);
+    }
+  }
+
+  /** Ends the process, and its peers hear nothing until the machine is started again. */
+  public void powerOff() {
+    stop("power off ");
+    powered = false;
+  }
+
+  public void restart() {
+    kill();
+    start();
+  }
+
+  /** Freezes the process. Its clock runs on, and its input waits. */
+  public void pause() {
+    if (process != null) {
+      world.trace().note("pause " + this);
+      process.pause();
+    }
+  }
+
+  public void resume() {
+    if (process != null && process.paused()) {
+      world.trace().note("resume " + this);
+      process.resume();
+    }
+  }
+
+  /** Runs a task on the process's thread: now, when its pause ends, or never if it is down. */
+  public void submit(Runnable task) {
+    if (process != null) {
+      process.deliver(task);
+    }
+  }
+
+  public void stepWallClock(Duration step) {
+    wallErrorMillis += step.toMillis();
+  }
+
+  /** The address that the next process will have. */
+  public void moveTo(Address next) {
+    kill();
+    world.network().unplug(this);
+    address = next;
+  }
+
+  /** Another machine with this one's name and a copy of its disk, not yet started. */
+  public Machine<T> cloneAt(Address other) {
+    Machine<T> twin = world.machine(cluster, name, other, program);
+    twin.disk.restore(disk.snapshot());
+    return twin;
+  }
+
+  @Override
+  public String toString() {
+    return cluster + "/" + name;
+  }
+
+  int id() {
+    return id;
+  }
+
+  boolean powered() {
+    return powered;
+  }
+
+  long wallErrorMillis() {
+    return wallErrorMillis;
+  }
+
+  @Nullable SimProcess process() {
+    return process;
+  }
+
+  private boolean stop(String how) {
+    if (process == null) {
+      return false;
+    }
+    world.trace().note(how + this);
+    process.end();
+    process = null;
+    built = null;
+    disk.crash();
+    return true;
+  }
+}

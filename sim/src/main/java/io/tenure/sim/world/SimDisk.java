@@ -1,0 +1,296 @@
+package io.tenure.sim.world;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.port.Disk;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A machine's disk. It holds what has synced; a crash decides the fate of the rest. */
+public final class SimDisk {
+  /** The usual time to sync. Each write takes from half of it to twice. */
+  public static final Duration USUAL_LATENCY = Duration.ofNanos(400_000);
+
+  private static final int SECTOR = 512;
+  private static final long DELETE_SYNCS_NANOS = 5_000_000_000L;
+
+  /** The synced contents at one moment. */
+  public static final class Snapshot {
+    private final Map<String, ByteString> small = new TreeMap<>();
+    private final Map<String, Pages> large = new TreeMap<>();
+
+    private Snapshot copy() {
+      var copy = new Snapshot();
+      copy.small.putAll(small);
+      large.forEach((name, pages) -> copy.large.put(name, pages.copy()));
+      return copy;
+    }
+  }
+
+  /** A change that has yet to sync. */
+  private interface Unsynced {
+    void crash();
+  }
+
+  private final World world;
+  private final SplittableRandom random;
+  private final Set<Unsynced> unsynced = new LinkedHashSet<>();
+  private Snapshot files = new Snapshot();
+  private long latencyNanos = USUAL_LATENCY.toNanos();
+  private long capacityBytes = 1L << 40;
+  private long foreignBytes;
+
+  SimDisk(World world) {
+    this.world = world;
+    random = world.splitRandom();
+  }
+
+  /** For writes from now on. */
+  public void latency(Duration usual) {
+    latencyNanos = usual.toNanos();
+  }
+
+  /** 1 TiB unless set. */
+  public void capacity(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  /** Something else fills the disk until this much is left. A write past that stops the process. */
+  public void fillUntilFree(long bytes) {
+    foreignBytes = Math.max(0, capacityBytes - usedBytes() - bytes);
+  }
+
+  public void unfill() {
+    foreignBytes = 0;
+  }
+
+  public long usedBytes() {
+    long used = 0;
+    for (ByteString contents : files.small.values()) {
+      used += contents.size();
+    }
+    for (Pages pages : files.large.values()) {
+      used += pages.size();
+    }
+    return used;
+  }
+
+  public long freeBytes() {
+    return Math.max(0, capacityBytes - foreignBytes - usedBytes());
+  }
+
+  public Snapshot snapshot() {
+    return files.copy();
+  }
+
+  /** Rolls the disk back, or makes it a copy of another. The machine must be down. */
+  public void restore(Snapshot snapshot) {
+    files = snapshot.copy();
+  }
+
+  /** The machine must be down. */
+  public void wipe() {
+    files = new Snapshot();
+  }
+
+  /** The names of all files, sorted. */
+  public List<String> list() {
+    var names = new TreeSet<>(files.small.keySet());
+    names.addAll(files.large.keySet());
+    return List.copyOf(names);
+  }
+
+  /** What has synced of a file; empty if it is absent. */
+  public ByteString contents(String name) {
+    Pages pages = files.large.get(name);
+    if (pages == null) {
+      return files.small.getOrDefault(name, ByteString.EMPTY);
+    }
+    var bytes = ByteBuffer.allocate(Math.toIntExact(pages.size()));
+    pages.read(0, bytes);
+    return ByteString.copyFrom(bytes.flip());
+  }
+
+  /** Flips a bit of a file, so that a small one fails its checksum. False if it holds no data. */
+  public boolean corrupt(String name) {
+    Pages pages = files.large.get(name);
+    return pages == null ? files.small.remove(name) != null : pages.corrupt(random);
+  }
+
+  /** Flips the lowest bit of one byte of a large file. */
+  public void corrupt(String name, long offset) {
+    var one = ByteBuffer.allocate(1);
+    Pages pages = files.large.computeIfAbsent(name, absent -> new Pages());
+    pages.read(offset, one);
+    pages.write(offset, one.put(0, (byte) (one.get(0) ^ 1)).clear());
+  }
+
+  Disk mount(SimProcess process) {
+    return new Mount(process);
+  }
+
+  void crash() {
+    unsynced.forEach(Unsynced::crash);
+    unsynced.clear();
+  }
+
+  /** Keeps nothing, everything, a prefix, or any of the sectors. */
+  private void tear(Pages pages, long offset, ByteBuffer data) {
+    int length = data.remaining();
+    switch (random.nextInt(4)) {
+      case 0 -> world.count("sim_write_dropped");
+      case 1 -> pages.write(offset, data);
+      case 2 -> {
+        world.count("sim_write_torn");
+        pages.write(offset, data.slice(data.position(), random.nextInt(length + 1)));
+      }
+      default -> {
+        world.count("sim_write_torn");
+        for (int done = 0; done < length; ) {
+          int part = (int) Math.min(SECTOR - (offset + done) % SECTOR, length - done);
+          if (random.nextBoolean()) {
+            pages.write(offset + done, data.slice(data.position() + done, part));
+          }
+          done += part;
+        }
+      }
+    }
+  }
+
+  /** The disk as one process has it. */
+  private final class Mount implements Disk {
+    private final SimProcess process;
+    private final Map<String, Long> busyUntil = new HashMap<>();
+    private final Map<String, Unsynced> deletions = new HashMap<>();
+
+    Mount(SimProcess process) {
+      this.process = process;
+    }
+
+    @Override
+    public @Nullable ByteString load(String name) {
+      return files.small.get(name);
+    }
+
+    @Override
+    public void save(String name, ByteString contents, Runnable synced) {
+      Runnable apply =
+          () -> {
+            unsynced.remove(deletions.remove(name));
+            files.small.put(name, contents);
+          };
+      Unsynced either =
+          () -> {
+            if (random.nextBoolean()) {
+              files.small.put(name, contents);
+            }
+          };
+      begin(name, contents.size(), either, apply, synced);
+    }
+
+    @Override
+    public File open(String name) {
+      unsynced.remove(deletions.remove(name));
+      Pages pages = files.large.computeIfAbsent(name, absent -> new Pages());
+      return new File() {
+        @Override
+        public long size() {
+          return pages.size();
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer into) {
+          pages.read(offset, into);
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer data, Runnable synced) {
+          // Not copied, so a caller that reuses the buffer too early spoils its own file.
+          ByteBuffer view = data.duplicate();
+          begin(
+              name,
+              offset + view.remaining() - pages.size(),
+              () -> tear(pages, offset, view),
+              () -> pages.write(offset, view),
+              synced);
+        }
+      };
+    }
+
+    @Override
+    public List<String> list() {
+      return new ArrayList<>(SimDisk.this.list());
+    }
+
+    @Override
+    public void delete(String name) {
+      if (!process.alive()) {
+        return;
+      }
+      ByteString small = files.small.remove(name);
+      Pages large = files.large.remove(name);
+      Unsynced deletion =
+          () -> {
+            boolean undone = random.nextBoolean();
+            if (undone && small != null) {
+              files.small.putIfAbsent(name, small);
+            } else if (undone && large != null) {
+              files.large.putIfAbsent(name, large);
+            }
+          };
+      unsynced.add(deletion);
+      deletions.put(name, deletion);
+      world.schedule(
+          DELETE_SYNCS_NANOS,
+          null,
+          () -> {
+            unsynced.remove(deletion);
+            deletions.remove(name, deletion);
+          });
+    }
+
+    @Override
+    public long freeBytes() {
+      return SimDisk.this.freeBytes();
+    }
+
+    @Override
+    public long capacityBytes() {
+      return capacityBytes;
+    }
+
+    private void begin(String name, long growth, Unsynced write, Runnable apply, Runnable synced) {
+      if (!process.alive()) {
+        return;
+      }
+      unsynced.add(write);
+      long took = latencyNanos / 2 + random.nextLong(latencyNanos * 3 / 2 + 1);
+      long done = busyUntil.merge(name, world.nowNanos() + took, Math::max);
+      world.schedule(
+          done - world.nowNanos(),
+          null,
+          () -> {
+            if (!process.alive()) {
+              return;
+            }
+            unsynced.remove(write);
+            if (growth > 0 && growth > freeBytes()) {
+              world.count("sim_disk_overflowed");
+              process.machine().kill();
+            } else {
+              apply.run();
+              process.deliver(synced);
+            }
+          });
+    }
+  }
+}

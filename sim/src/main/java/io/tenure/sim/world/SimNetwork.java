@@ -1,0 +1,257 @@
+package io.tenure.sim.world;
+
+import com.google.protobuf.Message;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Network;
+import io.tenure.core.port.Packet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+
+/**
+ * Carries packets as objects. Left alone it behaves like healthy connections: nothing is lost, and
+ * each pair's packets stay in order.
+ */
+public final class SimNetwork {
+  private static final long LOCAL_ROUND_TRIP_NANOS = 500_000;
+  private static final long WIDE_ROUND_TRIP_NANOS = 80_000_000;
+  private static final long MAX_DETOUR_NANOS = 2_000_000_000L;
+
+  /** A packet on its way, as a filter sees it. */
+  public record Flight(Machine<?> from, Machine<?> to, Message body) {}
+
+  /** A fault that lasts until it is healed. */
+  public interface Fault {
+    void heal();
+  }
+
+  private record Cut(Set<Machine<?>> from, Set<Machine<?>> to) {}
+
+  /** One direction between two machines. */
+  static final class Link {
+    private final long oneWayNanos;
+    private long lastArrival;
+
+    private Link(long oneWayNanos) {
+      this.oneWayNanos = oneWayNanos;
+    }
+  }
+
+  private final World world;
+  private final SplittableRandom random;
+  private final Map<Address, Machine<?>> machines = new HashMap<>();
+  private final Map<List<String>, Long> roundTrips = new HashMap<>();
+  private final Map<Class<?>, Integer> typeIds = new HashMap<>();
+  private final List<Cut> cuts = new ArrayList<>();
+  private final List<Predicate<Flight>> filters = new ArrayList<>();
+  private double loss;
+  private double duplication;
+  private double reordering;
+  private long sent;
+
+  SimNetwork(World world, SplittableRandom random) {
+    this.world = world;
+    this.random = random;
+  }
+
+  /** Set before the two talk. The defaults are 0.5 ms inside a cluster and 80 ms between two. */
+  public void roundTrip(String cluster, String other, Duration time) {
+    roundTrips.put(List.of(cluster, other), time.toNanos());
+    roundTrips.put(List.of(other, cluster), time.toNanos());
+  }
+
+  public void loss(double probability) {
+    loss = probability;
+  }
+
+  public void duplication(double probability) {
+    duplication = probability;
+  }
+
+  /** The chance that a packet is held back, for up to 2 s, while later ones pass it. */
+  public void reordering(double probability) {
+    reordering = probability;
+  }
+
+  /** Silently loses what the first machines send to the second. */
+  public Fault cutOneWay(
+      Collection<? extends Machine<?>> from, Collection<? extends Machine<?>> to) {
+    var cut = new Cut(Set.copyOf(from), Set.copyOf(to));
+    world.trace().note("cut " + from + " -> " + to);
+    String healed = "heal " + from + " -> " + to;
+    cuts.add(cut);
+    return () -> {
+      world.trace().note(healed);
+      cuts.remove(cut);
+    };
+  }
+
+  public Fault cut(Collection<? extends Machine<?>> side, Collection<? extends Machine<?>> other) {
+    Fault there = cutOneWay(side, other);
+    Fault back = cutOneWay(other, side);
+    return () -> {
+      there.heal();
+      back.heal();
+    };
+  }
+
+  /** Loses each packet that the filter matches. One that matches nothing can just watch. */
+  public Fault drop(Predicate<Flight> filter) {
+    filters.add(filter);
+    return () -> filters.remove(filter);
+  }
+
+  /** Ends every cut, filter, loss, duplication and reordering. */
+  public void heal() {
+    world.trace().note("heal the network");
+    cuts.clear();
+    filters.clear();
+    loss = 0;
+    duplication = 0;
+    reordering = 0;
+  }
+
+  /** Packets sent so far. */
+  public long sent() {
+    return sent;
+  }
+
+  /**
+   * Carries one frame of a stream, such as a client's connection: in order, at most once, and lost
+   * only to a cut.
+   */
+  public void stream(Machine<?> from, Machine<?> to, Runnable arrival, Runnable lost) {
+    world.schedule(inOrder(link(from, to)), null, () -> (isCut(from, to) ? lost : arrival).run());
+  }
+
+  void plugIn(Machine<?> machine) {
+    machines.put(machine.address(), machine);
+  }
+
+  void unplug(Machine<?> machine) {
+    machines.remove(machine.address(), machine);
+  }
+
+  void send(SimProcess sender, Address address, Packet packet) {
+    sent++;
+    Machine<?> from = sender.machine();
+    Machine<?> to = machines.get(address);
+    if (to == null) {
+      world.schedule(LOCAL_ROUND_TRIP_NANOS, sender, () -> disconnect(sender, address));
+      return;
+    }
+    if (happens(loss) || filtered(from, to, packet)) {
+      return;
+    }
+    Link link = link(from, to);
+    Runnable arrival = () -> arrive(sender, to, address, packet);
+    world.schedule(happens(reordering) ? detour(link) : inOrder(link), null, arrival);
+    if (happens(duplication)) {
+      world.schedule(detour(link), null, arrival);
+    }
+  }
+
+  /** Tells everyone with a connection to the machine that it is gone. */
+  void resetConnections(Machine<?> gone) {
+    for (Machine<?> caller : gone.callers.keySet()) {
+      SimProcess process = caller.process();
+      if (process != null) {
+        refuse(gone, gone.address(), process);
+      }
+      caller.links.remove(gone);
+    }
+    gone.callers.clear();
+  }
+
+  private void arrive(SimProcess sender, Machine<?> to, Address address, Packet packet) {
+    if (isCut(sender.machine(), to) || !to.powered()) {
+      return;
+    }
+    SimProcess process = to.process();
+    if (process == null) {
+      refuse(to, address, sender);
+      return;
+    }
+    Network.Receiver receiver = process.receiver();
+    if (receiver != null && receiver.parser(typeId(packet.body())) != null) {
+      process.deliver(
+          () -> {
+            world.trace().packet(sender.self(), packet);
+            receiver.receive(sender.self(), packet);
+          });
+    }
+  }
+
+  private void refuse(Machine<?> gone, Address address, SimProcess caller) {
+    if (!isCut(gone, caller.machine())) {
+      long delay = inOrder(link(gone, caller.machine()));
+      world.schedule(delay, caller, () -> disconnect(caller, address));
+    }
+  }
+
+  private static void disconnect(SimProcess caller, Address address) {
+    Network.Receiver receiver = caller.receiver();
+    if (receiver != null) {
+      receiver.disconnected(address);
+    }
+  }
+
+  private int typeId(Message body) {
+    Integer id = typeIds.get(body.getClass());
+    if (id == null) {
+      id = Network.typeId(body);
+      typeIds.put(body.getClass(), id);
+    }
+    return id;
+  }
+
+  private Link link(Machine<?> from, Machine<?> to) {
+    Link link = from.links.get(to);
+    if (link == null) {
+      long usual =
+          from.cluster().equals(to.cluster()) ? LOCAL_ROUND_TRIP_NANOS : WIDE_ROUND_TRIP_NANOS;
+      link = new Link(roundTrips.getOrDefault(List.of(from.cluster(), to.cluster()), usual) / 2);
+      from.links.put(to, link);
+      to.callers.put(from, link);
+    }
+    return link;
+  }
+
+  private long inOrder(Link link) {
+    long jitter = random.nextLong(link.oneWayNanos / 50 + 50_000);
+    link.lastArrival = Math.max(link.lastArrival, world.nowNanos() + link.oneWayNanos + jitter);
+    return link.lastArrival - world.nowNanos();
+  }
+
+  /** Most detours are short, and a few outlast the usual timeouts. */
+  private long detour(Link link) {
+    return link.oneWayNanos + random.nextLong(MAX_DETOUR_NANOS >> random.nextInt(12));
+  }
+
+  private boolean happens(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  private boolean isCut(Machine<?> from, Machine<?> to) {
+    for (Cut cut : cuts) {
+      if (cut.from().contains(from) && cut.to().contains(to)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean filtered(Machine<?> from, Machine<?> to, Packet packet) {
+    if (filters.isEmpty()) {
+      return false;
+    }
+    var flight = new Flight(from, to, packet.body());
+    return List.copyOf(filters).stream().anyMatch(filter -> filter.test(flight));
+  }
+}

@@ -1,0 +1,178 @@
+package io.tenure.sim.world;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Network;
+import io.tenure.core.port.Packet;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a machine's program: its clock, its thread and its end of the network. */
+final class SimProcess implements Scheduler, Network {
+  private static final long WALL_AT_START_MILLIS = 1_800_000_000_000L;
+  private static final long BUSY_NANOS = 20_000;
+  private static final int MAX_TASKS_AT_ONE_INSTANT = 4096;
+
+  private final World world;
+  private final Machine<?> machine;
+  private final Peer self;
+  private final SplittableRandom random;
+  private final double clockRate;
+
+  /** Like a real monotonic clock's, the origin is arbitrary and readings may be negative. */
+  private final long clockOrigin;
+
+  private final ArrayDeque<Runnable> soon = new ArrayDeque<>();
+  private final List<EventQueue.Event> backlog = new ArrayList<>();
+  private final Runnable drain = this::drain;
+  private @Nullable Receiver receiver;
+  private boolean willDrain;
+  private boolean paused;
+  private boolean alive = true;
+
+  SimProcess(World world, Machine<?> machine) {
+    this.world = world;
+    this.machine = machine;
+    random = world.splitRandom();
+    self = new Peer(machine.cluster(), machine.name(), random.nextLong(), machine.address());
+    clockRate = world.pickClockRate();
+    clockOrigin = random.nextLong(-1L << 50, 1L << 50);
+  }
+
+  Ports ports() {
+    return new Ports(self, this, this, machine.disk().mount(this), random.split(), world::count);
+  }
+
+  Peer self() {
+    return self;
+  }
+
+  Machine<?> machine() {
+    return machine;
+  }
+
+  @Nullable Receiver receiver() {
+    return receiver;
+  }
+
+  boolean alive() {
+    return alive;
+  }
+
+  boolean paused() {
+    return paused;
+  }
+
+  void end() {
+    alive = false;
+    soon.clear();
+    backlog.clear();
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    world.schedule(0, this, () -> {});
+  }
+
+  void handle(EventQueue.Event event) {
+    if (paused && alive) {
+      backlog.add(event);
+    } else if (alive) {
+      if (!backlog.isEmpty()) {
+        var missed = List.copyOf(backlog);
+        backlog.clear();
+        missed.forEach(this::handle);
+      }
+      if (!event.cancelled) {
+        run(event.task);
+      }
+    }
+  }
+
+  /** Input from outside: it is handled now, or when a pause ends. */
+  void deliver(Runnable input) {
+    if (paused || !backlog.isEmpty()) {
+      world.schedule(0, this, input);
+    } else {
+      run(input);
+    }
+  }
+
+  private void run(Runnable task) {
+    if (!alive) {
+      return;
+    }
+    boolean alreadyPlanned = willDrain;
+    willDrain = true;
+    world.within(this, task);
+    if (alreadyPlanned) {
+      return;
+    }
+    if (soon.isEmpty()) {
+      willDrain = false;
+    } else if (random.nextInt(16) == 0) {
+      // A busy host reads more input before it gets to its batched work.
+      world.schedule(BUSY_NANOS, this, drain);
+    } else {
+      world.within(this, drain);
+    }
+  }
+
+  private void drain() {
+    for (int done = 0; done < MAX_TASKS_AT_ONE_INSTANT && !soon.isEmpty(); done++) {
+      soon.remove().run();
+    }
+    willDrain = !soon.isEmpty();
+    if (willDrain) {
+      world.schedule(BUSY_NANOS, this, drain);
+    }
+  }
+
+  @Override
+  public long nowNanos() {
+    return clockOrigin + (long) (world.nowNanos() * clockRate);
+  }
+
+  @Override
+  public long wallMillis() {
+    return WALL_AT_START_MILLIS + world.nowNanos() / 1_000_000 + machine.wallErrorMillis();
+  }
+
+  @Override
+  public Timer after(long delayNanos, Runnable task) {
+    // Rounded up, so that the process's own clock never shows a timer firing early.
+    return world.schedule((long) (delayNanos / clockRate + 3), this, task);
+  }
+
+  @Override
+  public void soon(Runnable task) {
+    if (alive) {
+      soon.add(task);
+      if (!willDrain) {
+        willDrain = true;
+        world.schedule(0, this, drain);
+      }
+    }
+  }
+
+  @Override
+  public void send(Address to, Packet packet) {
+    if (alive) {
+      world.network().send(this, to, packet);
+    }
+  }
+
+  @Override
+  public void listen(Receiver listener) {
+    receiver = listener;
+  }
+}
