@@ -68,6 +68,7 @@ final class Pages {
     return copy;
   }
 
+  @SuppressWarnings("ReferenceEquality") // The shared page stands for "never written".
   private boolean blank(int index) {
     return pages[index] == ZEROS;
   }
