@@ -12,6 +12,10 @@ public interface Controller {
   /**
    * Adds a ledger, before the controller starts. The name is stored, so it never changes.
    *
+   * <p>A command given while this host is {@link #leading} commits in that term or never, so a
+   * deposed leader's decision cannot take effect late. Any other is forwarded, and tried again for
+   * a few seconds. After a refusal the command may still have been committed.
+   *
    * @return commits a command from any host; the result arrives once this host has applied it too
    */
   <C extends Message, R extends Message, S extends Message> Function<C, Async<R>> register(

@@ -20,7 +20,14 @@ public interface Roster {
   /** Sorted by name. */
   List<Host> hosts();
 
+  /** Null for a host that never joined, or that an operator had forgotten. */
   @Nullable Host host(String name);
+
+  /**
+   * Whether an operator declared this host's disk lost for good, so that nothing need wait for it.
+   * That disk is never admitted again; an empty one under the same name ends the loss.
+   */
+  boolean lost(String name);
 
   /** Whether the roster has this very process. A clone of a running host is never admitted. */
   boolean admitted();
