@@ -1,0 +1,111 @@
+package io.tenure.client;
+
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.Mint;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+
+/** A claimant's call under one request number. Notices may overtake its grant, so it keeps them. */
+final class Activation extends Call {
+  private final Slot slot;
+  private final Session session;
+  private final Claimant claimant;
+  private final long number;
+  private long wantedEpoch;
+  private long revokedEpoch;
+  private boolean revoked;
+
+  Activation(Slot slot, Claimant claimant, long number) {
+    super(slot.session(), slot.name(), claimant.deadline());
+    this.slot = slot;
+    this.session = slot.session();
+    this.claimant = claimant;
+    this.number = number;
+  }
+
+  void noteWanted(long epoch) {
+    wantedEpoch = Math.max(wantedEpoch, epoch);
+  }
+
+  void noteRevoked(long epoch) {
+    revokedEpoch = Math.max(revokedEpoch, epoch);
+  }
+
+  @Override
+  Request.Builder request() {
+    if (claimant.mints()) {
+      return Request.newBuilder()
+          .setMint(
+              Mint.newBuilder()
+                  .setClassName(slot.name().className())
+                  .setSession(session.id())
+                  .setRequest(number));
+    }
+    Claim claim = claimant.claim();
+    return Request.newBuilder()
+        .setActivate(
+            plain()
+                .setCreate(claim.create())
+                .setIfOwned(claim.ifOwned())
+                .setWaitMs(claimant.waitLeftMs())
+                .setAcceptLoss(claim.acceptLoss()));
+  }
+
+  @Override
+  boolean needed() {
+    return !revoked && session.valid();
+  }
+
+  @Override
+  Response vet(Response answer) {
+    Grant grant = answer.getGrant();
+    if (grant.getEpoch() <= revokedEpoch) {
+      revoked = true;
+      return Failures.response(ErrorCode.UNKNOWN, "the grant was revoked before it arrived");
+    }
+    if (!session.covers(grant.getNeedsStanding())) {
+      session.keeper().renewNow();
+      return Failures.response(ErrorCode.UNKNOWN, "the grant arrived with no lease to cover it");
+    }
+    return answer;
+  }
+
+  @Override
+  void finish(Response verdict) {
+    if (verdict.hasGrant()) {
+      Grant grant = verdict.getGrant();
+      var holding =
+          new Holding(
+              slot, claimant.wasQueued() ? grant.toBuilder().setContended(true).build() : grant);
+      slot.hold(holding, wantedEpoch == grant.getEpoch());
+      claimant.granted(holding);
+      return;
+    }
+    boolean unknown = Failures.is(verdict, ErrorCode.UNKNOWN);
+    if (unknown) {
+      claimant.noteUnknown();
+    }
+    if (!session.valid()) {
+      claimant.submit();
+      return;
+    }
+    if (unknown) {
+      slot.leave(new Tidying.Undo(slot, plain(), claimant.mints()));
+    } else if (wantedEpoch != 0) {
+      slot.release(wantedEpoch);
+    } else {
+      slot.vacate();
+    }
+    claimant.failed(verdict.getFailure());
+  }
+
+  private Activate.Builder plain() {
+    return Activate.newBuilder()
+        .setClassName(slot.name().className())
+        .setId(slot.name().id())
+        .setSession(session.id())
+        .setRequest(number);
+  }
+}

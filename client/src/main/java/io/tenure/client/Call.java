@@ -1,0 +1,143 @@
+package io.tenure.client;
+
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One request about one object under one session, repeated until there is a verdict. */
+abstract class Call {
+  private static final long FIRST_BACKOFF_NANOS = 20_000_000L;
+  private static final long MAX_BACKOFF_NANOS = 500_000_000L;
+  private static final long ATTEMPT_TIMEOUT_NANOS = 5_000_000_000L;
+
+  private final Session session;
+  private final Context context;
+  private final ObjectName name;
+  private final long deadline;
+  private Consumer<Response> observer = verdict -> {};
+  private Failure last = Failure.getDefaultInstance();
+  private Request.CallCase kind = Request.CallCase.CALL_NOT_SET;
+  private int attempts;
+  private boolean unsure;
+
+  Call(Session session, ObjectName name, long deadline) {
+    this.session = session;
+    this.context = session.context();
+    this.name = name;
+    this.deadline = deadline;
+  }
+
+  abstract Request.Builder request();
+
+  /** The verdict: an answer, a refusal of every attempt, or {@code UNKNOWN}. */
+  abstract void finish(Response verdict);
+
+  /** Whether there is still any point in the call. */
+  boolean needed() {
+    return session.valid();
+  }
+
+  /** May turn an answer that cannot be used into a failure. */
+  Response vet(Response answer) {
+    return answer;
+  }
+
+  /** The latest attempt's failure, which the verdict hides if an earlier one was unknown. */
+  final Failure lastFailure() {
+    return last;
+  }
+
+  /** Starts a call that the application asked for. */
+  final void start() {
+    Observer watching = context.options().observer();
+    if (!watching.equals(Observer.NONE)) {
+      observer = watching.began(request().build());
+    }
+    startUnobserved();
+  }
+
+  final void startUnobserved() {
+    context.budget().noteFirstAttempt();
+    attempt();
+  }
+
+  final void attempt() {
+    Request.Builder request = request();
+    kind = request.getCallCase();
+    // Every third try goes round by another host, in case only the path to the primary is broken.
+    Link link = ++attempts % 3 == 0 ? context.router().another() : context.router().primary(name);
+    long allowed =
+        ATTEMPT_TIMEOUT_NANOS + TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs());
+    link.send(request, Math.min(allowed, deadline - context.now()), this::answered);
+  }
+
+  final boolean worthRepeating(long delayNanos) {
+    return deadline - context.now() > delayNanos && needed();
+  }
+
+  final void giveUp() {
+    if (unsure) {
+      conclude(Failures.response(Failures.afterUnknown(last)));
+    } else if (last.getCode() == ErrorCode.UNKNOWN) {
+      conclude(Failures.response(ErrorCode.UNAVAILABLE, last.getMessage()));
+    } else {
+      conclude(Failures.response(last));
+    }
+  }
+
+  private void answered(Response response) {
+    if (response.getMisrouted()) {
+      context.router().refresh();
+    }
+    Response answer = response.hasFailure() ? response : vet(response);
+    if (!answer.hasFailure()) {
+      conclude(answer);
+      return;
+    }
+    last = answer.getFailure();
+    unsure |= last.getCode() == ErrorCode.UNKNOWN && kind != Request.CallCase.READ;
+    if (last.getCode() == ErrorCode.SESSION_EXPIRED) {
+      session.end();
+    }
+    if (Failures.passing(last)) {
+      backOff();
+    } else {
+      giveUp();
+    }
+  }
+
+  private void backOff() {
+    if (last.getCode() != ErrorCode.OVERLOADED) {
+      context.router().refresh();
+    }
+    long backoff = Math.min(FIRST_BACKOFF_NANOS << Math.min(attempts - 1, 8), MAX_BACKOFF_NANOS);
+    long asked = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(last.getRetryAfterMs()));
+    long delay = asked + context.jitter(backoff);
+    if (worthRepeating(delay)) {
+      context.ports().after(delay, this::repeat);
+    } else {
+      giveUp();
+    }
+  }
+
+  private void repeat() {
+    if (!worthRepeating(0)) {
+      giveUp();
+    } else if (context.budget().trySpend()) {
+      attempt();
+    } else if (!unsure && (kind == Request.CallCase.ACTIVATE || kind == Request.CallCase.MINT)) {
+      // New work is shed first, so that owners can still save and release.
+      giveUp();
+    } else {
+      context.budget().await(this);
+    }
+  }
+
+  private void conclude(Response verdict) {
+    observer.accept(verdict);
+    finish(verdict);
+  }
+}

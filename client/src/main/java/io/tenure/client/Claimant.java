@@ -1,0 +1,102 @@
+package io.tenure.client;
+
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.IfOwned;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The application's wish to own an object. It outlives a session that ends while it waits. */
+final class Claimant implements Callback<Session> {
+  private final Context context;
+  private final SessionKeeper keeper;
+  private final String className;
+  private final @Nullable String id;
+  private final Claim claim;
+  private final Callback<Holding> callback;
+  private final long waitEnd;
+  private boolean unsure;
+  private boolean queued;
+
+  /** With no id, one is minted. */
+  Claimant(
+      Context context,
+      SessionKeeper keeper,
+      String className,
+      @Nullable String id,
+      Claim claim,
+      Callback<Holding> callback) {
+    this.context = context;
+    this.keeper = keeper;
+    this.className = className;
+    this.id = id;
+    this.claim = claim;
+    this.callback = callback;
+    waitEnd = context.now() + (waits() ? claim.patience().toNanos() : 0);
+  }
+
+  Claim claim() {
+    return claim;
+  }
+
+  boolean mints() {
+    return id == null;
+  }
+
+  boolean waits() {
+    return claim.ifOwned() != IfOwned.FAIL;
+  }
+
+  long waitEnd() {
+    return waitEnd;
+  }
+
+  /** Never zero for one that waits, since on the wire that means the longest wait. */
+  int waitLeftMs() {
+    return waits() ? (int) Math.max(1, TimeUnit.NANOSECONDS.toMillis(waitEnd - context.now())) : 0;
+  }
+
+  long deadline() {
+    return waitEnd + context.options().timeout().toNanos();
+  }
+
+  void noteQueued() {
+    queued = true;
+  }
+
+  boolean wasQueued() {
+    return queued;
+  }
+
+  void noteUnknown() {
+    unsure = true;
+  }
+
+  void submit() {
+    if (deadline() - context.now() > 0) {
+      keeper.withSession(deadline(), this);
+    } else {
+      failed(Failures.of(ErrorCode.UNAVAILABLE, "the session ended, and there is no time left"));
+    }
+  }
+
+  @Override
+  public void done(Session session) {
+    if (id != null) {
+      session.slot(new ObjectName(className, id)).admit(this);
+    } else {
+      long request = session.nextRequest();
+      session.slot(new ObjectName(className, Ids.mint(session.id(), request))).begin(this, request);
+    }
+  }
+
+  void granted(Holding holding) {
+    callback.done(holding);
+  }
+
+  @Override
+  public void failed(Failure failure) {
+    callback.failed(unsure ? Failures.afterUnknown(failure) : failure);
+  }
+}

@@ -1,0 +1,84 @@
+package io.tenure.client;
+
+import io.tenure.client.port.ClientPorts;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's logic, with no thread, socket or clock of its own. Call it only on the thread of its
+ * ports. {@code Tenure} wraps it for any thread.
+ */
+public final class ClientCore {
+  /** Activations under way at once. */
+  public static final int MAX_OPEN_CLAIMS = 100_000;
+
+  private final Context context;
+  private final SessionKeeper keeper;
+  private int openClaims;
+
+  /** Starts to open a session, and keeps one open until {@link #close}. */
+  public ClientCore(ClientPorts ports, Options options) {
+    var router = new Router(ports, options.hosts(), this::notice);
+    context = new Context(ports, options, router, new RetryBudget(ports));
+    keeper = new SessionKeeper(context);
+    keeper.open();
+  }
+
+  /** Gives the session's id once there is one. Other calls need not wait for this. */
+  public void awaitSession(Callback<Long> callback) {
+    keeper.withSession(
+        context.deadline(), Callback.of(session -> callback.done(session.id()), callback::failed));
+  }
+
+  public void activate(String className, String id, Claim claim, Callback<Holding> callback) {
+    claim(className, id, claim, callback);
+  }
+
+  /** Creates and activates an object under an id that Tenure chooses. */
+  public void mint(String className, Callback<Holding> callback) {
+    claim(className, null, Claim.FAIL, callback);
+  }
+
+  /** Ends the session and with it all ownership. Calls under way fail, as unknown if sent. */
+  public void close(Runnable done) {
+    keeper.close(
+        () -> {
+          context.router().close();
+          done.run();
+        });
+  }
+
+  private void claim(
+      String className, @Nullable String id, Claim claim, Callback<Holding> callback) {
+    if (openClaims >= MAX_OPEN_CLAIMS) {
+      callback.failed(
+          Failures.of(ErrorCode.OVERLOADED, MAX_OPEN_CLAIMS + " activations are under way"));
+      return;
+    }
+    openClaims++;
+    var counted =
+        new Callback<Holding>() {
+          @Override
+          public void done(Holding holding) {
+            openClaims--;
+            callback.done(holding);
+          }
+
+          @Override
+          public void failed(Failure failure) {
+            openClaims--;
+            callback.failed(failure);
+          }
+        };
+    new Claimant(context, keeper, className, id, claim, counted).submit();
+  }
+
+  private void notice(Response notice) {
+    Session session = keeper.current();
+    if (session != null && notice.hasWanted()) {
+      session.wanted(notice.getWanted());
+    }
+  }
+}

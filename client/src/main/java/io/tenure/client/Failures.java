@@ -1,0 +1,59 @@
+package io.tenure.client;
+
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Response;
+
+/** Failures that the client itself reports, and what each kind of failure allows. */
+final class Failures {
+  static final Failure CLOSED = of(ErrorCode.INVALID, "the client is closed");
+
+  private Failures() {}
+
+  static Failure of(ErrorCode code, String message) {
+    return Failure.newBuilder().setCode(code).setMessage(message).build();
+  }
+
+  static Response response(ErrorCode code, String message) {
+    return response(of(code, message));
+  }
+
+  static Response response(Failure failure) {
+    return Response.newBuilder().setFailure(failure).build();
+  }
+
+  static boolean is(Response response, ErrorCode code) {
+    return response.hasFailure() && response.getFailure().getCode() == code;
+  }
+
+  /** A refusal says nothing about an earlier attempt that went unanswered. */
+  static Failure afterUnknown(Failure last) {
+    if (last.getCode() == ErrorCode.UNKNOWN) {
+      return last;
+    }
+    return last.toBuilder()
+        .setCode(ErrorCode.UNKNOWN)
+        .setMessage(
+            "an attempt may have taken effect; the last got "
+                + last.getCode()
+                + ": "
+                + last.getMessage())
+        .build();
+  }
+
+  /** Whether the same request may soon fare better. */
+  static boolean passing(Failure failure) {
+    ErrorCode code = failure.getCode();
+    return code == ErrorCode.UNKNOWN
+        || code == ErrorCode.UNAVAILABLE
+        || code == ErrorCode.OVERLOADED;
+  }
+
+  /** Whether a refusal of a call on a held object shows that the grant is void. */
+  static boolean endsGrant(Failure failure) {
+    ErrorCode code = failure.getCode();
+    return code == ErrorCode.STALE_EPOCH
+        || code == ErrorCode.SESSION_EXPIRED
+        || code == ErrorCode.NOT_FOUND;
+  }
+}

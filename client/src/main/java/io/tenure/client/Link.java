@@ -1,0 +1,152 @@
+package io.tenure.client;
+
+import io.tenure.client.port.ClientPorts;
+import io.tenure.client.port.Connection;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One host: pairs requests with responses, and gives the host up when it falls silent. A call may
+ * rightly take a minute, so silence is judged by pings. It is counted in ticks rather than by the
+ * clock, so that a pause of this process is not blamed on the host.
+ */
+final class Link implements Connection.Listener {
+  private static final long TICK_NANOS = 250_000_000L;
+  private static final int SILENT_TICKS = 4;
+  private static final int UPLOAD_BYTES_PER_TICK = 256 << 10;
+  private static final int MAX_DOUBLINGS = 3;
+  private static final long PING_TIMEOUT_NANOS = 30_000_000_000L;
+
+  private record Attempt(long expiry, int bytes, Consumer<Response> answer) {}
+
+  private final ClientPorts ports;
+  private final String address;
+  private final Consumer<Response> notices;
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private @Nullable Connection connection;
+  private long lastId;
+  private boolean ticking;
+  private int silentTicks;
+  private int strikes;
+  private long nextProbe;
+
+  Link(ClientPorts ports, String address, Consumer<Response> notices) {
+    this.ports = ports;
+    this.address = address;
+    this.notices = notices;
+  }
+
+  /** False from a failure until the host answers a ping, which asking now and then sends. */
+  boolean healthy() {
+    if (strikes > 0 && attempts.isEmpty() && ports.nowNanos() - nextProbe >= 0) {
+      ping();
+    }
+    return strikes == 0;
+  }
+
+  boolean idle() {
+    return attempts.isEmpty();
+  }
+
+  /** The answer comes exactly once; it is {@code UNKNOWN} if the host gives none. */
+  void send(Request.Builder call, long timeoutNanos, Consumer<Response> answer) {
+    if (connection == null) {
+      connection = ports.connect(address, this);
+    }
+    Request request = call.setId(++lastId).build();
+    if (!connection.send(request)) {
+      answer.accept(Failures.response(ErrorCode.OVERLOADED, "too much waits to go to " + address));
+      return;
+    }
+    int bytes = request.getWrite().getState().size();
+    attempts.put(request.getId(), new Attempt(ports.nowNanos() + timeoutNanos, bytes, answer));
+    keepTicking();
+  }
+
+  void close(String reason) {
+    if (connection != null) {
+      connection.close();
+      closed(reason, true);
+    }
+  }
+
+  @Override
+  public void received(Response response) {
+    silentTicks = 0;
+    strikes = 0;
+    if (response.getId() == 0) {
+      notices.accept(response);
+      return;
+    }
+    Attempt attempt = attempts.remove(response.getId());
+    if (attempt != null) {
+      attempt.answer().accept(response);
+    }
+  }
+
+  @Override
+  public void receiving() {
+    silentTicks = 0;
+  }
+
+  @Override
+  public void closed(String reason, boolean reached) {
+    connection = null;
+    silentTicks = 0;
+    strikes = Math.min(strikes + 1, MAX_DOUBLINGS);
+    nextProbe = ports.nowNanos() + (TICK_NANOS << strikes);
+    var orphans = new ArrayList<>(attempts.values());
+    attempts.clear();
+    fail(orphans, reached ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE, reason);
+  }
+
+  private void ping() {
+    send(Request.newBuilder(), PING_TIMEOUT_NANOS, any -> {});
+  }
+
+  private void keepTicking() {
+    if (!ticking && !attempts.isEmpty()) {
+      ticking = true;
+      ports.after(TICK_NANOS, this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    long now = ports.nowNanos();
+    var expired = new ArrayList<Attempt>();
+    int largestUpload = 0;
+    for (var open = attempts.values().iterator(); open.hasNext(); ) {
+      Attempt attempt = open.next();
+      largestUpload = Math.max(largestUpload, attempt.bytes());
+      if (now - attempt.expiry() >= 0) {
+        open.remove();
+        expired.add(attempt);
+      }
+    }
+    if (!attempts.isEmpty() || !expired.isEmpty()) {
+      silentTicks++;
+      if (silentTicks > (SILENT_TICKS << strikes) + largestUpload / UPLOAD_BYTES_PER_TICK) {
+        close("it fell silent");
+      } else if (silentTicks == 2) {
+        ping();
+      }
+    }
+    keepTicking();
+    fail(expired, ErrorCode.UNKNOWN, "no answer in time");
+  }
+
+  private void fail(List<Attempt> failed, ErrorCode code, String reason) {
+    if (!failed.isEmpty()) {
+      Response failure = Failures.response(code, address + ": " + reason);
+      failed.forEach(attempt -> attempt.answer().accept(failure));
+    }
+  }
+}

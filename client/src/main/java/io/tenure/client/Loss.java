@@ -1,0 +1,24 @@
+package io.tenure.client;
+
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+
+/** Why a client stopped owning an object that it had not released. */
+public enum Loss {
+  SESSION_ENDED(ErrorCode.SESSION_EXPIRED, "its session ended"),
+  STANDING_ENDED(ErrorCode.STALE_EPOCH, "its cluster was cut off or retired"),
+  TAKEN(ErrorCode.STALE_EPOCH, "another claimant took it"),
+  WRITE_UNKNOWN(ErrorCode.STALE_EPOCH, "the outcome of a write is unknown");
+
+  private final ErrorCode code;
+  private final String cause;
+
+  Loss(ErrorCode code, String cause) {
+    this.code = code;
+    this.cause = cause;
+  }
+
+  Failure failure(ObjectName name) {
+    return Failures.of(code, name + " is no longer owned, as " + cause + "; activate it again");
+  }
+}

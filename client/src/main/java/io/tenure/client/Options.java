@@ -1,0 +1,59 @@
+package io.tenure.client;
+
+import com.google.protobuf.ByteString;
+import io.tenure.protocol.Limits;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How a client reaches its cluster.
+ *
+ * @param hosts a few hosts of one cluster, as {@code host:port}; the rest are found through them
+ * @param label shown to claimants that find this client's objects owned
+ * @param timeout how long a call is retried, besides any wait for an owner
+ */
+public record Options(List<String> hosts, String label, Duration timeout, Observer observer) {
+  public Options {
+    hosts = List.copyOf(hosts);
+    if (hosts.isEmpty()) {
+      throw new IllegalArgumentException("name at least one host, as host:port");
+    }
+    hosts.forEach(Options::requireAddress);
+    if (ByteString.copyFromUtf8(label).size() > Limits.LABEL_BYTES) {
+      throw new IllegalArgumentException("a label has at most " + Limits.LABEL_BYTES + " bytes");
+    }
+    if (timeout.toMillis() < 1 || timeout.toHours() >= 24) {
+      throw new IllegalArgumentException("the timeout must be between 1 ms and a day: " + timeout);
+    }
+  }
+
+  public static Options of(List<String> hosts) {
+    return new Options(hosts, "game server", Duration.ofSeconds(15), Observer.NONE);
+  }
+
+  public Options withLabel(String label) {
+    return new Options(hosts, label, timeout, observer);
+  }
+
+  public Options withTimeout(Duration timeout) {
+    return new Options(hosts, label, timeout, observer);
+  }
+
+  public Options withObserver(Observer observer) {
+    return new Options(hosts, label, timeout, observer);
+  }
+
+  private static void requireAddress(String address) {
+    int colon = address.lastIndexOf(':');
+    String port = address.substring(colon + 1);
+    if (colon < 1
+        || address.contains("://")
+        || !port.matches("[1-9][0-9]{0,4}")
+        || Integer.parseInt(port) > 65_535) {
+      throw new IllegalArgumentException(
+          "'"
+              + address
+              + "' is not host:port; give the address that a host listens on for clients");
+    }
+  }
+}

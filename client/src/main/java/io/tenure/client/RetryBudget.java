@@ -1,0 +1,75 @@
+package io.tenure.client;
+
+import io.tenure.client.port.ClientPorts;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+
+/**
+ * Keeps repeats to a fifth of first attempts, plus a trickle, so that a struggling cluster is never
+ * offered much more than a healthy one. Calls that must not be dropped wait their turn here.
+ */
+final class RetryBudget {
+  private static final double BURST = 5_000;
+  private static final double PER_FIRST_ATTEMPT = 0.2;
+  private static final double PER_SECOND = 500;
+  private static final long DRAIN_NANOS = 50_000_000L;
+
+  private final ClientPorts ports;
+  private final ArrayDeque<Call> waiting = new ArrayDeque<>();
+  private double tokens = BURST;
+  private long refilledAt;
+  private boolean draining;
+
+  RetryBudget(ClientPorts ports) {
+    this.ports = ports;
+    refilledAt = ports.nowNanos();
+  }
+
+  void noteFirstAttempt() {
+    tokens = Math.min(BURST, tokens + PER_FIRST_ATTEMPT);
+  }
+
+  /** Spends a token, if one is free and no earlier call waits for it. */
+  boolean trySpend() {
+    return waiting.isEmpty() && spend();
+  }
+
+  /** Repeats the call once there is a token, or gives it up at its deadline. */
+  void await(Call call) {
+    waiting.add(call);
+    drainLater();
+  }
+
+  private boolean spend() {
+    long now = ports.nowNanos();
+    tokens = Math.min(BURST, tokens + (now - refilledAt) * PER_SECOND / 1e9);
+    refilledAt = now;
+    if (tokens < 1) {
+      return false;
+    }
+    tokens--;
+    return true;
+  }
+
+  private void drainLater() {
+    if (!draining) {
+      draining = true;
+      ports.after(DRAIN_NANOS, this::drain);
+    }
+  }
+
+  private void drain() {
+    draining = false;
+    var calls = new ArrayList<>(waiting);
+    waiting.clear();
+    for (Call call : calls) {
+      if (!call.worthRepeating(0)) {
+        call.giveUp();
+      } else if (spend()) {
+        call.attempt();
+      } else {
+        await(call);
+      }
+    }
+  }
+}

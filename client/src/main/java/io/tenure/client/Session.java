@@ -1,0 +1,122 @@
+package io.tenure.client;
+
+import io.tenure.protocol.wire.Lease;
+import io.tenure.protocol.wire.Tenancy;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One session: its lease, and the objects that it holds or awaits. A lease that has lapsed is never
+ * extended, since revocations may have come and gone unseen; the client opens a new session.
+ */
+final class Session {
+  private final Context context;
+  private final SessionKeeper keeper;
+  private final long id;
+  private final Map<ObjectName, Slot> slots = new LinkedHashMap<>();
+  private long lastRequest;
+  private volatile long leaseEnd;
+  private volatile long standingEnd;
+  private volatile boolean ended;
+
+  Session(Context context, SessionKeeper keeper, Lease lease, long sentAt) {
+    this.context = context;
+    this.keeper = keeper;
+    id = lease.getSession();
+    leaseEnd = sentAt;
+    standingEnd = sentAt;
+    extend(lease, sentAt);
+  }
+
+  Context context() {
+    return context;
+  }
+
+  SessionKeeper keeper() {
+    return keeper;
+  }
+
+  long id() {
+    return id;
+  }
+
+  long nextRequest() {
+    return ++lastRequest;
+  }
+
+  boolean valid() {
+    return !ended && leaseEnd - context.now() > 0;
+  }
+
+  /** When a grant stops being good, unless a renewal comes first. */
+  long goodUntil(boolean needsStanding) {
+    long standing = standingEnd;
+    long lease = leaseEnd;
+    return needsStanding && standing - lease < 0 ? standing : lease;
+  }
+
+  /** Whether a grant is good now. Any thread may ask. */
+  boolean covers(boolean needsStanding) {
+    return !ended && goodUntil(needsStanding) - context.now() > 0;
+  }
+
+  Slot slot(ObjectName name) {
+    return slots.computeIfAbsent(name, unused -> new Slot(this, name));
+  }
+
+  void forget(ObjectName name) {
+    slots.remove(name);
+  }
+
+  void renewed(Lease lease, long sentAt) {
+    noticeLapse();
+    // Revocations first: no thread may see the longer lease and still own what it revokes.
+    for (Tenancy revoked : lease.getRevokedList()) {
+      if (!ended) {
+        slot(new ObjectName(revoked.getClassName(), revoked.getId())).revoked(revoked.getEpoch());
+      }
+    }
+    if (!ended) {
+      extend(lease, sentAt);
+      lease.getWantedList().forEach(this::wanted);
+    }
+  }
+
+  void wanted(Tenancy tenancy) {
+    if (!ended && tenancy.getSession() == id) {
+      slot(new ObjectName(tenancy.getClassName(), tenancy.getId())).wanted(tenancy.getEpoch());
+    }
+  }
+
+  void end() {
+    if (!ended) {
+      ended = true;
+      keeper.ended(this);
+      new ArrayList<>(slots.values()).forEach(Slot::sessionEnded);
+    }
+  }
+
+  private void extend(Lease lease, long sentAt) {
+    long newLeaseEnd = sentAt + TimeUnit.MILLISECONDS.toNanos(lease.getTtlMs());
+    long newStandingEnd = sentAt + TimeUnit.MILLISECONDS.toNanos(lease.getStandingMs());
+    if (newStandingEnd - standingEnd > 0) {
+      standingEnd = newStandingEnd;
+    }
+    leaseEnd = newLeaseEnd;
+    long now = context.now();
+    context.ports().after(Math.max(0, leaseEnd - now), this::noticeLapse);
+    if (standingEnd - now > 0 && standingEnd - leaseEnd < 0) {
+      context.ports().after(standingEnd - now, this::noticeLapse);
+    }
+  }
+
+  private void noticeLapse() {
+    if (!valid()) {
+      end();
+    } else if (!covers(true)) {
+      new ArrayList<>(slots.values()).forEach(Slot::standingEnded);
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package io.tenure.client;
+
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Lease;
+import io.tenure.protocol.wire.OpenSession;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.SessionRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one session open: renews it, and when it ends, closes it and opens another. It has one step
+ * under way at a time, outside the retry budget, and moves to another host after each failure.
+ */
+final class SessionKeeper {
+  private static final long ATTEMPT_TIMEOUT_NANOS = 2_000_000_000L;
+  private static final long FIRST_BACKOFF_NANOS = 40_000_000L;
+  private static final int MAX_DOUBLINGS = 4;
+  private static final int CLOSE_ATTEMPTS = 3;
+
+  private record Waiter(long deadline, Callback<Session> callback) {}
+
+  private final Context context;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private @Nullable Session session;
+
+  /** Rises with each step, so that the answers and timers of earlier ones are ignored. */
+  private long step;
+
+  private int failures;
+  private boolean asking;
+  private boolean closed;
+
+  SessionKeeper(Context context) {
+    this.context = context;
+  }
+
+  @Nullable Session current() {
+    return session;
+  }
+
+  void withSession(long deadline, Callback<Session> callback) {
+    if (session != null && !session.valid()) {
+      session.end();
+    }
+    if (closed) {
+      callback.failed(Failures.CLOSED);
+    } else if (session != null) {
+      callback.done(session);
+    } else {
+      waiters.add(new Waiter(deadline, callback));
+    }
+  }
+
+  void open() {
+    long sentAt = context.now();
+    var open = OpenSession.newBuilder().setLabel(context.options().label());
+    ask(
+        Request.newBuilder().setOpenSession(open),
+        response -> {
+          if (response.hasLease()) {
+            opened(response.getLease(), sentAt);
+          } else {
+            retry(response, this::open);
+            disappoint(response.getFailure());
+          }
+        });
+  }
+
+  /** Renews ahead of time, to learn of standing that the cluster has regained. */
+  void renewNow() {
+    if (session != null && !asking) {
+      renew(session);
+    }
+  }
+
+  void ended(Session old) {
+    session = null;
+    if (!closed) {
+      retire(old);
+    }
+  }
+
+  /** Ends the session, which frees its objects at once if the cluster can be told. */
+  void close(Runnable done) {
+    Session last = session;
+    closed = true;
+    step++;
+    disappoint(Failures.CLOSED);
+    if (last == null) {
+      done.run();
+    } else {
+      last.end();
+      sayGoodbye(last, CLOSE_ATTEMPTS, done);
+    }
+  }
+
+  private void opened(Lease lease, long sentAt) {
+    var opened = new Session(context, this, lease, sentAt);
+    session = opened;
+    renewLater(opened, lease);
+    context.router().refresh();
+    takeWaiters().forEach(waiter -> withSession(waiter.deadline(), waiter.callback()));
+  }
+
+  private void renew(Session renewing) {
+    long sentAt = context.now();
+    ask(
+        Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(renewing.id())),
+        response -> {
+          if (response.hasLease()) {
+            renewLater(renewing, response.getLease());
+            renewing.renewed(response.getLease(), sentAt);
+          } else if (Failures.is(response, ErrorCode.SESSION_EXPIRED)) {
+            renewing.end();
+          } else {
+            retry(response, () -> renew(renewing));
+          }
+        });
+  }
+
+  private void renewLater(Session renewing, Lease lease) {
+    long ttl = lease.getTtlMs();
+    long standing = lease.getStandingMs();
+    long spanMs = standing == 0 ? ttl : Math.max(ttl / 5, Math.min(ttl, standing));
+    later(context.jitter(TimeUnit.MILLISECONDS.toNanos(spanMs) / 4), () -> renew(renewing));
+  }
+
+  /** The cluster may think the old session alive; until it is told, its objects stay owned. */
+  private void retire(Session old) {
+    ask(
+        closing(old),
+        response -> {
+          if (response.hasFailure() && Failures.passing(response.getFailure())) {
+            retry(response, () -> retire(old));
+            disappoint(response.getFailure());
+          } else {
+            open();
+          }
+        });
+  }
+
+  private void sayGoodbye(Session last, int attemptsLeft, Runnable done) {
+    ask(
+        closing(last),
+        response -> {
+          if (attemptsLeft > 1
+              && response.hasFailure()
+              && Failures.passing(response.getFailure())) {
+            retry(response, () -> sayGoodbye(last, attemptsLeft - 1, done));
+          } else {
+            done.run();
+          }
+        });
+  }
+
+  private static Request.Builder closing(Session session) {
+    return Request.newBuilder().setCloseSession(SessionRef.newBuilder().setSession(session.id()));
+  }
+
+  /** Fails the waiters that are out of time, or all of them if waiting will not help. */
+  private void disappoint(Failure cause) {
+    boolean passing = Failures.passing(cause);
+    Failure failure =
+        passing
+            ? Failures.of(
+                ErrorCode.UNAVAILABLE, "no session could be opened: " + cause.getMessage())
+            : cause;
+    for (Waiter waiter : takeWaiters()) {
+      if (passing && waiter.deadline() - context.now() > 0) {
+        waiters.add(waiter);
+      } else {
+        waiter.callback().failed(failure);
+      }
+    }
+  }
+
+  private List<Waiter> takeWaiters() {
+    var taken = List.copyOf(waiters);
+    waiters.clear();
+    return taken;
+  }
+
+  private void ask(Request.Builder request, Consumer<Response> then) {
+    long mine = ++step;
+    asking = true;
+    Link link = failures == 0 ? context.router().any() : context.router().another();
+    link.send(
+        request,
+        ATTEMPT_TIMEOUT_NANOS,
+        response -> {
+          if (step == mine) {
+            asking = false;
+            failures = response.hasFailure() ? Math.min(failures + 1, MAX_DOUBLINGS) : 0;
+            then.accept(response);
+          }
+        });
+  }
+
+  private void retry(Response failed, Runnable again) {
+    long asked = TimeUnit.MILLISECONDS.toNanos(failed.getFailure().getRetryAfterMs());
+    later(Math.max(asked, context.jitter(FIRST_BACKOFF_NANOS << failures)), again);
+  }
+
+  private void later(long delayNanos, Runnable task) {
+    long mine = ++step;
+    context
+        .ports()
+        .after(
+            delayNanos,
+            () -> {
+              if (step == mine) {
+                task.run();
+              }
+            });
+  }
+}

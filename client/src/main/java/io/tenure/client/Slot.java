@@ -1,0 +1,195 @@
+package io.tenure.client;
+
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.IfOwned;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's dealings with one object. The cluster sees the whole session as one owner, so
+ * claimants within it take turns here: one at a time activates, holds and lets go.
+ */
+final class Slot {
+  private static final long SAVE_NANOS = 2_000_000_000L;
+
+  private final Session session;
+  private final ObjectName name;
+  private final List<Claimant> queue = new ArrayList<>();
+  private @Nullable Activation activation;
+  private @Nullable Holding holding;
+  private boolean leaving;
+
+  Slot(Session session, ObjectName name) {
+    this.session = session;
+    this.name = name;
+  }
+
+  Session session() {
+    return session;
+  }
+
+  ObjectName name() {
+    return name;
+  }
+
+  Hold proof(long epoch) {
+    return Hold.newBuilder()
+        .setClassName(name.className())
+        .setId(name.id())
+        .setSession(session.id())
+        .setEpoch(epoch)
+        .build();
+  }
+
+  void admit(Claimant claimant) {
+    if (vacant()) {
+      begin(claimant, session.nextRequest());
+    } else if (!claimant.waits() && inUse()) {
+      claimant.failed(owned());
+    } else if (queue.size() >= Limits.WAITERS) {
+      claimant.failed(Failures.of(ErrorCode.OVERLOADED, "too many claimants wait for " + name));
+    } else {
+      queue.add(claimant);
+      claimant.noteQueued();
+      // An object that is only being let go is not owned, so even one that does not wait waits.
+      expire(claimant, inUse() ? claimant.waitEnd() : claimant.deadline());
+      if (holding != null && claimant.waits()) {
+        press(holding, claimant);
+      }
+    }
+  }
+
+  void begin(Claimant claimant, long request) {
+    activation = new Activation(this, claimant, request);
+    activation.start();
+  }
+
+  void hold(Holding granted, boolean wanted) {
+    activation = null;
+    holding = granted;
+    if (wanted) {
+      granted.wanted();
+    }
+    for (Claimant claimant : List.copyOf(queue)) {
+      if (claimant.waits()) {
+        press(granted, claimant);
+      } else if (queue.remove(claimant)) {
+        claimant.failed(owned());
+      }
+    }
+  }
+
+  void wanted(long epoch) {
+    if (activation != null) {
+      activation.noteWanted(epoch);
+    } else if (holding != null && holding.epoch() == epoch) {
+      holding.wanted();
+    } else if (vacant()) {
+      release(epoch);
+    }
+  }
+
+  void revoked(long epoch) {
+    if (activation != null) {
+      activation.noteRevoked(epoch);
+    } else if (holding != null && holding.epoch() <= epoch) {
+      holding.lose(Loss.TAKEN);
+    } else if (vacant()) {
+      release(epoch);
+    }
+  }
+
+  void standingEnded() {
+    if (holding != null && holding.grant().getNeedsStanding()) {
+      holding.lose(Loss.STANDING_ENDED);
+    }
+  }
+
+  void sessionEnded() {
+    if (holding != null) {
+      holding.lose(Loss.SESSION_ENDED);
+    }
+    resubmit();
+  }
+
+  void release(long epoch) {
+    leave(new Tidying.LetGo(this, epoch, false));
+  }
+
+  void leave(Tidying call) {
+    activation = null;
+    holding = null;
+    leaving = true;
+    if (session.valid()) {
+      call.startUnobserved();
+    }
+  }
+
+  void vacate() {
+    activation = null;
+    holding = null;
+    leaving = false;
+    if (queue.isEmpty()) {
+      session.forget(name);
+    } else if (session.valid()) {
+      begin(queue.remove(0), session.nextRequest());
+    } else {
+      resubmit();
+    }
+  }
+
+  private void resubmit() {
+    var waiting = List.copyOf(queue);
+    queue.clear();
+    waiting.forEach(Claimant::submit);
+  }
+
+  private boolean vacant() {
+    return activation == null && holding == null && !leaving;
+  }
+
+  private boolean inUse() {
+    return activation != null || (holding != null && holding.isOwned());
+  }
+
+  private void press(Holding owner, Claimant claimant) {
+    if (claimant.claim().ifOwned() == IfOwned.TAKE) {
+      after(
+          SAVE_NANOS,
+          () -> {
+            if (queue.contains(claimant)) {
+              owner.lose(Loss.TAKEN);
+            }
+          });
+    }
+    owner.wanted();
+  }
+
+  private void expire(Claimant claimant, long at) {
+    after(
+        Math.max(0, at - session.context().now()),
+        () -> {
+          if (queue.remove(claimant)) {
+            claimant.failed(
+                inUse()
+                    ? owned()
+                    : Failures.of(ErrorCode.UNAVAILABLE, name + " is still being released"));
+          }
+        });
+  }
+
+  private void after(long delayNanos, Runnable task) {
+    session.context().ports().after(delayNanos, task);
+  }
+
+  private Failure owned() {
+    return Failures.of(ErrorCode.OWNED, name + " is held or being claimed by this same client")
+        .toBuilder()
+        .setOwnerLabel(session.context().options().label())
+        .build();
+  }
+}

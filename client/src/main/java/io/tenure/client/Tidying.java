@@ -1,0 +1,71 @@
+package io.tenure.client;
+
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+
+/**
+ * A call that nobody waits for, which frees an object that the session may own by accident. If it
+ * fails too, the next {@code wanted} notice starts another.
+ */
+abstract class Tidying extends Call {
+  private static final long EFFORT_NANOS = 120_000_000_000L;
+
+  Tidying(Slot slot) {
+    super(slot.session(), slot.name(), slot.session().context().now() + EFFORT_NANOS);
+  }
+
+  /** Releases or deletes a known grant. */
+  static final class LetGo extends Tidying {
+    private final Slot slot;
+    private final Hold hold;
+    private final boolean delete;
+
+    LetGo(Slot slot, long epoch, boolean delete) {
+      super(slot);
+      this.slot = slot;
+      this.hold = slot.proof(epoch);
+      this.delete = delete;
+    }
+
+    @Override
+    Request.Builder request() {
+      return delete ? Request.newBuilder().setDelete(hold) : Request.newBuilder().setRelease(hold);
+    }
+
+    @Override
+    void finish(Response verdict) {
+      slot.vacate();
+    }
+  }
+
+  /** Repeats an activation that ended unknown, without waiting or creating, to learn its epoch. */
+  static final class Undo extends Tidying {
+    private final Slot slot;
+    private final Activate.Builder activate;
+    private final boolean minted;
+
+    Undo(Slot slot, Activate.Builder activate, boolean minted) {
+      super(slot);
+      this.slot = slot;
+      this.activate = activate;
+      this.minted = minted;
+    }
+
+    @Override
+    Request.Builder request() {
+      return Request.newBuilder().setActivate(activate);
+    }
+
+    @Override
+    void finish(Response verdict) {
+      if (verdict.hasGrant()) {
+        // Nobody learned a minted id, so nobody else could ever delete its object.
+        slot.leave(new LetGo(slot, verdict.getGrant().getEpoch(), minted));
+      } else {
+        slot.vacate();
+      }
+    }
+  }
+}
