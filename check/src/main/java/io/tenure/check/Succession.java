@@ -1,0 +1,146 @@
+package io.tenure.check;
+
+import io.tenure.check.Call.Op;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checks on one object that need no clock. Epochs order its owners, and versions each owner's
+ * writes, so every owner must start from a state that the one before could have left.
+ */
+final class Succession {
+  private final List<Call> calls;
+  private final Findings findings;
+
+  /** The last state that the previous owner is known to have had; null before the first. */
+  private @Nullable Call last;
+
+  /** The previous owner's writes after that, which may or may not have happened. */
+  private List<Call> unsettled = List.of();
+
+  private @Nullable Call deleted;
+  private boolean maybeDeleted;
+
+  Succession(List<Call> calls, Findings findings) {
+    this.calls = calls;
+    this.findings = findings;
+  }
+
+  void check() {
+    var byEpoch = new TreeMap<Long, List<Call>>();
+    for (Call call : calls) {
+      if (call.epoch() != 0) {
+        byEpoch.computeIfAbsent(call.epoch(), epoch -> new ArrayList<>()).add(call);
+      }
+    }
+    byEpoch.values().forEach(this::follow);
+  }
+
+  private void follow(List<Call> tenancy) {
+    NavigableMap<Long, Call> known = knownStates(tenancy);
+    if (!known.isEmpty()) {
+      Call first = known.firstEntry().getValue();
+      // A history that starts in the middle of a tenancy has no grant to compare.
+      if (tenancy.stream().anyMatch(call -> call.ok(Op.ACTIVATE))) {
+        checkInherited(first);
+      }
+      checkWritten(tenancy, known);
+      last = known.lastEntry().getValue();
+      long settled = last.version();
+      unsettled =
+          tenancy.stream().filter(call -> mayWrite(call) && call.version() > settled).toList();
+      deleted = null;
+      maybeDeleted = false;
+    }
+    for (Call call : tenancy) {
+      if (call.op() == Op.DELETE && call.mayHaveHappened()) {
+        maybeDeleted = true;
+        deleted = call.ok() ? call : deleted;
+      }
+    }
+  }
+
+  private NavigableMap<Long, Call> knownStates(List<Call> tenancy) {
+    var known = new TreeMap<Long, Call>();
+    Call owner = null;
+    for (Call call : tenancy) {
+      if (call.showsState()) {
+        owner = owner == null ? call : owner;
+        if (owner.session() != call.session()) {
+          findings.add(Promise.ONE_OWNER_PER_EPOCH, owner, call);
+        }
+        Call rival = known.putIfAbsent(call.version(), call);
+        if (rival != null && rival.state() != call.state()) {
+          findings.add(Promise.ONE_STATE_PER_VERSION, rival, call);
+        }
+      }
+    }
+    return known;
+  }
+
+  private void checkInherited(Call grant) {
+    boolean fresh = grant.version() == 0 && grant.state() == 0;
+    if (deleted != null) {
+      if (!fresh || grant.minted()) {
+        findings.add(Promise.DELETED_STAYS_DELETED, deleted, grant);
+      }
+      return;
+    }
+    if (last == null
+        || same(last, grant)
+        || unsettled.stream().anyMatch(write -> same(write, grant))) {
+      return;
+    }
+    if (fresh) {
+      boolean recreated = maybeDeleted && !grant.minted();
+      if (!recreated && !any(call -> call.acceptLoss() && call.mayHaveHappened())) {
+        findings.add(Promise.WRITTEN_NEVER_LOST, last, grant);
+      }
+    } else if (any(
+        call ->
+            same(call, grant)
+                && call.epoch() < grant.epoch()
+                && (mayWrite(call) || call.showsState()))) {
+      findings.add(Promise.OWNER_SEES_EVERYTHING, last, grant);
+    } else {
+      findings.add(Promise.ONLY_WRITES_APPEAR, last, grant);
+    }
+  }
+
+  /** Every state past the first must be this owner's own write, with no version skipped. */
+  private void checkWritten(List<Call> tenancy, NavigableMap<Long, Call> known) {
+    var writes = new TreeMap<Long, List<Call>>();
+    for (Call call : tenancy) {
+      if (mayWrite(call)) {
+        writes.computeIfAbsent(call.version(), version -> new ArrayList<>()).add(call);
+      }
+    }
+    for (Map.Entry<Long, Call> entry : known.tailMap(known.firstKey(), false).entrySet()) {
+      Call shown = entry.getValue();
+      long before = shown.version() - 1;
+      if (writes.getOrDefault(shown.version(), List.of()).stream()
+          .noneMatch(write -> same(write, shown))) {
+        findings.add(Promise.ONLY_WRITES_APPEAR, shown);
+      } else if (!known.containsKey(before) && !writes.containsKey(before)) {
+        findings.add(Promise.ONE_STATE_PER_VERSION, shown);
+      }
+    }
+  }
+
+  private boolean any(Predicate<Call> test) {
+    return calls.stream().anyMatch(test);
+  }
+
+  private static boolean mayWrite(Call call) {
+    return call.op() == Op.WRITE && call.mayHaveHappened();
+  }
+
+  private static boolean same(Call one, Call other) {
+    return one.version() == other.version() && one.state() == other.state();
+  }
+}

@@ -1,0 +1,102 @@
+package io.tenure.check;
+
+import io.tenure.check.Call.Op;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
+/** The checks on one object that rest on which calls ended before others began. */
+final class Timeline {
+  private static final Comparator<Call> BY_EPOCH = Comparator.comparingLong(Call::epoch);
+
+  private final List<Call> calls;
+  private final long toleranceUs;
+  private final Findings findings;
+  private final Frontier shown;
+
+  Timeline(List<Call> calls, long toleranceUs, Findings findings) {
+    this.calls = calls;
+    this.toleranceUs = toleranceUs;
+    this.findings = findings;
+    shown =
+        new Frontier(
+            calls, Call::showsState, Call::endUs, BY_EPOCH.thenComparingLong(Call::version));
+  }
+
+  /** Sound on any part of an object's history. */
+  void checkOrder() {
+    var ended =
+        new Frontier(
+            calls, call -> call.ok(Op.RELEASE) || call.ok(Op.DELETE), Call::endUs, BY_EPOCH);
+    for (Call call : calls) {
+      if (call.showsState()) {
+        checkAgainstEarlier(call);
+        Call end = ended.before(call.startUs() - toleranceUs);
+        if (end != null && end.epoch() >= call.epoch()) {
+          findings.add(stale(call), end, call);
+        }
+      } else if (call.op() == Op.HELD && call.endUs() > call.startUs()) {
+        Call next = shown.before(call.endUs() - toleranceUs);
+        if (next != null && next.epoch() > call.epoch()) {
+          findings.add(Promise.OWNERS_NEVER_OVERLAP, call, next);
+        }
+      }
+    }
+  }
+
+  /** Needs the object's whole history, since any client's delete would explain the answer. */
+  void checkNotFound() {
+    var deletes =
+        new Frontier(
+            calls,
+            call -> call.op() == Op.DELETE && call.mayHaveHappened(),
+            Call::startUs,
+            BY_EPOCH);
+    for (Call call : calls) {
+      if (call.outcome().equals("NOT_FOUND")) {
+        Call proof = shown.before(call.startUs() - toleranceUs);
+        Call delete = deletes.before(call.endUs() + toleranceUs + 1);
+        if (proof != null && (delete == null || delete.epoch() < proof.epoch())) {
+          findings.add(Promise.WRITTEN_NEVER_LOST, proof, call);
+        }
+      }
+    }
+  }
+
+  /** Needs the object's whole history, since any client may have taken it. */
+  void checkEvictions(Set<String> steadyClusters) {
+    var takes =
+        new Frontier(calls, Call::take, Call::startUs, Comparator.comparingLong(Timeline::reach));
+    for (Call span : calls) {
+      if (span.outcome().equals(Call.EVICTED) && steadyClusters.contains(span.cluster())) {
+        Call take = takes.before(span.endUs() + toleranceUs + 1);
+        if (take == null || reach(take) < span.startUs() - toleranceUs) {
+          findings.add(Promise.NO_EVICTION, span);
+        }
+      }
+    }
+  }
+
+  private void checkAgainstEarlier(Call call) {
+    Call earlier = shown.before(call.startUs() - toleranceUs);
+    if (earlier == null) {
+      return;
+    }
+    if (earlier.epoch() > call.epoch()) {
+      findings.add(stale(call), earlier, call);
+    } else if (call.op() != Op.WRITE
+        && earlier.epoch() == call.epoch()
+        && earlier.version() > call.version()) {
+      findings.add(Promise.OWNER_SEES_EVERYTHING, earlier, call);
+    }
+  }
+
+  private static Promise stale(Call call) {
+    return call.op() == Op.ACTIVATE ? Promise.EPOCHS_RISE : Promise.STALE_EPOCH_REJECTED;
+  }
+
+  /** Until when a call may have been at work. */
+  private static long reach(Call call) {
+    return call.mayHaveHappened() && !call.ok() ? Long.MAX_VALUE : call.endUs();
+  }
+}
