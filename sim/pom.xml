@@ -22,5 +22,10 @@
       <groupId>io.tenure</groupId>
       <artifactId>tenure-check</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -166,6 +166,12 @@ public record Call(
         outcome);
   }
 
+  /** The span that this grant begins. */
+  public Call heldFrom(long startUs) {
+    return new Call(
+        Op.HELD, object, session, cluster, epoch, 0, 0, false, false, startUs, startUs, PENDING);
+  }
+
   boolean ok() {
     return outcome.equals(OK);
   }

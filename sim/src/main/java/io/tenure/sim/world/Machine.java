@@ -5,6 +5,7 @@ import io.tenure.core.port.Ports;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,15 @@ public final class Machine<T> {
   /** Whether there is a process, paused or not. */
   public boolean running() {
     return process != null;
+  }
+
+  public boolean powered() {
+    return powered;
+  }
+
+  /** The true time at which the running process's clock showed this reading. */
+  public long trueNanos(long reading) {
+    return Objects.requireNonNull(process).trueNanos(reading);
   }
 
   public boolean paused() {
@@ -163,10 +173,6 @@ public final class Machine<T> {
 
   int id() {
     return id;
-  }
-
-  boolean powered() {
-    return powered;
   }
 
   long wallErrorMillis() {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A machine's disk. It holds what has synced; a crash decides the fate of the rest. */
@@ -48,6 +49,7 @@ public final class SimDisk {
   private long latencyNanos = USUAL_LATENCY.toNanos();
   private long capacityBytes = 1L << 40;
   private long foreignBytes;
+  private Consumer<ByteBuffer> watcher = synced -> {};
 
   SimDisk(World world) {
     this.world = world;
@@ -86,6 +88,11 @@ public final class SimDisk {
 
   public long freeBytes() {
     return Math.max(0, capacityBytes - foreignBytes - usedBytes());
+  }
+
+  /** Shown the bytes of each write to a large file as it syncs. */
+  public void watch(Consumer<ByteBuffer> listener) {
+    watcher = listener;
   }
 
   public Snapshot snapshot() {
@@ -231,7 +238,10 @@ public final class SimDisk {
               name,
               offset + view.remaining() - pages.size(),
               () -> tear(pages, offset, view),
-              () -> pages.write(offset, view),
+              () -> {
+                pages.write(offset, view);
+                watcher.accept(view);
+              },
               synced);
         }
       };

@@ -142,6 +142,10 @@ final class SimProcess implements Scheduler, Network {
     return clockOrigin + (long) (world.nowNanos() * clockRate);
   }
 
+  long trueNanos(long reading) {
+    return world.nowNanos() - (long) ((nowNanos() - reading) / clockRate);
+  }
+
   @Override
   public long wallMillis() {
     return WALL_AT_START_MILLIS + world.nowNanos() / 1_000_000 + machine.wallErrorMillis();

@@ -1,0 +1,131 @@
+package io.tenure.sim.history;
+
+import com.google.protobuf.ByteString;
+import io.tenure.check.Call;
+import io.tenure.check.Call.Op;
+import io.tenure.client.Observer;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.IfOwned;
+import io.tenure.protocol.wire.Mint;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Tenancy;
+import io.tenure.protocol.wire.Write;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+
+/** Records one client's calls, on that client's thread. */
+public final class Recorder implements Observer {
+  private record Key(String object, long epoch) {}
+
+  private final String cluster;
+  private final LongSupplier nowNanos;
+  private final LongUnaryOperator toMicros;
+  private final Predicate<String> sampled;
+  private final Consumer<Call> history;
+  private final Map<Key, Call> held = new HashMap<>();
+
+  /**
+   * Makes a recorder. Writes and deletes are recorded as pending first, in case no verdict comes.
+   *
+   * @param nowNanos the client's clock
+   * @param toMicros turns a reading of that clock into the history's time
+   * @param sampled whether to record an object, given as {@code class/id}; the same for all clients
+   */
+  public Recorder(
+      String cluster,
+      LongSupplier nowNanos,
+      LongUnaryOperator toMicros,
+      Predicate<String> sampled,
+      Consumer<Call> history) {
+    this.cluster = cluster;
+    this.nowNanos = nowNanos;
+    this.toMicros = toMicros;
+    this.sampled = sampled;
+    this.history = history;
+  }
+
+  @Override
+  public Consumer<Response> began(Request request) {
+    Call call = describe(request);
+    if (!sampled.test(call.object())) {
+      return verdict -> {};
+    }
+    if (call.op() == Op.WRITE || call.op() == Op.DELETE || call.take() || call.acceptLoss()) {
+      history.accept(call);
+    }
+    return verdict -> settle(call, verdict);
+  }
+
+  @Override
+  public void ceased(Tenancy tenancy, long atNanos) {
+    Call span =
+        held.remove(new Key(tenancy.getClassName() + "/" + tenancy.getId(), tenancy.getEpoch()));
+    if (span != null) {
+      history.accept(span.ended(toMicros.applyAsLong(atNanos), Call.OK));
+    }
+  }
+
+  private Call describe(Request request) {
+    return switch (request.getCallCase()) {
+      case ACTIVATE -> {
+        Activate asked = request.getActivate();
+        yield begin(Op.ACTIVATE, asked.getClassName(), asked.getId(), asked.getSession())
+            .asking(asked.getIfOwned() == IfOwned.TAKE, asked.getAcceptLoss());
+      }
+      case MINT -> {
+        Mint asked = request.getMint();
+        String id = Ids.mint(asked.getSession(), asked.getRequest());
+        yield begin(Op.ACTIVATE, asked.getClassName(), id, asked.getSession());
+      }
+      case WRITE -> {
+        Write asked = request.getWrite();
+        yield begin(Op.WRITE, asked.getHold()).with(asked.getVersion(), digest(asked.getState()));
+      }
+      case READ -> begin(Op.READ, request.getRead());
+      case RELEASE -> begin(Op.RELEASE, request.getRelease());
+      case DELETE -> begin(Op.DELETE, request.getDelete());
+      case OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET ->
+          throw new IllegalArgumentException(request.getCallCase() + " concerns no object");
+    };
+  }
+
+  private void settle(Call call, Response verdict) {
+    long now = now();
+    Call shown = call;
+    if (verdict.hasGrant()) {
+      Grant grant = verdict.getGrant();
+      shown = call.under(grant.getEpoch()).with(grant.getVersion(), digest(grant.getState()));
+      held.put(new Key(call.object(), grant.getEpoch()), shown.heldFrom(now));
+    } else if (verdict.hasContents()) {
+      Contents contents = verdict.getContents();
+      shown = call.with(contents.getVersion(), digest(contents.getState()));
+    }
+    history.accept(
+        shown.ended(now, verdict.hasFailure() ? verdict.getFailure().getCode().name() : Call.OK));
+  }
+
+  private Call begin(Op op, Hold hold) {
+    return begin(op, hold.getClassName(), hold.getId(), hold.getSession()).under(hold.getEpoch());
+  }
+
+  private Call begin(Op op, String className, String id, long session) {
+    return Call.begin(op, className, id, session, now()).in(cluster);
+  }
+
+  private long now() {
+    return toMicros.applyAsLong(nowNanos.getAsLong());
+  }
+
+  private static long digest(ByteString state) {
+    return Call.digest(state.asReadOnlyByteBuffer());
+  }
+}

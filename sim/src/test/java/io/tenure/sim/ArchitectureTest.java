@@ -1,0 +1,135 @@
+package io.tenure.sim;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.Set;
+import java.util.Timer;
+import org.junit.jupiter.api.Test;
+
+/** What makes the core fit to simulate, and the order in which its packages may be read. */
+class ArchitectureTest {
+  /** From the bottom up. A package may use those in earlier rows and in its own. */
+  private static final List<List<String>> LAYERS =
+      List.of(
+          List.of("port"),
+          List.of("rpc"),
+          List.of("store"),
+          List.of("controller"),
+          List.of("config", "gossip"),
+          List.of("session"),
+          List.of("shard"),
+          List.of("layout"),
+          List.of("ownership", "move", "directory", "handover", "gateway"));
+
+  private static final Set<String> UNSEEDED =
+      Set.of(
+          "java.lang.System.nanoTime()",
+          "java.lang.System.currentTimeMillis()",
+          "java.lang.System.identityHashCode(java.lang.Object)",
+          "java.lang.Math.random()",
+          "java.time.Instant.now()",
+          "java.time.Clock.systemUTC()",
+          "java.time.Clock.systemDefaultZone()",
+          "java.util.Random.<init>()",
+          "java.util.SplittableRandom.<init>()",
+          "java.util.UUID.randomUUID()",
+          "java.util.Collections.shuffle(java.util.List)",
+          "java.util.random.RandomGenerator.getDefault()");
+
+  private static final DescribedPredicate<JavaClass> PURE =
+      resideInAnyPackage("io.tenure.core..", "io.tenure.placement..");
+
+  private static final JavaClasses CODE =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("/wire/"))
+          .importPackages("io.tenure");
+
+  @Test
+  void noPackageUsesOneAboveIt() {
+    for (int row = 0; row < LAYERS.size() - 1; row++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(packages(row, row + 1))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(packages(row + 1, LAYERS.size()))
+          .allowEmptyShould(true)
+          .check(CODE);
+    }
+  }
+
+  @Test
+  void everyPackageOfTheCoreHasALayer() {
+    classes()
+        .that()
+        .resideInAPackage("io.tenure.core.*..")
+        .should()
+        .resideInAnyPackage(packages(0, LAYERS.size()))
+        .check(CODE);
+  }
+
+  @Test
+  void theCoreHasNoFilesSocketsOrThreads() {
+    noClasses()
+        .that(PURE)
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("java.nio.file..", "java.nio.channels..", "java.net..")
+                .or(belongToAnyOf(Thread.class, Timer.class, Runtime.class, ProcessBuilder.class))
+                .or(
+                    DescribedPredicate.describe(
+                        "open files, run threads or draw secrets",
+                        type ->
+                            type.getName()
+                                .matches(
+                                    "java\\.io\\.(RandomAccess)?File.*|.*\\.SecureRandom"
+                                        + "|java\\.util\\.concurrent\\.(.*Executor.*|Thread.*|Fork.*)"))))
+        .check(CODE);
+  }
+
+  @Test
+  void theCoreReadsNoClockAndNoUnseededChance() {
+    noClasses()
+        .that(PURE)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "the result differs from run to run",
+                access -> UNSEEDED.contains(access.getTarget().getFullName())))
+        .check(CODE);
+  }
+
+  @Test
+  void theCoreHasNoStaticVariables() {
+    fields().that().areDeclaredInClassesThat(PURE).and().areStatic().should().beFinal().check(CODE);
+  }
+
+  @Test
+  void theSimulatedWorldKnowsNoProtocol() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.tenure.sim.world")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(packages(2, LAYERS.size()))
+        .check(CODE);
+  }
+
+  private static String[] packages(int fromRow, int toRow) {
+    return LAYERS.subList(fromRow, toRow).stream()
+        .flatMap(List::stream)
+        .map(name -> "io.tenure.core." + name + "..")
+        .toArray(String[]::new);
+  }
+}
