@@ -39,6 +39,11 @@ public final class Rule {
     return form.cap(Form.FAILS, replicas) < 0;
   }
 
+  /** Hosts in the same group are alike to this rule. */
+  public String group(Site site) {
+    return form.group(site);
+  }
+
   /** Whether any replica on this host is a breach, wherever the others are. */
   public boolean excludes(Site site, int replicas) {
     return form.cap(form.group(site), replicas) <= 0;

@@ -37,8 +37,9 @@ public record Site(
     return new Site(name, tags, freeBytes, freePercent, count);
   }
 
-  /** The same host as if it had only this part of its free space. */
-  Site withFreeScaled(double factor) {
+  /** The same host as it must look to clear a {@code freedisk} bound by this fraction. */
+  public Site withHeadroom(double headroom) {
+    double factor = 1 / (1 + headroom);
     return new Site(name, tags, freeBytes * factor, freePercent * factor, shards);
   }
 

@@ -1,0 +1,214 @@
+package io.tenure.core.layout;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.HostPolicy;
+import io.tenure.core.wire.DiskNotice;
+import io.tenure.core.wire.ShardState;
+import io.tenure.placement.Rule;
+import io.tenure.placement.Site;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A host's last word on what it holds. It judges the strict rules by its own disk as it is now,
+ * sets room aside before each copy, and tells the leader for as long as either is in the way.
+ *
+ * <p>Reservations are the target's own memory of its own copies, so no other host's death can leak
+ * one, and a restart clears them with the copies.
+ */
+final class Gatekeeper implements HostPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(Gatekeeper.class);
+  private static final long NOTICE_NANOS = SECONDS.toNanos(1);
+  // Whatever the rules say, copies leave this much of the disk for the writes of clients.
+  private static final int FLOOR_PERCENT = 2;
+  private static final long MAX_FLOOR_BYTES = 1L << 30;
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Roster roster;
+  private final Tables tables;
+  private final Orders orders;
+  private final Pacer pacer;
+  // By table, the last copy that was turned away and would be again.
+  private final Map<Integer, Long> refusedBytes = new TreeMap<>();
+  private @Nullable Site self;
+  private long reservedBytes;
+  private boolean notifying;
+
+  Gatekeeper(
+      Ports ports,
+      Messenger messenger,
+      Controller controller,
+      Roster roster,
+      Tables tables,
+      Orders orders) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.controller = controller;
+    this.roster = roster;
+    this.tables = tables;
+    this.orders = orders;
+    pacer = new Pacer(ports.scheduler(), orders.bytesPerSecond());
+    orders.onChange(() -> pacer.setRate(orders.bytesPerSecond()));
+    roster.onChange(() -> self = null);
+  }
+
+  long reservedBytes() {
+    return reservedBytes;
+  }
+
+  @Override
+  public @Nullable String objection(int table) {
+    Rule rule = excluding(table, 0, 0);
+    if (rule == null) {
+      return null;
+    }
+    startNotices();
+    return "%s breaks '%s' (%s)".formatted(ports.self(), rule, rule.reading(site(0)));
+  }
+
+  @Override
+  public @Nullable Reservation reserve(ShardState shard, long bytes) {
+    if (orders.paused() || Progress.waiting(shard)) {
+      return null;
+    }
+    int table = shard.getPlacement().getTable();
+    // A shard's last copy is worth half of the headroom.
+    double headroom = shard.getCompleteCount() > 1 ? Terrain.HEADROOM : Terrain.HEADROOM / 2;
+    if (!admit(table, bytes, headroom)) {
+      return null;
+    }
+    return new Room(table, bytes, headroom);
+  }
+
+  private boolean admit(int table, long bytes, double headroom) {
+    if (fits(table, bytes, headroom)) {
+      reservedBytes += bytes;
+      return true;
+    }
+    if (refusedBytes.put(table, bytes) == null) {
+      ports.probe().count("layout_copy_turned_away");
+      LOG.info("turning copies of table {} away: there is no room for {} more bytes", table, bytes);
+    }
+    startNotices();
+    return false;
+  }
+
+  private boolean fits(int table, long bytes, double headroom) {
+    long floor = Math.min(MAX_FLOOR_BYTES, ports.disk().capacityBytes() / 100 * FLOOR_PERCENT);
+    return ports.disk().freeBytes() - reservedBytes - bytes > floor
+        && excluding(table, reservedBytes + bytes, headroom) == null;
+  }
+
+  /** The strict rule that this host would break with so much less free space. */
+  private @Nullable Rule excluding(int number, long lessBytes, double headroom) {
+    Table table = tables.find(number);
+    if (table == null) {
+      return null;
+    }
+    Site site = site(lessBytes).withHeadroom(headroom);
+    for (Rule rule : table.policy().rules()) {
+      // The planner's count of shards is exact, so a host has nothing to add to it.
+      if (rule.strict()
+          && !rule.tag().equals(Site.SHARDS)
+          && rule.excludes(site, table.policy().replicas())) {
+        return rule;
+      }
+    }
+    return null;
+  }
+
+  private Site site(long lessBytes) {
+    if (self == null) {
+      Roster.Host host = roster.host(ports.self().name());
+      self = Terrain.site(host == null ? new Roster.Host(ports.self(), Map.of(), true) : host);
+    }
+    return self.withDisk(ports.disk().freeBytes() - lessBytes, ports.disk().capacityBytes());
+  }
+
+  private void startNotices() {
+    if (!notifying) {
+      notifying = true;
+      ports.probe().count("layout_disk_notice");
+      ports.scheduler().soon(this::notifyLeader);
+    }
+  }
+
+  /** Goes on after the replicas have gone, or a stale reading would bring them straight back. */
+  private void notifyLeader() {
+    refusedBytes
+        .entrySet()
+        .removeIf(last -> fits(last.getKey(), last.getValue(), Terrain.HEADROOM));
+    Address leader = controller.leader();
+    if (leader != null) {
+      messenger.send(
+          leader,
+          DiskNotice.newBuilder()
+              .setFreeBytes(ports.disk().freeBytes())
+              .setCapacityBytes(ports.disk().capacityBytes())
+              .addAllFullTables(refusedBytes.keySet())
+              .build());
+    }
+    notifying = !refusedBytes.isEmpty() || tables.all().stream().anyMatch(this::shortOfDisk);
+    if (notifying) {
+      ports.scheduler().after(NOTICE_NANOS, this::notifyLeader);
+    }
+  }
+
+  private boolean shortOfDisk(Table table) {
+    Rule rule = excluding(table.number(), 0, 2 * Terrain.HEADROOM);
+    return rule != null && rule.tag().equals(Site.FREEDISK);
+  }
+
+  private final class Room implements Reservation {
+    private final int table;
+    private final double headroom;
+    private long leftBytes;
+
+    Room(int table, long bytes, double headroom) {
+      this.table = table;
+      this.headroom = headroom;
+      leftBytes = bytes;
+    }
+
+    @Override
+    public Async<Done> pace(long bytes) {
+      long used = Math.min(bytes, leftBytes);
+      leftBytes -= used;
+      reservedBytes -= used;
+      // The size was an estimate, and clients write meanwhile, so the room is checked at each page.
+      if (!admit(table, 0, headroom / 2)) {
+        return Async.refused(
+            new Refusal(ErrorCode.RULES_UNMET, ports.self() + " has no more room"));
+      }
+      return pacer
+          .spend(bytes)
+          .then(
+              _ ->
+                  orders.paused()
+                      ? Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "repair is paused"))
+                      : Async.DONE);
+    }
+
+    @Override
+    public void release() {
+      reservedBytes -= leftBytes;
+      leftBytes = 0;
+    }
+  }
+}

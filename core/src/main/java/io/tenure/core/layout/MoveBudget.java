@@ -1,0 +1,65 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.wire.ShardState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Limits the moves that can wait to a few at a time for each host, so that they hardly touch
+ * clients, and each is chosen on fresh readings. Repairs count against it but never wait for it.
+ */
+final class MoveBudget {
+  private static final int PER_HOST = 32;
+
+  private final Map<String, Integer> busy = new HashMap<>();
+  private final boolean open;
+  private boolean exceeded;
+
+  /** A budget that is not open allows nothing. */
+  MoveBudget(Iterable<ShardState> shards, boolean open) {
+    this.open = open;
+    for (ShardState shard : shards) {
+      if (!Progress.settled(shard) && shard.getOpen().getNumber() != 0) {
+        List<String> placed = shard.getPlacement().getHostsList();
+        List<String> touched = touched(Progress.hosts(shard.getOpen()), placed);
+        placed.stream()
+            .filter(host -> !shard.getCompleteList().contains(host) && !touched.contains(host))
+            .forEach(this::charge);
+        touched.forEach(this::charge);
+      }
+    }
+  }
+
+  /** Charges the hosts that a change of layout touches, if all of them can afford it. */
+  boolean take(List<String> from, List<String> to) {
+    List<String> touched = touched(from, to);
+    if (!open || touched.stream().anyMatch(host -> busy.getOrDefault(host, 0) >= PER_HOST)) {
+      exceeded = true;
+      return false;
+    }
+    touched.forEach(this::charge);
+    return true;
+  }
+
+  /** Whether some move was put off. */
+  boolean exceeded() {
+    return exceeded;
+  }
+
+  private void charge(String host) {
+    busy.merge(host, 1, Integer::sum);
+  }
+
+  /** The hosts that gain or lose a replica; if none do, the one that becomes primary. */
+  private static List<String> touched(List<String> from, List<String> to) {
+    var touched = new ArrayList<String>();
+    from.stream().filter(host -> !to.contains(host)).forEach(touched::add);
+    to.stream().filter(host -> !from.contains(host)).forEach(touched::add);
+    if (touched.isEmpty() && !from.equals(to)) {
+      touched.add(to.getFirst());
+    }
+    return touched;
+  }
+}

@@ -1,0 +1,81 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Ledger;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.LayoutCommand;
+import io.tenure.core.wire.LayoutOrders;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/** The controller's ledger of drains and of the pace of repair. */
+final class Orders implements Ledger<LayoutCommand, LayoutOrders, LayoutOrders> {
+  private static final long DEFAULT_BYTES_PER_SECOND = 32 << 20;
+
+  private final Function<LayoutCommand, Async<LayoutOrders>> commit;
+  private final List<Runnable> listeners = new ArrayList<>();
+  private LayoutOrders state = LayoutOrders.getDefaultInstance();
+
+  Orders(Controller controller) {
+    commit = controller.register("layout", this, LayoutCommand.getDefaultInstance(), state, state);
+  }
+
+  Async<LayoutOrders> commit(LayoutCommand.Builder command) {
+    return commit.apply(command.build());
+  }
+
+  void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  List<Target> drained() {
+    return state.getDrainedList().stream().map(Target::decode).toList();
+  }
+
+  long bytesPerSecond() {
+    return state.getBytesPerSecond() == 0 ? DEFAULT_BYTES_PER_SECOND : state.getBytesPerSecond();
+  }
+
+  boolean paused() {
+    return state.getPaused();
+  }
+
+  long plannedVersion() {
+    return state.getPlannedVersion();
+  }
+
+  @Override
+  public LayoutOrders apply(long position, LayoutCommand command) {
+    LayoutOrders.Builder next = state.toBuilder();
+    var drained = new TreeSet<>(state.getDrainedList());
+    switch (command.getChangeCase()) {
+      case DRAIN -> drained.add(command.getDrain());
+      case UNDRAIN -> drained.remove(command.getUndrain());
+      case BYTES_PER_SECOND -> next.setBytesPerSecond(command.getBytesPerSecond());
+      case PAUSED -> next.setPaused(command.getPaused());
+      case PLANNED_VERSION ->
+          next.setPlannedVersion(Math.max(plannedVersion(), command.getPlannedVersion()));
+      case CHANGE_NOT_SET -> {}
+    }
+    restore(next.clearDrained().addAllDrained(drained).build());
+    return state;
+  }
+
+  @Override
+  public LayoutOrders snapshot() {
+    return state;
+  }
+
+  @Override
+  public void restore(LayoutOrders snapshot) {
+    state = snapshot;
+    listeners.forEach(Runnable::run);
+  }
+
+  @Override
+  public void recovered(long position) {
+    // A forgotten order is one that the operator can see is missing, and give again.
+  }
+}

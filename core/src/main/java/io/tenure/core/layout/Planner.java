@@ -1,0 +1,248 @@
+package io.tenure.core.layout;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.config.Group;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.HostHealth;
+import io.tenure.core.shard.ShardMap;
+import io.tenure.core.wire.HostSurvey;
+import io.tenure.core.wire.LayoutCommand;
+import io.tenure.core.wire.ShardPlacement;
+import io.tenure.core.wire.SurveyedHost;
+import io.tenure.placement.Rule;
+import io.tenure.placement.Site;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the controller's leader, keeps every shard's placement in step with the hosts and the rules.
+ * It plans at once when either changes, and again as moves finish. While nothing changes it only
+ * glances at the disk readings. It remembers nothing that a new leader would miss.
+ */
+final class Planner {
+  private static final Logger LOG = LoggerFactory.getLogger(Planner.class);
+  private static final long GRACE_NANOS = SECONDS.toNanos(60);
+  private static final long GLANCE_NANOS = SECONDS.toNanos(2);
+  private static final long FOLLOW_UP_NANOS = MILLISECONDS.toNanos(200);
+  // Following up reads every shard, so a large cluster does it less often.
+  private static final long FOLLOW_UP_NANOS_PER_SHARD = 50_000;
+
+  private final Ports ports;
+  private final Controller controller;
+  private final Roster roster;
+  private final Group group;
+  private final ShardMap map;
+  private final Tables tables;
+  private final Orders orders;
+  private final Surveyor surveyor;
+  private final Map<String, Long> lostAtNanos = new HashMap<>();
+  private List<Object> diskVerdicts = List.of();
+  private Scheduler.@Nullable Timer glance;
+  private long plannedBy;
+  private boolean followingUp;
+  private boolean wanted;
+  private boolean busy;
+
+  Planner(
+      Ports ports,
+      Controller controller,
+      Roster roster,
+      Group group,
+      ShardMap map,
+      HostHealth health,
+      Tables tables,
+      Orders orders,
+      Surveyor surveyor) {
+    this.ports = ports;
+    this.controller = controller;
+    this.roster = roster;
+    this.group = group;
+    this.map = map;
+    this.tables = tables;
+    this.orders = orders;
+    this.surveyor = surveyor;
+    controller.onLeadership(this::leadershipChanged);
+    roster.onChange(this::planSoon);
+    health.onChange(this::planSoon);
+    orders.onChange(this::planSoon);
+    group.onChange(this::configurationChanged);
+    surveyor.onNotice(this::checkDisks);
+    map.onChange(_ -> followUp());
+  }
+
+  private void leadershipChanged() {
+    if (glance != null) {
+      glance.cancel();
+    }
+    if (controller.leading()) {
+      glance = ports.scheduler().after(GLANCE_NANOS, this::glance);
+      planSoon();
+    } else {
+      lostAtNanos.clear();
+    }
+  }
+
+  private void configurationChanged() {
+    // The group also reports finished lists, many times in a handover; those change no rule.
+    if (group.configuration().getVersion() != plannedBy) {
+      planSoon();
+    }
+  }
+
+  private void glance() {
+    glance = ports.scheduler().after(GLANCE_NANOS, this::glance);
+    checkDisks();
+  }
+
+  private void checkDisks() {
+    if (controller.leading() && !diskVerdicts.equals(diskVerdicts(surveyor.survey()))) {
+      planSoon();
+    }
+  }
+
+  private void followUp() {
+    if (controller.leading() && !followingUp) {
+      followingUp = true;
+      long delay = Math.max(FOLLOW_UP_NANOS, FOLLOW_UP_NANOS_PER_SHARD * map.states().size());
+      ports
+          .scheduler()
+          .after(
+              delay,
+              () -> {
+                followingUp = false;
+                planSoon();
+              });
+    }
+  }
+
+  private void planSoon() {
+    wanted = controller.leading();
+    if (wanted && !busy) {
+      busy = true;
+      ports.scheduler().soon(() -> plan().whenDone(_ -> finished(), _ -> failed()));
+    }
+  }
+
+  private void finished() {
+    busy = false;
+    if (wanted) {
+      planSoon();
+    }
+  }
+
+  private void failed() {
+    ports.probe().count("layout_plan_refused");
+    wanted = true;
+    ports.scheduler().after(FOLLOW_UP_NANOS, this::finished);
+  }
+
+  private Async<?> plan() {
+    wanted = false;
+    long version = group.configuration().getVersion();
+    if (!controller.leading() || version == 0) {
+      return Async.DONE;
+    }
+    if (version < orders.plannedVersion()) {
+      // Planning by older rules than the last leader's would undo its work, and could break newer.
+      ports.probe().count("layout_leader_behind");
+      wanted = true;
+      return group.catchUp(orders.plannedVersion());
+    }
+    if (version > orders.plannedVersion()) {
+      wanted = true;
+      return orders.commit(LayoutCommand.newBuilder().setPlannedVersion(version));
+    }
+    plannedBy = version;
+    List<ShardPlacement> changes = changes(surveyor.survey());
+    return changes.isEmpty() ? Async.DONE : map.place(changes);
+  }
+
+  private List<ShardPlacement> changes(HostSurvey survey) {
+    diskVerdicts = diskVerdicts(survey);
+    noteLosses(survey);
+    var terrain = new Terrain(survey, roster, orders.drained(), map);
+    var budget = new MoveBudget(map.states(), !orders.paused() && terrain.everyDiskKnown());
+    var changes = new ArrayList<ShardPlacement>();
+    for (Table table : tables.all()) {
+      var plan =
+          new TablePlan(table, controller.shardCount(), terrain, budget::take, this::mayReturn);
+      plan.conform();
+      int conforming = plan.changes().size();
+      plan.balance();
+      log(table, plan, conforming);
+      changes.addAll(plan.changes());
+    }
+    if (budget.exceeded()) {
+      ports.probe().count("layout_move_put_off");
+    }
+    return changes;
+  }
+
+  private void log(Table table, TablePlan plan, int conforming) {
+    if (plan.changes().isEmpty()) {
+      return;
+    }
+    LOG.info(
+        "placing {}: {} shards to follow its rules and hosts, {} for balance",
+        table.name(),
+        conforming,
+        plan.changes().size() - conforming);
+    plan.changes().stream()
+        .map(ShardPlacement::getUnmet)
+        .filter(unmet -> !unmet.isEmpty())
+        .findFirst()
+        .ifPresent(
+            unmet -> {
+              ports.probe().count("layout_rules_unmet");
+              LOG.warn("writes are refused for {}", unmet);
+            });
+  }
+
+  private void noteLosses(HostSurvey survey) {
+    for (SurveyedHost host : survey.getHostsList()) {
+      if (host.getWhyUnusable().isEmpty()) {
+        lostAtNanos.remove(host.getName());
+      } else if (lostAtNanos.putIfAbsent(host.getName(), ports.scheduler().nowNanos()) == null) {
+        ports.scheduler().after(GRACE_NANOS, this::planSoon);
+      }
+    }
+  }
+
+  private boolean mayReturn(String host) {
+    Long lostAt = lostAtNanos.get(host);
+    return lostAt != null && ports.scheduler().nowNanos() - lostAt < GRACE_NANOS;
+  }
+
+  /** All that the readings decide. Free space changes all the time; this seldom does. */
+  private List<Object> diskVerdicts(HostSurvey survey) {
+    var verdicts = new ArrayList<Object>();
+    List<Rule> rules =
+        tables.all().stream()
+            .flatMap(table -> table.policy().rules().stream())
+            .filter(rule -> rule.tag().equals(Site.FREEDISK))
+            .toList();
+    for (SurveyedHost host : survey.getHostsList()) {
+      verdicts.add(host.hasDisk());
+      verdicts.add(host.getDisk().getFullTablesList());
+      Site site = Terrain.withDisk(Site.of(host.getName(), Map.of()), host);
+      for (Rule rule : rules) {
+        for (int margins = 0; margins <= 2; margins++) {
+          verdicts.add(rule.group(site.withHeadroom(margins * Terrain.HEADROOM)));
+        }
+      }
+    }
+    return verdicts;
+  }
+}

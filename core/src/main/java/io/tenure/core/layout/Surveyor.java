@@ -1,0 +1,119 @@
+package io.tenure.core.layout;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.HostHealth;
+import io.tenure.core.wire.DiskNotice;
+import io.tenure.core.wire.HostSurvey;
+import io.tenure.core.wire.HostSurveyRequest;
+import io.tenure.core.wire.SurveyedHost;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers what only the leader knows of the hosts, their health and disks, and hands it out. */
+final class Surveyor {
+  private static final long NOTICE_LASTS_NANOS = SECONDS.toNanos(5);
+  private static final long ASK_NANOS = SECONDS.toNanos(2);
+
+  private record Heard(Peer from, DiskNotice notice, long atNanos) {}
+
+  private final Scheduler scheduler;
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Roster roster;
+  private final HostHealth health;
+  private final Map<String, Heard> notices = new HashMap<>();
+  private Runnable onNotice = () -> {};
+
+  Surveyor(
+      Scheduler scheduler,
+      Messenger messenger,
+      Controller controller,
+      Roster roster,
+      HostHealth health) {
+    this.scheduler = scheduler;
+    this.messenger = messenger;
+    this.controller = controller;
+    this.roster = roster;
+    this.health = health;
+    messenger.on(DiskNotice.class, Messenger.Scope.CLUSTER, this::hear);
+    messenger.serve(
+        HostSurveyRequest.class,
+        Messenger.Scope.CLUSTER,
+        (_, _) -> controller.leading() ? Async.of(survey()) : Async.refused(leaderless()));
+  }
+
+  void onNotice(Runnable listener) {
+    onNotice = listener;
+  }
+
+  /** On the leader. */
+  HostSurvey survey() {
+    HostSurvey.Builder survey = HostSurvey.newBuilder().setPosition(controller.position());
+    for (Roster.Host host : roster.hosts()) {
+      SurveyedHost.Builder entry = survey.addHostsBuilder().setName(host.peer().name());
+      String why = health.whyUnusable(entry.getName());
+      if (why != null) {
+        entry.setWhyUnusable(why);
+      }
+      DiskNotice disk = disk(host.peer());
+      if (disk != null) {
+        entry.setDisk(disk);
+      }
+    }
+    return survey.build();
+  }
+
+  /** From any host; completes once this host's ledgers are as new as the survey. */
+  Async<HostSurvey> fetch() {
+    Address leader = controller.leader();
+    if (leader == null) {
+      return Async.refused(leaderless());
+    }
+    return messenger
+        .call(leader, HostSurveyRequest.getDefaultInstance(), HostSurvey.class, ASK_NANOS)
+        .then(survey -> controller.catchUp(survey.getPosition()).map(_ -> survey))
+        .recover(_ -> Async.refused(leaderless()));
+  }
+
+  private @Nullable DiskNotice disk(Peer host) {
+    Heard heard = notices.get(host.name());
+    if (heard != null
+        && heard.from().equals(host)
+        && scheduler.nowNanos() - heard.atNanos() < NOTICE_LASTS_NANOS) {
+      return heard.notice();
+    }
+    Roster.DiskReading reading = roster.disk(host.name());
+    return reading == null
+        ? null
+        : DiskNotice.newBuilder()
+            .setFreeBytes(reading.freeBytes())
+            .setCapacityBytes(reading.capacityBytes())
+            .build();
+  }
+
+  private void hear(Peer from, DiskNotice notice) {
+    Roster.Host host = roster.host(from.name());
+    if (host != null && host.peer().equals(from)) {
+      notices.put(from.name(), new Heard(from, notice, scheduler.nowNanos()));
+      onNotice.run();
+    }
+  }
+
+  private static Refusal leaderless() {
+    return new Refusal(
+        ErrorCode.UNAVAILABLE,
+        "this cluster's controller has no leader that answers; try again",
+        500);
+  }
+}

@@ -1,0 +1,242 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.wire.ShardPlacement;
+import io.tenure.core.wire.ShardState;
+import io.tenure.placement.Balancer;
+import io.tenure.placement.Copy;
+import io.tenure.placement.Explainer;
+import io.tenure.placement.Placer;
+import io.tenure.placement.Policy;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Works out which placements of one table should change now. It sends and stores nothing. */
+final class TablePlan {
+  private final Table table;
+  private final Policy policy;
+  private final Terrain terrain;
+  private final BiPredicate<List<String>, List<String>> affordable;
+  private final Predicate<String> mayReturn;
+  private final Placer placer;
+  private final Primaries primaries;
+  private final List<ShardState> shards = new ArrayList<>();
+  private final Map<Integer, ShardPlacement> changes = new TreeMap<>();
+  private @Nullable String unmet;
+
+  /**
+   * Starts from the table as it is; shards that do not exist yet count as placed nowhere.
+   *
+   * @param affordable asked before each move that could wait
+   * @param mayReturn whether a lost host is still worth waiting for
+   */
+  TablePlan(
+      Table table,
+      int shardCount,
+      Terrain terrain,
+      BiPredicate<List<String>, List<String>> affordable,
+      Predicate<String> mayReturn) {
+    this.table = table;
+    this.policy = table.policy();
+    this.terrain = terrain;
+    this.affordable = affordable;
+    this.mayReturn = mayReturn;
+    placer = terrain.placer(table);
+    List<ShardState> known = terrain.shards(table.number());
+    primaries = new Primaries(terrain, known);
+    for (int index = 0, next = 0; index < shardCount; index++) {
+      boolean exists = next < known.size() && known.get(next).getPlacement().getIndex() == index;
+      shards.add(exists ? known.get(next++) : unplaced(index));
+    }
+  }
+
+  Collection<ShardPlacement> changes() {
+    return changes.values();
+  }
+
+  /** Every placement, with the changes made. */
+  List<ShardPlacement> outcome() {
+    return shards.stream()
+        .map(ShardState::getPlacement)
+        .map(now -> changes.getOrDefault(now.getIndex(), now))
+        .toList();
+  }
+
+  /** Creates missing shards, replaces lost and forbidden hosts, and mends what bends a rule. */
+  void conform() {
+    for (ShardState shard : shards) {
+      if (!beyondReach(shard)) {
+        conform(shard);
+      }
+    }
+  }
+
+  /** Evens out replicas, and once those are even, primaries. */
+  void balance() {
+    // Loads mean little while a lost host may yet come back for its share.
+    if (outcome().stream().anyMatch(placed -> placed.getAwaitedCount() > 0)) {
+      return;
+    }
+    List<ShardState> idle =
+        shards.stream()
+            .filter(Progress::settled)
+            .filter(shard -> !changes.containsKey(shard.getPlacement().getIndex()))
+            .filter(shard -> shard.getPlacement().getUnmet().isEmpty() && !beyondReach(shard))
+            .toList();
+    List<List<String>> layouts = idle.stream().map(TablePlan::placed).toList();
+    var offered = new ArrayList<Integer>();
+    Balancer.sweep(
+        placer,
+        layouts,
+        (at, to) -> {
+          offered.add(at);
+          return improve(idle.get(at), primaries.order(idle.get(at), to));
+        });
+    if (offered.isEmpty()) {
+      for (ShardState shard : idle) {
+        List<String> evened = primaries.evened(placed(shard));
+        if (!evened.equals(placed(shard))) {
+          improve(shard, evened);
+        }
+      }
+    }
+  }
+
+  private void conform(ShardState shard) {
+    List<String> placed = placed(shard);
+    List<String> usable = placed.stream().filter(terrain::usable).toList();
+    List<Copy> copies = copies(shard, usable);
+    List<String> best = placer.place(copies);
+    List<String> hosts;
+    if (best == null) {
+      hosts = makeshift(copies, usable);
+    } else if (best.size() == placed.size() && best.containsAll(placed)) {
+      hosts = placed;
+    } else {
+      hosts = pressing(shard, usable, best) || affordable.test(placed, best) ? best : placed;
+    }
+    placer.move(placed, hosts);
+    record(shard, hosts.equals(placed) ? placed : primaries.order(shard, hosts), best != null);
+  }
+
+  private boolean improve(ShardState shard, List<String> hosts) {
+    boolean allowed = affordable.test(placed(shard), hosts);
+    if (allowed) {
+      record(shard, hosts, true);
+    }
+    return allowed;
+  }
+
+  /** Whether writes or a repair are stuck until the change is made, or a lost host is back. */
+  private boolean pressing(ShardState shard, List<String> usable, List<String> best) {
+    return usable.size() != policy.replicas()
+        || usable.size() != placed(shard).size()
+        || policy.broken(terrain.sites(usable)) != null
+        || usable.stream().anyMatch(host -> !best.contains(host) && unwilling(shard, host))
+        || best.stream().anyMatch(shard.getPlacement().getAwaitedList()::contains);
+  }
+
+  private boolean unwilling(ShardState shard, String host) {
+    return !shard.getCompleteList().contains(host)
+        && terrain.access(host, table.number()) != Placer.Access.OPEN;
+  }
+
+  /** With no full layout to be had: the hosts that are left, or more if the rules allow more. */
+  private List<String> makeshift(List<Copy> copies, List<String> usable) {
+    for (int size = policy.replicas() - 1; size > usable.size(); size--) {
+      List<String> part = placer.place(copies, size);
+      if (part != null) {
+        return part;
+      }
+    }
+    return usable;
+  }
+
+  private List<Copy> copies(ShardState shard, List<String> usable) {
+    var copies = new ArrayList<Copy>();
+    for (String host : usable) {
+      boolean complete = shard.getCompleteList().contains(host);
+      copies.add(new Copy(host, complete ? Copy.State.COMPLETE : Copy.State.PARTIAL));
+    }
+    var earlier = new ArrayList<>(shard.getPlacement().getAwaitedList());
+    if (usable.size() < policy.replicas()) {
+      // Only now: at other times, a host that a replica is leaving would draw it back.
+      earlier.addAll(shard.getCompleteList());
+    }
+    earlier.stream()
+        .distinct()
+        .filter(host -> terrain.usable(host) && !usable.contains(host))
+        .forEach(host -> copies.add(new Copy(host, Copy.State.STALE)));
+    return copies;
+  }
+
+  private void record(ShardState shard, List<String> hosts, boolean met) {
+    ShardPlacement now = shard.getPlacement();
+    ShardPlacement next =
+        ShardPlacement.newBuilder()
+            .setTable(now.getTable())
+            .setIndex(now.getIndex())
+            .addAllHosts(hosts)
+            .setReplicas(policy.replicas())
+            .setRelaxed(met && !policy.bent(terrain.sites(hosts)).isEmpty())
+            .setUnmet(met ? "" : unmet(now))
+            .addAllAwaited(awaited(shard, hosts))
+            .build();
+    if (!next.equals(now)) {
+      changes.put(now.getIndex(), next);
+      terrain.moved(placed(shard), hosts);
+      primaries.moved(placed(shard), hosts);
+    }
+  }
+
+  /** The lost hosts whose return would save a copy. */
+  private List<String> awaited(ShardState shard, List<String> hosts) {
+    if (hosts.size() == policy.replicas() && shard.getCompleteList().containsAll(hosts)) {
+      return List.of();
+    }
+    var lost = new ArrayList<>(shard.getPlacement().getAwaitedList());
+    if (shard.getOpen().getNumber() != 0) {
+      lost.addAll(placed(shard));
+    }
+    lost.removeIf(
+        host ->
+            terrain.usable(host)
+                || terrain.gone(host)
+                || terrain.draining(host)
+                || !mayReturn.test(host));
+    return lost;
+  }
+
+  /** The words quote readings, which drift; they are kept until they name other rules. */
+  private String unmet(ShardPlacement now) {
+    if (unmet == null) {
+      unmet = table.name() + ": " + Explainer.unmet(policy, placer.open());
+    }
+    return Explainer.sameCause(unmet, now.getUnmet()) ? now.getUnmet() : unmet;
+  }
+
+  /** A shard with no disk in reach stays where it is: new hosts would have nothing to copy. */
+  private boolean beyondReach(ShardState shard) {
+    if (shard.getOpen().getNumber() == 0 || shard.getRecovering()) {
+      return false;
+    }
+    List<String> members = Progress.hosts(shard.getOpen());
+    return members.stream().noneMatch(terrain::usable) && !members.stream().allMatch(terrain::gone);
+  }
+
+  private ShardState unplaced(int index) {
+    return ShardState.newBuilder()
+        .setPlacement(ShardPlacement.newBuilder().setTable(table.number()).setIndex(index))
+        .build();
+  }
+
+  private static List<String> placed(ShardState shard) {
+    return shard.getPlacement().getHostsList();
+  }
+}

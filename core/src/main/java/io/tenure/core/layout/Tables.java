@@ -1,0 +1,67 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.config.Group;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.placement.Policy;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The tables that this cluster keeps, with their parsed rules: the directory, and each class. */
+final class Tables {
+  /** A table. The directory's name is one that no class can have. */
+  record Table(int number, String name, Policy policy) {
+    static Table of(ObjectClass objects) {
+      return new Table(
+          objects.getTable(),
+          objects.getName(),
+          Policy.parse(objects.getReplicas(), objects.getRulesList()));
+    }
+  }
+
+  private static final int DIRECTORY_REPLICAS = 3;
+
+  private final Group group;
+  private final Roster roster;
+  private @Nullable List<Table> tables;
+  private long version;
+
+  Tables(Group group, Roster roster) {
+    this.group = group;
+    this.roster = roster;
+    roster.onChange(() -> tables = null);
+  }
+
+  /** Empty until there is a configuration. A table is the same object until it may have changed. */
+  List<Table> all() {
+    if (tables == null || version != group.configuration().getVersion()) {
+      version = group.configuration().getVersion();
+      tables = new ArrayList<>();
+      if (version > 0) {
+        tables.add(directory());
+        tables.addAll(group.configuration().getClassesList().stream().map(Table::of).toList());
+      }
+    }
+    return tables;
+  }
+
+  @Nullable Table find(int number) {
+    for (Table table : all()) {
+      if (table.number() == number) {
+        return table;
+      }
+    }
+    return null;
+  }
+
+  private Table directory() {
+    long hosts = roster.hosts().stream().filter(host -> !roster.lost(host.peer().name())).count();
+    int replicas = Math.clamp(hosts, 1, DIRECTORY_REPLICAS);
+    return new Table(
+        ShardId.DIRECTORY,
+        "(directory)",
+        Policy.parse(replicas, List.of("prefer at most 1 per rack")));
+  }
+}

@@ -1,0 +1,53 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.rpc.Refusal;
+import io.tenure.placement.Site;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The hosts that an operator means: one by name, a rack, or all with some tag's value. */
+record Target(String tag, String value) {
+  private static final String RACK = "rack";
+
+  static Target decode(String text) {
+    int equals = text.indexOf('=');
+    return new Target(text.substring(0, equals), text.substring(equals + 1));
+  }
+
+  /**
+   * Reads {@code h3}, {@code use/h3}, {@code r1} or {@code rack=r1}.
+   *
+   * @param drained targets that stay nameable after their hosts are gone
+   */
+  static Target resolve(String text, String cluster, List<Site> sites, List<Target> drained) {
+    String local = text.startsWith(cluster + "/") ? text.substring(cluster.length() + 1) : text;
+    Stream<Target> readings =
+        local.contains("=")
+            ? Stream.of(decode(local))
+            : Stream.of(new Target(Site.HOST, local), new Target(RACK, local));
+    List<Target> found =
+        readings.filter(t -> drained.contains(t) || sites.stream().anyMatch(t::covers)).toList();
+    if (found.size() > 1) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "%s is both a host and a rack: say %s or %s".formatted(text, found.get(0), found.get(1)));
+    }
+    if (found.isEmpty()) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "cluster %s has no host or rack '%s'; 'tenure status' lists them. For another cluster's, name one of its hosts with --host"
+              .formatted(cluster, text));
+    }
+    return found.getFirst();
+  }
+
+  boolean covers(Site site) {
+    return value.equals(site.tag(tag));
+  }
+
+  @Override
+  public String toString() {
+    return tag + "=" + value;
+  }
+}

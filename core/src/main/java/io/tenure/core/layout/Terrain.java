@@ -1,0 +1,150 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.controller.Roster;
+import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.shard.ShardMap;
+import io.tenure.core.wire.DiskNotice;
+import io.tenure.core.wire.HostSurvey;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.SurveyedHost;
+import io.tenure.placement.Placer;
+import io.tenure.placement.Placer.Access;
+import io.tenure.placement.Site;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster at one moment, in the placer's terms. Plans and reports both start from it. */
+final class Terrain {
+  /** By how much a host should clear a {@code freedisk} bound; see {@link Placer}. */
+  static final double HEADROOM = 0.1;
+
+  private record Host(Site site, SurveyedHost surveyed, boolean draining, boolean lost) {}
+
+  private final Map<String, Host> hosts = new LinkedHashMap<>();
+  private final Map<Integer, List<ShardState>> shards = new HashMap<>();
+  private final Map<String, Integer> held = new HashMap<>();
+
+  Terrain(HostSurvey survey, Roster roster, List<Target> drained, ShardMap map) {
+    for (SurveyedHost surveyed : survey.getHostsList()) {
+      Roster.Host host = roster.host(surveyed.getName());
+      if (host != null) {
+        Site site = withDisk(site(host), surveyed);
+        boolean draining = drained.stream().anyMatch(target -> target.covers(site));
+        hosts.put(site.name(), new Host(site, surveyed, draining, roster.lost(site.name())));
+      }
+    }
+    for (ShardState shard : map.states()) {
+      shards.computeIfAbsent(shard.getPlacement().getTable(), _ -> new ArrayList<>()).add(shard);
+      moved(List.of(), shard.getPlacement().getHostsList());
+    }
+  }
+
+  /** A host's fixed tags, built-in ones included. */
+  static Site site(Roster.Host host) {
+    var tags = new TreeMap<>(host.tags());
+    String address = host.peer().address().text();
+    int port = address.lastIndexOf(':');
+    String ip = port < 0 ? address : address.substring(0, port);
+    tags.put(Site.IP, ip.replace("[", "").replace("]", ""));
+    tags.put(Site.CLUSTER, host.peer().cluster());
+    return Site.of(host.peer().name(), tags);
+  }
+
+  /** A new leader has no readings yet. It assumes room, as each host will speak for itself. */
+  static Site withDisk(Site site, SurveyedHost surveyed) {
+    DiskNotice disk = surveyed.getDisk();
+    return surveyed.hasDisk()
+        ? site.withDisk(disk.getFreeBytes(), disk.getCapacityBytes())
+        : site.withDisk(Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  List<ShardState> shards(int table) {
+    return shards.getOrDefault(table, List.of());
+  }
+
+  /** Every host on the roster, by name. */
+  List<Site> sites() {
+    return sites(List.copyOf(hosts.keySet()));
+  }
+
+  /** Those of the named hosts that are on the roster. */
+  List<Site> sites(List<String> names) {
+    var sites = new ArrayList<Site>(names.size());
+    for (String name : names) {
+      Host host = hosts.get(name);
+      if (host != null) {
+        sites.add(host.site().withShards(held.getOrDefault(name, 0)));
+      }
+    }
+    return sites;
+  }
+
+  boolean usable(String name) {
+    return whyUnusable(name) == null;
+  }
+
+  @Nullable String whyUnusable(String name) {
+    Host host = hosts.get(name);
+    if (host == null) {
+      return "it is not on the roster";
+    }
+    return host.surveyed().getWhyUnusable().isEmpty() ? null : host.surveyed().getWhyUnusable();
+  }
+
+  boolean draining(String name) {
+    Host host = hosts.get(name);
+    return host != null && host.draining();
+  }
+
+  /** Whether an operator has given the host up. */
+  boolean gone(String name) {
+    Host host = hosts.get(name);
+    return host == null || host.lost();
+  }
+
+  boolean everyDiskKnown() {
+    return hosts.values().stream()
+        .allMatch(h -> h.surveyed().hasDisk() || !usable(h.site().name()));
+  }
+
+  Access access(String name, int table) {
+    Host host = hosts.get(name);
+    if (host == null || host.draining()) {
+      return Access.LEAVING;
+    }
+    return host.surveyed().getDisk().getFullTablesList().contains(table)
+        ? Access.FULL
+        : Access.OPEN;
+  }
+
+  Placer placer(Table table) {
+    return placer(table, _ -> true);
+  }
+
+  /** A placer over the usable hosts that pass a test, with the table's present loads. */
+  Placer placer(Table table, Predicate<Site> included) {
+    var loads = new HashMap<String, Integer>();
+    for (ShardState shard : shards(table.number())) {
+      shard.getPlacement().getHostsList().forEach(host -> loads.merge(host, 1, Integer::sum));
+    }
+    var placer = new Placer(table.policy(), HEADROOM);
+    for (Site site : sites()) {
+      if (usable(site.name()) && included.test(site)) {
+        placer.add(site, loads.getOrDefault(site.name(), 0), access(site.name(), table.number()));
+      }
+    }
+    return placer;
+  }
+
+  /** Counts a planned move, so that the {@code shards} tag is right for the next table. */
+  void moved(List<String> from, List<String> to) {
+    from.forEach(host -> held.merge(host, -1, Integer::sum));
+    to.forEach(host -> held.merge(host, 1, Integer::sum));
+  }
+}

@@ -1,0 +1,7 @@
+/**
+ * Decides where shards should be. The {@link io.tenure.core.layout.Planner} on the controller's
+ * leader turns rules, health and operators' orders into placements; the shard layer carries them
+ * out. Each host's {@link io.tenure.core.layout.Gatekeeper} has the last word on its own disk.
+ * Reports for operators are worked out on the host that is asked, from the planner's own view.
+ */
+package io.tenure.core.layout;

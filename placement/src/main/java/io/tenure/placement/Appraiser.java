@@ -1,0 +1,68 @@
+package io.tenure.placement;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a policy to one host at a time, leaving to the search only the caps that hosts share. */
+final class Appraiser {
+  // Dearer than any copy: a crowded replica moves to a roomy host, and never to a crowded one.
+  private static final int CROWDED = Copy.State.ABSENT.price + 1;
+
+  private final Policy policy;
+  private final double headroom;
+  private final List<Rule> shared;
+  private final Map<String, Integer> groupNumbers = new HashMap<>();
+
+  Appraiser(Policy policy, double headroom) {
+    this.policy = policy;
+    this.headroom = headroom;
+    shared = policy.rules().stream().filter(rule -> !(rule.form() instanceof Form.Every)).toList();
+  }
+
+  /** The rules whose caps several hosts may share. */
+  List<Rule> shared() {
+    return shared;
+  }
+
+  /**
+   * Null if a strict rule excludes the host.
+   *
+   * @param load its replicas of this class now
+   */
+  @Nullable Candidate appraise(Site now, int load, Copy.State state, boolean leaving) {
+    int added = state.counted() ? 0 : 1;
+    Site site = now.withShards(now.shards() + added);
+    if (policy.excluding(site) != null) {
+      return null;
+    }
+    // Arriving takes twice the headroom that staying does, so a copy does not bounce between hosts.
+    Site tight = site.withHeadroom(headroom * (1 + added));
+    int copying = state.price + (headroom > 0 && policy.excluding(tight) != null ? CROWDED : 0);
+    Site judged = state.counted() ? site : tight;
+    int breaches = 0;
+    long miss = 0;
+    for (Rule rule : policy.rules()) {
+      if (!rule.strict() && rule.excludes(judged, policy.replicas())) {
+        breaches++;
+        if (rule.form() instanceof Form.Every(Condition condition)) {
+          miss += Math.round(condition.miss(judged) * 1e9);
+        }
+      }
+    }
+    int[] groups = new int[shared.size()];
+    int[] caps = new int[shared.size()];
+    for (int i = 0; i < groups.length; i++) {
+      Form form = shared.get(i).form();
+      String group = form.group(shared.get(i).strict() ? site : judged);
+      caps[i] = form.cap(group, policy.replicas());
+      // A cap of nothing was charged above, and one of everything cannot be reached.
+      boolean free = caps[i] <= 0 || caps[i] >= policy.replicas();
+      groups[i] =
+          free ? Candidate.FREE : groupNumbers.computeIfAbsent(group, _ -> groupNumbers.size());
+    }
+    var cost = new Cost(leaving ? 1 : 0, breaches, copying, miss, (long) load + added);
+    return new Candidate(site, cost, groups, caps);
+  }
+}

@@ -1,0 +1,79 @@
+package io.tenure.placement;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/**
+ * Evens out the load of one class. It always takes from the fullest host and gives to the emptiest
+ * that the rules allow, so a replica rarely moves twice. Every move lowers the sum of the squares
+ * of the loads, so moving ends, and a balanced layout never moves.
+ */
+public final class Balancer {
+  /** Told of each move, before it is counted. */
+  public interface Mover {
+    /** Returns false to decline the move and end the sweep. */
+    boolean move(int shard, List<String> to);
+  }
+
+  private record Donor(String name, int load, Queue<Integer> untried) {}
+
+  private Balancer() {}
+
+  /**
+   * Offers moves until none helps, at most one for each shard.
+   *
+   * @param layouts the shards that may move, which the placer's loads include
+   * @return whether anything moved
+   */
+  public static boolean sweep(Placer placer, List<List<String>> layouts, Mover mover) {
+    int least = placer.leastLoad();
+    Map<String, Queue<Integer>> shardsOf = new LinkedHashMap<>();
+    for (int shard = 0; shard < layouts.size(); shard++) {
+      for (String host : layouts.get(shard)) {
+        if (placer.load(host) > least + 1) {
+          shardsOf.computeIfAbsent(host, _ -> new ArrayDeque<>()).add(shard);
+        }
+      }
+    }
+    var donors =
+        new PriorityQueue<>(
+            Comparator.comparingInt(Donor::load).reversed().thenComparing(Donor::name));
+    shardsOf.forEach((host, shards) -> donors.add(new Donor(host, placer.load(host), shards)));
+    var moved = new boolean[layouts.size()];
+    boolean any = false;
+    while (!donors.isEmpty()) {
+      Donor donor = donors.remove();
+      while (!donor.untried().isEmpty()) {
+        int shard = donor.untried().remove();
+        List<String> to = moved[shard] ? null : placer.relieve(layouts.get(shard), donor.name());
+        if (to != null) {
+          if (!mover.move(shard, to)) {
+            return any;
+          }
+          placer.move(layouts.get(shard), to);
+          moved[shard] = true;
+          any = true;
+          donors.add(new Donor(donor.name(), placer.load(donor.name()), donor.untried()));
+          break;
+        }
+      }
+    }
+    return any;
+  }
+
+  /** The layouts once no move helps. */
+  public static List<List<String>> settle(Placer placer, List<List<String>> layouts) {
+    var settled = new ArrayList<>(layouts);
+    boolean moving = true;
+    while (moving) {
+      moving = sweep(placer, List.copyOf(settled), (shard, to) -> settled.set(shard, to) != null);
+    }
+    return settled;
+  }
+}

@@ -1,0 +1,43 @@
+package io.tenure.placement;
+
+import java.util.Arrays;
+
+/** A host as a place for one replica: what it costs alone, and which caps it shares with others. */
+final class Candidate implements Comparable<Candidate> {
+  /** In place of a group, where the rule lets this host ignore the others. */
+  static final int FREE = -1;
+
+  final Site site;
+  final Cost cost;
+  // By shared rule.
+  final int[] groups;
+  final int[] caps;
+  private final long lot;
+
+  Candidate(Site site, Cost cost, int[] groups, int[] caps) {
+    this.site = site;
+    this.cost = cost;
+    this.groups = groups;
+    this.caps = caps;
+    // Ties are drawn afresh at every load. In a fixed order the same hosts would always be placed
+    // together, and the repair of one would fall on the same two.
+    long mixed = (site.name().hashCode() + ((long) site.shards() << 32)) * 0x9E3779B97F4A7C15L;
+    this.lot = (mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L;
+  }
+
+  boolean sameGroupsAs(Candidate other) {
+    return Arrays.equals(groups, other.groups);
+  }
+
+  @Override
+  public int compareTo(Candidate other) {
+    int order = cost.compareTo(other.cost);
+    if (order == 0) {
+      order = Integer.compare(site.shards(), other.site.shards());
+    }
+    if (order == 0) {
+      order = Long.compare(lot, other.lot);
+    }
+    return order != 0 ? order : site.name().compareTo(other.site.name());
+  }
+}

@@ -1,0 +1,47 @@
+package io.tenure.placement;
+
+/**
+ * What a layout, or one replica of it, costs. The fields are in order of importance, and add up.
+ *
+ * @param leaving replicas on hosts that are being emptied, or that have no room to fill them
+ * @param breaches of {@code prefer} rules
+ * @param copying the price of bringing the hosts up to date; see {@link Copy.State}
+ * @param miss by how much bent numeric rules are missed, in billionths of their bounds
+ * @param load the hosts' replicas of this class, this one included
+ */
+record Cost(int leaving, int breaches, int copying, long miss, long load)
+    implements Comparable<Cost> {
+  static final Cost NONE = new Cost(0, 0, 0, 0, 0);
+
+  Cost plus(Cost other) {
+    return new Cost(
+        leaving + other.leaving,
+        breaches + other.breaches,
+        copying + other.copying,
+        miss + other.miss,
+        load + other.load);
+  }
+
+  Cost plusBreaches(int more) {
+    return new Cost(leaving, breaches + more, copying, miss, load);
+  }
+
+  /** Whether nothing but balance could be better. */
+  boolean flawless() {
+    return leaving == 0 && breaches == 0 && copying == 0;
+  }
+
+  @Override
+  public int compareTo(Cost other) {
+    if (leaving != other.leaving) {
+      return Integer.compare(leaving, other.leaving);
+    }
+    if (breaches != other.breaches) {
+      return Integer.compare(breaches, other.breaches);
+    }
+    if (copying != other.copying) {
+      return Integer.compare(copying, other.copying);
+    }
+    return miss != other.miss ? Long.compare(miss, other.miss) : Long.compare(load, other.load);
+  }
+}

@@ -1,0 +1,235 @@
+package io.tenure.placement;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses hosts for the shards of one class. Among the layouts that meet the strict rules it takes
+ * the one with the fewest breaches of {@code prefer} rules, then the least copying, then the
+ * nearest miss on numbers, then the lightest hosts. It finds one whenever one exists.
+ *
+ * <p>Its only state is the hosts and their loads, which the caller keeps current with {@link
+ * #move}.
+ */
+public final class Placer {
+  /** How willing a host is, whatever the rules say. */
+  public enum Access {
+    OPEN,
+    /** It keeps its complete replicas, and has others only if they can go nowhere else. */
+    FULL,
+    /** It takes nothing new, and keeps only what can go nowhere else. */
+    LEAVING
+  }
+
+  /** A host that replicas may be put on or left on. */
+  private static final class Host {
+    Site site;
+    int load;
+    final Access access;
+    // As a place for a new replica; null if it cannot take one.
+    @Nullable Candidate offer;
+    // As the holder of a complete one, once that has been asked.
+    @Nullable Candidate holder;
+
+    Host(Site site, int load, Access access) {
+      this.site = site;
+      this.load = load;
+      this.access = access;
+    }
+  }
+
+  private final Policy policy;
+  private final Appraiser appraiser;
+  private final boolean impossible;
+  private final Map<String, Host> hosts = new LinkedHashMap<>();
+  private final TreeSet<Candidate> offers = new TreeSet<>();
+
+  /**
+   * Starts with no hosts.
+   *
+   * @param headroom the fraction by which a host should clear {@code freedisk} bounds to keep a
+   *     replica, and twice which to gain one; it never makes a layout impossible
+   */
+  public Placer(Policy policy, double headroom) {
+    this.policy = policy;
+    appraiser = new Appraiser(policy, headroom);
+    impossible = policy.broken(List.of()) != null;
+  }
+
+  /** A placer by the rules alone, over hosts that hold nothing of the class. */
+  public static Placer over(Policy policy, List<Site> sites) {
+    var placer = new Placer(policy, 0);
+    sites.forEach(site -> placer.add(site, 0, Access.OPEN));
+    return placer;
+  }
+
+  /**
+   * Makes a host available.
+   *
+   * @param load its replicas of this class, which the site's {@code shards} includes
+   */
+  public void add(Site site, int load, Access access) {
+    var host = new Host(site, load, access);
+    if (hosts.putIfAbsent(site.name(), host) != null) {
+      throw new IllegalArgumentException("two hosts are named " + site.name());
+    }
+    reoffer(host);
+  }
+
+  public Policy policy() {
+    return policy;
+  }
+
+  /** The best hosts for a shard, or null if the strict rules cannot be met. Changes no load. */
+  public @Nullable List<String> place(List<Copy> copies) {
+    return place(copies, policy.replicas());
+  }
+
+  /** The best start on a layout: {@code size} of its hosts, which break no strict rule. */
+  public @Nullable List<String> place(List<Copy> copies, int size) {
+    Search.Found found = search(copies, size, null);
+    return found == null ? null : names(found);
+  }
+
+  /**
+   * The layout with one replica moved off a host to a lighter one, if the rules like that as well
+   * and it leaves the two hosts more even; otherwise null.
+   */
+  @Nullable List<String> relieve(List<String> layout, String from) {
+    Search.Found moved = search(Copy.complete(layout), policy.replicas(), from);
+    Search.Found now =
+        moved == null ? null : search(Copy.complete(layout), policy.replicas(), null);
+    if (moved == null || now == null) {
+      return null;
+    }
+    Cost oneCopy = new Cost(0, 0, Copy.State.ABSENT.price, 0, 0);
+    boolean evens = moved.cost().load() < now.cost().load();
+    boolean asGood = moved.cost().compareTo(now.cost().plus(oneCopy)) < 0;
+    return evens && asGood ? names(moved) : null;
+  }
+
+  /** Records that a shard's replicas have gone from one list of hosts to another. */
+  public void move(List<String> from, List<String> to) {
+    for (String name : from) {
+      if (!to.contains(name)) {
+        count(name, -1);
+      }
+    }
+    for (String name : to) {
+      if (!from.contains(name)) {
+        count(name, 1);
+      }
+    }
+  }
+
+  /** A host's replicas of this class; 0 if it is not available. */
+  public int load(String name) {
+    Host host = hosts.get(name);
+    return host == null ? 0 : host.load;
+  }
+
+  /** The least load of any host that can take a replica. */
+  int leastLoad() {
+    return (int) offers.stream().mapToLong(offer -> offer.cost.load() - 1).min().orElse(0);
+  }
+
+  /** The hosts that can be given replicas, as they would be with one more. */
+  public List<Site> open() {
+    return hosts.values().stream()
+        .filter(host -> host.access != Access.LEAVING)
+        .map(host -> host.site.withShards(host.site.shards() + 1))
+        .toList();
+  }
+
+  private Search.@Nullable Found search(List<Copy> copies, int size, @Nullable String without) {
+    if (impossible) {
+      return null;
+    }
+    Search.Found staying = without == null ? ideal(copies, size) : null;
+    if (staying != null) {
+      return staying;
+    }
+    // For this one search, the hosts that have a copy are offered at its price.
+    var withdrawn = new ArrayList<Candidate>();
+    var lent = new ArrayList<Candidate>();
+    for (Copy copy : copies) {
+      Host host = hosts.get(copy.host());
+      if (host == null) {
+        continue;
+      }
+      if (host.offer != null && offers.remove(host.offer)) {
+        withdrawn.add(host.offer);
+      }
+      Candidate held = appraise(host, copy.state());
+      if (held != null && !copy.host().equals(without) && offers.add(held)) {
+        lent.add(held);
+      }
+    }
+    Search.Found found = Search.cheapest(appraiser.shared(), offers, size);
+    lent.forEach(offers::remove);
+    offers.addAll(withdrawn);
+    return found;
+  }
+
+  /** The layout as it is, if nothing could be better: the answer for nearly every shard. */
+  private Search.@Nullable Found ideal(List<Copy> copies, int size) {
+    if (copies.size() != size) {
+      return null;
+    }
+    var holders = new ArrayList<Candidate>(size);
+    for (Copy copy : copies) {
+      Host host = hosts.get(copy.host());
+      Candidate held = host == null ? null : appraise(host, copy.state());
+      if (held == null) {
+        return null;
+      }
+      holders.add(held);
+    }
+    holders.sort(null);
+    Search.Found found = Search.cheapest(appraiser.shared(), holders, size);
+    return found != null && found.cost().flawless() ? found : null;
+  }
+
+  private @Nullable Candidate appraise(Host host, Copy.State state) {
+    boolean leaving = host.access == Access.LEAVING;
+    if (state != Copy.State.COMPLETE) {
+      return leaving && !state.counted()
+          ? null
+          : appraiser.appraise(host.site, host.load, state, host.access != Access.OPEN);
+    }
+    if (host.holder == null) {
+      host.holder = appraiser.appraise(host.site, host.load, state, leaving);
+    }
+    return host.holder;
+  }
+
+  private void count(String name, int change) {
+    Host host = hosts.get(name);
+    if (host != null) {
+      host.load += change;
+      host.site = host.site.withShards(host.site.shards() + change);
+      reoffer(host);
+    }
+  }
+
+  private void reoffer(Host host) {
+    if (host.offer != null) {
+      offers.remove(host.offer);
+    }
+    host.holder = null;
+    host.offer = appraise(host, Copy.State.ABSENT);
+    if (host.offer != null) {
+      offers.add(host.offer);
+    }
+  }
+
+  private static List<String> names(Search.Found found) {
+    var names = new ArrayList<String>(found.hosts().size());
+    found.hosts().forEach(host -> names.add(host.site.name()));
+    return names;
+  }
+}
