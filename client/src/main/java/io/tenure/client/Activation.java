@@ -65,7 +65,7 @@ final class Activation extends Call {
       revoked = true;
       return Failures.response(ErrorCode.UNKNOWN, "the grant was revoked before it arrived");
     }
-    if (!session.covers(grant.getNeedsStanding())) {
+    if (!session.covers(session.needsStanding(slot.name().className(), grant))) {
       session.keeper().renewNow();
       return Failures.response(ErrorCode.UNKNOWN, "the grant arrived with no lease to cover it");
     }

@@ -73,7 +73,7 @@ public final class Holding {
   /** Reads the clock, so it is right even straight after a pause. */
   public boolean isOwned() {
     // The lease is read first: a renewal records its revocations before it extends the lease.
-    return session.covers(grant.getNeedsStanding()) && loss == null && !lettingGo;
+    return session.covers(needsStanding()) && loss == null && !lettingGo;
   }
 
   /** Runs once when someone waits for the object; at once, if someone already does. */
@@ -153,6 +153,10 @@ public final class Holding {
     enqueue(callback, () -> new Parting(true, callback).start());
   }
 
+  boolean needsStanding() {
+    return session.needsStanding(className(), grant);
+  }
+
   void wanted() {
     if (!wanted) {
       wanted = true;
@@ -186,12 +190,13 @@ public final class Holding {
               .setEpoch(epoch())
               .setSession(session.id())
               .build(),
-          now + Math.min(0, session.goodUntil(grant.getNeedsStanding()) - now));
+          now + Math.min(0, session.goodUntil(needsStanding()) - now),
+          loss);
     }
   }
 
   private boolean stillGood() {
-    if (!session.covers(grant.getNeedsStanding())) {
+    if (!session.covers(needsStanding())) {
       lose(session.valid() ? Loss.STANDING_ENDED : Loss.SESSION_ENDED);
     }
     return loss == null;

@@ -6,6 +6,7 @@ import io.tenure.protocol.wire.Failure;
 /** Why a client stopped owning an object that it had not released. */
 public enum Loss {
   SESSION_ENDED(ErrorCode.SESSION_EXPIRED, "its session ended"),
+  CLIENT_CLOSED(ErrorCode.SESSION_EXPIRED, "the client was closed"),
   STANDING_ENDED(ErrorCode.STALE_EPOCH, "its cluster was cut off or retired"),
   TAKEN(ErrorCode.STALE_EPOCH, "another claimant took it"),
   WRITE_UNKNOWN(ErrorCode.STALE_EPOCH, "the outcome of a write is unknown");

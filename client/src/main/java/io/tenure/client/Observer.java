@@ -4,6 +4,7 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sees what a client does to objects, on the client's thread. Histories are recorded this way. */
 public interface Observer {
@@ -15,7 +16,7 @@ public interface Observer {
         }
 
         @Override
-        public void ceased(Tenancy tenancy, long atNanos) {}
+        public void ceased(Tenancy tenancy, long atNanos, @Nullable Loss why) {}
       };
 
   /**
@@ -29,6 +30,7 @@ public interface Observer {
    * The client no longer treats a grant as owned.
    *
    * @param atNanos when {@link Holding#isOwned} turned false, which after a pause is in the past
+   * @param why null for a release or delete
    */
-  void ceased(Tenancy tenancy, long atNanos);
+  void ceased(Tenancy tenancy, long atNanos, @Nullable Loss why);
 }

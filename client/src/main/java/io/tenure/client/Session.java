@@ -1,9 +1,11 @@
 package io.tenure.client;
 
+import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -19,6 +21,7 @@ final class Session {
   private long lastRequest;
   private volatile long leaseEnd;
   private volatile long standingEnd;
+  private volatile List<String> standingClasses = List.of();
   private volatile boolean ended;
 
   Session(Context context, SessionKeeper keeper, Lease lease, long sentAt) {
@@ -48,6 +51,11 @@ final class Session {
 
   boolean valid() {
     return !ended && leaseEnd - context.now() > 0;
+  }
+
+  /** A class may be changed to {@code survive: cluster} while its objects are held. */
+  boolean needsStanding(String className, Grant grant) {
+    return grant.getNeedsStanding() || standingClasses.contains(className);
   }
 
   /** When a grant stops being good, unless a renewal comes first. */
@@ -80,6 +88,7 @@ final class Session {
     }
     if (!ended) {
       extend(lease, sentAt);
+      noticeLapse();
       lease.getWantedList().forEach(this::wanted);
     }
   }
@@ -104,6 +113,7 @@ final class Session {
     if (newStandingEnd - standingEnd > 0) {
       standingEnd = newStandingEnd;
     }
+    standingClasses = List.copyOf(lease.getStandingClassesList());
     leaseEnd = newLeaseEnd;
     long now = context.now();
     context.ports().after(Math.max(0, leaseEnd - now), this::noticeLapse);

@@ -44,6 +44,10 @@ final class SessionKeeper {
     return session;
   }
 
+  boolean closed() {
+    return closed;
+  }
+
   void withSession(long deadline, Callback<Session> callback) {
     if (session != null && !session.valid()) {
       session.end();

@@ -104,14 +104,14 @@ final class Slot {
   }
 
   void standingEnded() {
-    if (holding != null && holding.grant().getNeedsStanding()) {
+    if (holding != null && holding.needsStanding()) {
       holding.lose(Loss.STANDING_ENDED);
     }
   }
 
   void sessionEnded() {
     if (holding != null) {
-      holding.lose(Loss.SESSION_ENDED);
+      holding.lose(session.keeper().closed() ? Loss.CLIENT_CLOSED : Loss.SESSION_ENDED);
     }
     resubmit();
   }

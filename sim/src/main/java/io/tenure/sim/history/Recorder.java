@@ -3,6 +3,7 @@ package io.tenure.sim.history;
 import com.google.protobuf.ByteString;
 import io.tenure.check.Call;
 import io.tenure.check.Call.Op;
+import io.tenure.client.Loss;
 import io.tenure.client.Observer;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Activate;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Records one client's calls, on that client's thread. */
 public final class Recorder implements Observer {
@@ -55,10 +57,15 @@ public final class Recorder implements Observer {
 
   @Override
   public Consumer<Response> began(Request request) {
-    Call call = describe(request);
-    if (!sampled.test(call.object())) {
+    Call described = describe(request);
+    if (!sampled.test(described.object())) {
       return verdict -> {};
     }
+    Write write = request.getWrite();
+    Call call =
+        request.hasWrite()
+            ? described.with(write.getVersion(), digest(write.getState()))
+            : described;
     if (call.op() == Op.WRITE || call.op() == Op.DELETE || call.take() || call.acceptLoss()) {
       history.accept(call);
     }
@@ -66,11 +73,12 @@ public final class Recorder implements Observer {
   }
 
   @Override
-  public void ceased(Tenancy tenancy, long atNanos) {
+  public void ceased(Tenancy tenancy, long atNanos, @Nullable Loss why) {
     Call span =
         held.remove(new Key(tenancy.getClassName() + "/" + tenancy.getId(), tenancy.getEpoch()));
     if (span != null) {
-      history.accept(span.ended(toMicros.applyAsLong(atNanos), Call.OK));
+      boolean evicted = why != null && why != Loss.CLIENT_CLOSED && why != Loss.WRITE_UNKNOWN;
+      history.accept(span.ended(toMicros.applyAsLong(atNanos), evicted ? Call.EVICTED : Call.OK));
     }
   }
 
@@ -86,10 +94,7 @@ public final class Recorder implements Observer {
         String id = Ids.mint(asked.getSession(), asked.getRequest());
         yield begin(Op.ACTIVATE, asked.getClassName(), id, asked.getSession());
       }
-      case WRITE -> {
-        Write asked = request.getWrite();
-        yield begin(Op.WRITE, asked.getHold()).with(asked.getVersion(), digest(asked.getState()));
-      }
+      case WRITE -> begin(Op.WRITE, request.getWrite().getHold());
       case READ -> begin(Op.READ, request.getRead());
       case RELEASE -> begin(Op.RELEASE, request.getRelease());
       case DELETE -> begin(Op.DELETE, request.getDelete());

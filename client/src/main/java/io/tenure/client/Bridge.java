@@ -1,0 +1,104 @@
+package io.tenure.client;
+
+import io.tenure.client.net.EventLoop;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Carries calls from the application's threads to the client's, and outcomes back. */
+final class Bridge {
+  private static final int MAX_OPEN_CALLS = 200_000;
+
+  private final EventLoop loop;
+  private final Set<Callback<?>> open = ConcurrentHashMap.newKeySet();
+  private final ExecutorService listeners =
+      Executors.newCachedThreadPool(EventLoop.daemons("tenure-listener"));
+
+  Bridge(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  <T, R> CompletableFuture<R> call(Consumer<Callback<T>> call, Function<T, R> convert) {
+    return call(call, convert, unclaimed -> {});
+  }
+
+  /** {@code unclaimed} gets a result whose future the application cancelled or timed out. */
+  <T, R> CompletableFuture<R> call(
+      Consumer<Callback<T>> call, Function<T, R> convert, Consumer<T> unclaimed) {
+    if (open.size() >= MAX_OPEN_CALLS) {
+      return CompletableFuture.failedFuture(
+          new TenureException(
+              Failures.of(ErrorCode.OVERLOADED, MAX_OPEN_CALLS + " calls are under way")));
+    }
+    var future = new CompletableFuture<R>();
+    var callback =
+        new Callback<T>() {
+          @Override
+          public void done(T result) {
+            open.remove(this);
+            if (!future.complete(convert.apply(result))) {
+              unclaimed.accept(result);
+            }
+          }
+
+          @Override
+          public void failed(Failure failure) {
+            open.remove(this);
+            future.completeExceptionally(new TenureException(failure));
+          }
+        };
+    open.add(callback);
+    if (!tryRun(() -> call.accept(callback))) {
+      callback.failed(Failures.CLOSED);
+    }
+    return future;
+  }
+
+  /** Makes a call and waits for it. Every call has a deadline, so an interrupt is only kept. */
+  <T> T await(Supplier<CompletableFuture<T>> call) {
+    if (loop.isCurrent()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's own thread would never return; use its Async form");
+    }
+    try {
+      return call.get().join();
+    } catch (CompletionException failed) {
+      if (failed.getCause() instanceof TenureException cause) {
+        // A fresh one, so that the stack trace is the caller's.
+        throw new TenureException(cause.failure());
+      }
+      throw failed;
+    }
+  }
+
+  /** False if the client is closed. */
+  boolean tryRun(Runnable task) {
+    try {
+      loop.execute(task);
+      return true;
+    } catch (RejectedExecutionException closed) {
+      return false;
+    }
+  }
+
+  /** Listeners get threads of their own, since they may well block to save. */
+  void tell(Runnable listener) {
+    listeners.execute(listener);
+  }
+
+  /** On the client's thread. Calls that wait for a timer would otherwise never finish. */
+  void close() {
+    loop.close();
+    var failure = Failures.of(ErrorCode.UNKNOWN, "the client was closed during the call");
+    open.forEach(callback -> callback.failed(failure));
+  }
+}

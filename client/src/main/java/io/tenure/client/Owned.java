@@ -1,0 +1,122 @@
+package io.tenure.client;
+
+import com.google.protobuf.ByteString;
+import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.Written;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An object that this client was granted. Any thread may use it; its calls run in order. */
+public final class Owned implements AutoCloseable {
+  private final Bridge bridge;
+  private final Holding holding;
+
+  Owned(Bridge bridge, Holding holding) {
+    this.bridge = bridge;
+    this.holding = holding;
+  }
+
+  public String className() {
+    return holding.className();
+  }
+
+  public String id() {
+    return holding.id();
+  }
+
+  /** Larger, as an unsigned number, for every later grant: a fencing token for other systems. */
+  public long epoch() {
+    return holding.epoch();
+  }
+
+  /** Whether this activation created the object. */
+  public boolean created() {
+    return holding.grant().getCreated();
+  }
+
+  /** 0 for a new object, and one more for each acknowledged write. */
+  public long version() {
+    return holding.contents().getVersion();
+  }
+
+  /** A copy of the state as granted or last saved. It makes no call. */
+  public byte[] state() {
+    return holding.contents().getState().toByteArray();
+  }
+
+  /** Turns false, for good, before anyone else can be granted the object. It makes no call. */
+  public boolean isOwned() {
+    return holding.isOwned();
+  }
+
+  /** Sets what runs, once and on a thread that may block, when someone waits for the object. */
+  public Owned onWanted(Runnable listener) {
+    bridge.tryRun(() -> holding.onWanted(() -> bridge.tell(listener)));
+    return this;
+  }
+
+  /** Sets what runs, once and on a thread that may block, if ownership ends unasked. */
+  public Owned onLost(Consumer<Loss> listener) {
+    bridge.tryRun(() -> holding.onLost(loss -> bridge.tell(() -> listener.accept(loss))));
+    return this;
+  }
+
+  /**
+   * Saves a new state, and returns once every replica has synced it.
+   *
+   * @throws TenureException with {@code UNKNOWN} if it may have been saved. The object is then
+   *     lost; activate it again and its state settles the matter
+   */
+  public Written write(byte[] state) {
+    return bridge.await(() -> writeAsync(state));
+  }
+
+  public CompletableFuture<Written> writeAsync(byte[] state) {
+    ByteString copy = ByteString.copyFrom(state);
+    return bridge.call((Callback<Written> done) -> holding.write(copy, done), written -> written);
+  }
+
+  /** The state as the cluster has it, which also proves that the grant still stands. */
+  public byte[] read() {
+    return bridge.await(this::readAsync);
+  }
+
+  public CompletableFuture<byte[]> readAsync() {
+    return bridge.call(holding::read, (Contents contents) -> contents.getState().toByteArray());
+  }
+
+  /** Lets the object go. Does nothing if it is already released or lost. */
+  public void release() {
+    bridge.await(this::releaseAsync);
+  }
+
+  public CompletableFuture<@Nullable Void> releaseAsync() {
+    return bridge.<Empty, @Nullable Void>call(holding::release, done -> null);
+  }
+
+  /** Deletes the object. Ownership ends even if this fails. */
+  public void delete() {
+    bridge.await(this::deleteAsync);
+  }
+
+  public CompletableFuture<@Nullable Void> deleteAsync() {
+    return bridge.<Empty, @Nullable Void>call(holding::delete, done -> null);
+  }
+
+  /** Releases the object, and never fails. */
+  @Override
+  public void close() {
+    try {
+      release();
+    } catch (TenureException unreachable) {
+      // Every acknowledged write is safe, and the client goes on releasing in the background.
+    }
+  }
+
+  @Override
+  public String toString() {
+    return className() + "/" + id() + " at epoch " + Long.toUnsignedString(epoch());
+  }
+}

@@ -1,0 +1,113 @@
+package io.tenure.client;
+
+import io.tenure.client.net.EventLoop;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+
+/**
+ * A game server's link to its cluster. One is enough for a process, and any thread may use it.
+ *
+ * <pre>{@code
+ * try (var tenure = Tenure.connect("eu-1:7400", "eu-2:7400");
+ *     var inventory = tenure.activate("inventory", playerId)) {
+ *   inventory.write(addItem(inventory.state(), sword));
+ * }
+ * }</pre>
+ *
+ * <p>Calls fail with {@link TenureException}. Futures complete on the client's own thread, so a
+ * stage that blocks or runs long needs an executor.
+ */
+public final class Tenure implements AutoCloseable {
+  private final Bridge bridge;
+  private final ClientCore core;
+  private final AtomicBoolean closing = new AtomicBoolean();
+
+  private Tenure(Options options, EventLoop loop) {
+    bridge = new Bridge(loop);
+    core = CompletableFuture.supplyAsync(() -> new ClientCore(loop, options), loop).join();
+  }
+
+  /** Returns once a session is open. The hosts, as {@code host:port}, are any of one cluster. */
+  public static Tenure connect(String... hosts) {
+    return connect(Options.of(List.of(hosts)));
+  }
+
+  public static Tenure connect(Options options) {
+    return new Tenure(options, new EventLoop(null)).awaitSession();
+  }
+
+  /** Over TLS. A host's certificate must name the address at which it is reached. */
+  public static Tenure connect(Options options, SSLContext tls) {
+    return new Tenure(options, new EventLoop(Objects.requireNonNull(tls, "tls"))).awaitSession();
+  }
+
+  /** Becomes the owner of an object that exists and has no owner. */
+  public Owned activate(String className, String id) {
+    return activate(className, id, Claim.FAIL);
+  }
+
+  public Owned activate(String className, String id, Claim claim) {
+    return bridge.await(() -> activateAsync(className, id, claim));
+  }
+
+  public CompletableFuture<Owned> activateAsync(String className, String id) {
+    return activateAsync(className, id, Claim.FAIL);
+  }
+
+  /** If the future is cancelled or timed out, a grant that still arrives is released. */
+  public CompletableFuture<Owned> activateAsync(String className, String id, Claim claim) {
+    Objects.requireNonNull(className, "className");
+    Objects.requireNonNull(id, "id");
+    Objects.requireNonNull(claim, "claim");
+    return claim(done -> core.activate(className, id, claim, done));
+  }
+
+  /** Creates and owns an object whose id Tenure chooses. It needs no other cluster's consent. */
+  public Owned mint(String className) {
+    return bridge.await(() -> mintAsync(className));
+  }
+
+  public CompletableFuture<Owned> mintAsync(String className) {
+    Objects.requireNonNull(className, "className");
+    return claim(done -> core.mint(className, done));
+  }
+
+  /** Ends the session, which frees all its objects. Wait for writes first, or they end unknown. */
+  @Override
+  public void close() {
+    bridge.await(
+        () -> {
+          var closed = new CompletableFuture<Boolean>();
+          Runnable finish =
+              () -> {
+                bridge.close();
+                closed.complete(true);
+              };
+          if (!closing.compareAndSet(false, true) || !bridge.tryRun(() -> core.close(finish))) {
+            closed.complete(false);
+          }
+          return closed;
+        });
+  }
+
+  private CompletableFuture<Owned> claim(Consumer<Callback<Holding>> call) {
+    return bridge.call(
+        call,
+        holding -> new Owned(bridge, holding),
+        unclaimed -> unclaimed.release(Callback.of(done -> {}, keepsTrying -> {})));
+  }
+
+  private Tenure awaitSession() {
+    try {
+      bridge.await(() -> bridge.call(core::awaitSession, (Long session) -> session));
+      return this;
+    } catch (TenureException failure) {
+      close();
+      throw failure;
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.tenure.client.net;
+
+import io.tenure.client.port.ClientPorts;
+import io.tenure.client.port.Connection;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.ArrayDeque;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** One daemon thread with its timers and sockets. Any number of clients may share it. */
+public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
+  /** Then the sockets get a turn, so that a flood of calls cannot hold up a renewal. */
+  private static final int TASKS_PER_TURN = 4_096;
+
+  private record Timer(long due, Runnable task) {}
+
+  private final @Nullable SSLContext tls;
+  private final Selector selector;
+  private final Thread thread;
+  private final ExecutorService resolver =
+      Executors.newCachedThreadPool(daemons("tenure-resolver"));
+  private final RandomGenerator random = new SplittableRandom();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<SocketConnection> unflushed = new ArrayDeque<>();
+  private final Queue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.due() - b.due()));
+  private final AtomicBoolean asleep = new AtomicBoolean();
+  private volatile boolean closed;
+
+  /** Connections use TLS if given a context. */
+  public EventLoop(@Nullable SSLContext tls) {
+    this.tls = tls;
+    try {
+      selector = Selector.open();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    thread = daemons("tenure-client").newThread(this::run);
+    thread.start();
+  }
+
+  public static ThreadFactory daemons(String name) {
+    return task -> {
+      var daemon = new Thread(task, name);
+      daemon.setDaemon(true);
+      return daemon;
+    };
+  }
+
+  public boolean isCurrent() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  /** From any thread. The task runs, or this throws because the loop is closed. */
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    if (closed && tasks.remove(task)) {
+      throw new RejectedExecutionException("the client is closed");
+    }
+    if (asleep.get() && asleep.compareAndSet(true, false)) {
+      selector.wakeup();
+    }
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void after(long delayNanos, Runnable task) {
+    timers.add(new Timer(nowNanos() + delayNanos, task));
+  }
+
+  @Override
+  public Connection connect(String address, Connection.Listener listener) {
+    var connection = new SocketConnection(this, listener);
+    int colon = address.lastIndexOf(':');
+    // Looking a name up may block for seconds.
+    resolver.execute(
+        () -> {
+          var resolved =
+              new InetSocketAddress(
+                  address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+          tasks.add(() -> connection.open(resolved, selector, tls));
+          selector.wakeup();
+        });
+    return connection;
+  }
+
+  /** Runs the tasks already given, drops the timers and closes every socket. */
+  @Override
+  public void close() {
+    closed = true;
+    selector.wakeup();
+  }
+
+  void flushSoon(SocketConnection connection) {
+    unflushed.add(connection);
+  }
+
+  private void run() {
+    try (selector) {
+      while (!closed || !tasks.isEmpty()) {
+        try {
+          turn();
+        } catch (RuntimeException bug) {
+          // One failed callback must not cost every other object its lease.
+          thread.getUncaughtExceptionHandler().uncaughtException(thread, bug);
+        }
+      }
+      selector.keys().forEach(key -> connectionOf(key).close());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } finally {
+      closed = true;
+      resolver.shutdown();
+    }
+  }
+
+  private void turn() throws IOException {
+    asleep.set(true);
+    long untilTimer = timers.isEmpty() ? Long.MAX_VALUE / 2 : timers.element().due() - nowNanos();
+    if (untilTimer <= 0 || !tasks.isEmpty() || !unflushed.isEmpty()) {
+      selector.selectNow();
+    } else {
+      selector.select(TimeUnit.NANOSECONDS.toMillis(untilTimer) + 1);
+    }
+    asleep.set(false);
+    for (var keys = selector.selectedKeys().iterator(); keys.hasNext(); ) {
+      SelectionKey key = keys.next();
+      keys.remove();
+      connectionOf(key).ready();
+    }
+    for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++) {
+      Runnable task = tasks.poll();
+      if (task != null) {
+        task.run();
+      }
+    }
+    long now = nowNanos();
+    while (!timers.isEmpty() && now - timers.element().due() >= 0) {
+      timers.remove().task().run();
+    }
+    while (!unflushed.isEmpty()) {
+      unflushed.remove().flush();
+    }
+  }
+
+  private static SocketConnection connectionOf(SelectionKey key) {
+    return (SocketConnection) key.attachment();
+  }
+}

@@ -1,0 +1,2 @@
+/** The client's ports on real time and JDK sockets. */
+package io.tenure.client.net;

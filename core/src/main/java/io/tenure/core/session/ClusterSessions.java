@@ -1,0 +1,305 @@
+package io.tenure.core.session;
+
+import io.tenure.core.Settings;
+import io.tenure.core.config.Group;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.SessionCommand;
+import io.tenure.core.wire.SessionRenewal;
+import io.tenure.core.wire.SessionResult;
+import io.tenure.core.wire.SessionSnapshot;
+import io.tenure.core.wire.SessionWanted;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Lease;
+import io.tenure.protocol.wire.Tenancy;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Sessions as every host serves them: a table that all apply, and leases that the leader keeps. */
+public final class ClusterSessions implements Sessions {
+  private static final long FORWARD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** How long owners in a retired cluster have to save and release. */
+  private static final long RETIREMENT_GRACE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final Ports ports;
+  private final Settings settings;
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Group group;
+  private final SessionTable table = new SessionTable();
+  private final Function<SessionCommand, Async<SessionResult>> commit;
+  private @Nullable Leases leases;
+
+  public ClusterSessions(
+      Ports ports, Settings settings, Messenger messenger, Controller controller, Group group) {
+    this.ports = ports;
+    this.settings = settings;
+    this.messenger = messenger;
+    this.controller = controller;
+    this.group = group;
+    commit =
+        controller.register(
+            "sessions",
+            table,
+            SessionCommand.getDefaultInstance(),
+            SessionResult.getDefaultInstance(),
+            SessionSnapshot.getDefaultInstance());
+    controller.onLeadership(this::leadershipChanged);
+    messenger.serve(SessionRenewal.class, Scope.CLUSTER, (from, renewal) -> renewHere(renewal));
+    messenger.on(
+        SessionWanted.class,
+        Scope.CLUSTER,
+        (from, notice) -> {
+          if (leases != null) {
+            leases.want(notice.getTenancy());
+          }
+        });
+  }
+
+  /** Live sessions, as of this host's table. */
+  public int count() {
+    return table.ids().size();
+  }
+
+  @Override
+  public Async<Lease> open(String label, String principal) {
+    Seat seat = group.seat();
+    if (label.getBytes(StandardCharsets.UTF_8).length > Limits.LABEL_BYTES) {
+      return refuse(ErrorCode.TOO_LARGE, "a label has at most " + Limits.LABEL_BYTES + " bytes");
+    }
+    if (seat == null) {
+      return refuse(
+          ErrorCode.NOT_JOINED,
+          "cluster " + ports.self().cluster() + " is not joined; use one that is, or add it");
+    }
+    if (count() >= SessionTable.MAX_SESSIONS) {
+      return Async.refused(tooManySessions());
+    }
+    var open =
+        SessionCommand.Open.newBuilder()
+            .setSeat(seat.getId())
+            .setLabel(label)
+            .setPrincipal(principal);
+    return commit
+        .apply(SessionCommand.newBuilder().setOpen(open).build())
+        .map(
+            result -> {
+              if (result.getFull()) {
+                throw tooManySessions();
+              }
+              return lease(result.getSession()).build();
+            });
+  }
+
+  @Override
+  public Async<Lease> renew(long session, String principal) {
+    if (foreign(session)) {
+      return Async.refused(expired(session));
+    }
+    var renewal = SessionRenewal.newBuilder().setSession(session).setPrincipal(principal).build();
+    Address leader = controller.leader();
+    if (leader == null || leader.equals(ports.self().address())) {
+      return renewHere(renewal);
+    }
+    return messenger.call(leader, renewal, Lease.class, FORWARD_TIMEOUT_NANOS);
+  }
+
+  @Override
+  public Async<Done> close(long session, String principal) {
+    if (foreign(session)) {
+      return Async.refused(expired(session));
+    }
+    return controller
+        .catchUp(Ids.positionOf(session))
+        .then(
+            caughtUp -> {
+              if (live(session) == null) {
+                return Async.DONE;
+              }
+              requirePrincipal(session, principal);
+              var end = SessionCommand.End.newBuilder().addSessions(session);
+              return commit
+                  .apply(SessionCommand.newBuilder().setEnd(end).build())
+                  .map(result -> Done.DONE);
+            });
+  }
+
+  @Override
+  public @Nullable Session live(long session) {
+    return table.get(session);
+  }
+
+  @Override
+  public Async<Done> catchUp(long session) {
+    if (live(session) != null || foreign(session)) {
+      return Async.DONE;
+    }
+    long position = Ids.positionOf(session);
+    return controller
+        .catchUp(position)
+        .then(
+            caughtUp ->
+                position < table.recoveredAt()
+                    ? Async.refused(
+                        new Refusal(
+                            ErrorCode.UNAVAILABLE,
+                            "the cluster was just recovered, and waits for earlier leases to end",
+                            500))
+                    : Async.DONE);
+  }
+
+  @Override
+  public void onDeath(Runnable listener) {
+    // Not from inside the table: a listener must find the controller's position up to date.
+    table.onDeath(() -> ports.scheduler().soon(listener));
+  }
+
+  @Override
+  public void tellWanted(Tenancy tenancy) {
+    Address leader = controller.leader();
+    if (leader != null) {
+      messenger.send(leader, SessionWanted.newBuilder().setTenancy(tenancy).build());
+    }
+  }
+
+  @Override
+  public Async<Done> revoke(Tenancy tenancy) {
+    return commit
+        .apply(SessionCommand.newBuilder().setRevoke(tenancy).build())
+        .then(
+            result -> {
+              if (result.getFull()) {
+                throw new Refusal(
+                    ErrorCode.OVERLOADED, "too many of the owner's objects are being taken", 1_000);
+              }
+              if (live(tenancy.getSession()) == null) {
+                return catchUp(tenancy.getSession());
+              }
+              ports.probe().count("session_revocation");
+              var outwaited = new Async<Done>();
+              ports
+                  .scheduler()
+                  .after(
+                      Settings.outwaitNanos(settings.sessionTtl()),
+                      () -> outwaited.complete(Done.DONE));
+              return outwaited;
+            });
+  }
+
+  private void leadershipChanged() {
+    if (leases != null) {
+      leases.stop();
+    }
+    leases = controller.leading() ? new Leases(ports, settings, controller, table, commit) : null;
+  }
+
+  /** Even a refusal waits for the quorum, since a deposed leader may not know the session. */
+  private Async<Lease> renewHere(SessionRenewal renewal) {
+    Leases term = leases;
+    if (term == null) {
+      return noLeader();
+    }
+    long session = renewal.getSession();
+    return controller
+        .confirmLeadership()
+        .then(
+            confirmed -> {
+              if (!term.equals(leases)) {
+                return noLeader();
+              }
+              if (!term.renewable(session)) {
+                throw expired(session);
+              }
+              requirePrincipal(session, renewal.getPrincipal());
+              requireSeat(session);
+              term.heard(session);
+              return Async.of(
+                  lease(session)
+                      .addAllWanted(term.takeWanted(session))
+                      .addAllRevoked(table.revoked(session))
+                      .build());
+            });
+  }
+
+  private Lease.Builder lease(long session) {
+    long standingNanos = group.standingLeftNanos(Ids.seatOf(session));
+    return Lease.newBuilder()
+        .setSession(session)
+        .addAllStandingClasses(
+            group.configuration().getClassesList().stream()
+                .filter(ObjectClass::getSurvivesCluster)
+                .map(ObjectClass::getName)
+                .toList())
+        .setTtlMs(Math.toIntExact(settings.sessionTtl().toMillis()))
+        .setStandingMs(Math.toIntExact(TimeUnit.NANOSECONDS.toMillis(standingNanos)));
+  }
+
+  private void requirePrincipal(long session, String principal) {
+    Session known = live(session);
+    if (known != null && !known.principal().equals(principal)) {
+      throw new Refusal(
+          ErrorCode.FORBIDDEN, "session " + session + " was opened with another certificate");
+    }
+  }
+
+  private void requireSeat(long session) {
+    Seat seat = seatOf(session);
+    if (seat != null
+        && seat.getRemovedVersion() != 0
+        && group.heldForNanos(seat.getRemovedVersion()) >= RETIREMENT_GRACE_NANOS) {
+      ports.probe().count("session_outlived_its_seat");
+      throw new Refusal(
+          ErrorCode.SESSION_EXPIRED,
+          "cluster " + seat.getCluster() + " was retired after session " + session + " was opened");
+    }
+  }
+
+  /** Whether the id is certainly no position in this controller's log. */
+  private boolean foreign(long session) {
+    Seat seat = seatOf(session);
+    return seat == null
+        ? Ids.seatOf(session) < 1
+        : controller.clusterId() != 0 && seat.getClusterId() != controller.clusterId();
+  }
+
+  private @Nullable Seat seatOf(long session) {
+    Configuration configuration = group.configuration();
+    int id = Ids.seatOf(session);
+    return id >= 1 && id <= configuration.getSeatsCount() ? configuration.getSeats(id - 1) : null;
+  }
+
+  private static Refusal expired(long session) {
+    return new Refusal(
+        ErrorCode.SESSION_EXPIRED,
+        "session " + session + " has ended, or is not this cluster's; open a new one");
+  }
+
+  private static Refusal tooManySessions() {
+    return new Refusal(
+        ErrorCode.OVERLOADED,
+        "the cluster has its limit of " + SessionTable.MAX_SESSIONS + " sessions; close some",
+        1_000);
+  }
+
+  private static Async<Lease> noLeader() {
+    return refuse(ErrorCode.UNAVAILABLE, "the cluster's controller has no leader just now");
+  }
+
+  private static Async<Lease> refuse(ErrorCode code, String message) {
+    return Async.refused(new Refusal(code, message));
+  }
+}

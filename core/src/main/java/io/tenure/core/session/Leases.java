@@ -1,0 +1,173 @@
+package io.tenure.core.session;
+
+import io.tenure.core.Settings;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.SessionCommand;
+import io.tenure.core.wire.SessionResult;
+import io.tenure.protocol.wire.Tenancy;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The clocks that a leader keeps for one term. It inherits none, so every wait starts again: no
+ * earlier leader can have confirmed a lease that was asked for after this one was elected.
+ */
+final class Leases {
+  private static final Logger LOG = LoggerFactory.getLogger(Leases.class);
+  private static final int SWEEPS_PER_LEASE = 100;
+  private static final int MAX_WANTED_PER_SESSION = 1_024;
+  private static final int MAX_WANTED = 100_000;
+
+  /** When this leader first knew that a position was committed. */
+  private record Mark(long position, long nanos) {}
+
+  private final Ports ports;
+  private final Controller controller;
+  private final SessionTable table;
+  private final Function<SessionCommand, Async<SessionResult>> commit;
+  private final long outwaitNanos;
+  private final Long2LongMap heardAt = new Long2LongOpenHashMap();
+  private final LongSet expired = new LongOpenHashSet();
+  private final Long2ObjectMap<Set<Tenancy>> wanted = new Long2ObjectOpenHashMap<>();
+  private int wantedCount;
+  private @Nullable Mark revocations;
+  private @Nullable Mark recovery;
+  private Scheduler.Timer timer;
+
+  Leases(
+      Ports ports,
+      Settings settings,
+      Controller controller,
+      SessionTable table,
+      Function<SessionCommand, Async<SessionResult>> commit) {
+    this.ports = ports;
+    this.controller = controller;
+    this.table = table;
+    this.commit = commit;
+    outwaitNanos = Settings.outwaitNanos(settings.sessionTtl());
+    timer = ports.scheduler().after(0, this::sweep);
+  }
+
+  void stop() {
+    timer.cancel();
+  }
+
+  /** False once the session is dead, or its death has been proposed and so may yet commit. */
+  boolean renewable(long session) {
+    return table.get(session) != null && !expired.contains(session);
+  }
+
+  void heard(long session) {
+    heardAt.put(session, ports.scheduler().nowNanos());
+  }
+
+  void want(Tenancy tenancy) {
+    if (renewable(tenancy.getSession()) && wantedCount < MAX_WANTED) {
+      Set<Tenancy> notices =
+          wanted.computeIfAbsent(tenancy.getSession(), (long id) -> new LinkedHashSet<>());
+      if (notices.size() < MAX_WANTED_PER_SESSION && notices.add(tenancy)) {
+        wantedCount++;
+      }
+    }
+  }
+
+  Set<Tenancy> takeWanted(long session) {
+    Set<Tenancy> notices = wanted.remove(session);
+    if (notices == null) {
+      return Set.of();
+    }
+    wantedCount -= notices.size();
+    return notices;
+  }
+
+  private void sweep() {
+    long now = ports.scheduler().nowNanos();
+    forgetTheDead();
+    long untilNextExpiry = expire(now);
+    forgetRevocations(now);
+    outwaitRecovery(now);
+    // A session opened since is first seen by the next sweep, so that must not be far off.
+    long delay = Math.clamp(untilNextExpiry, outwaitNanos / SWEEPS_PER_LEASE, outwaitNanos / 10);
+    timer = ports.scheduler().after(delay, this::sweep);
+  }
+
+  private void forgetTheDead() {
+    heardAt.keySet().retainAll(table.ids());
+    expired.retainAll(table.ids());
+    for (long session : wanted.keySet().toLongArray()) {
+      if (table.get(session) == null) {
+        takeWanted(session);
+      }
+    }
+  }
+
+  private long expire(long now) {
+    var end = SessionCommand.End.newBuilder();
+    long untilNext = outwaitNanos;
+    for (long session : table.ids().toLongArray()) {
+      heardAt.putIfAbsent(session, now);
+      long left = outwaitNanos - (now - heardAt.get(session));
+      if (left > 0) {
+        untilNext = Math.min(untilNext, left);
+      } else {
+        end.addSessions(session);
+        if (expired.add(session)) {
+          LOG.info("Session {} expires: it was not renewed", table.get(session));
+          ports.probe().count("session_expired");
+        }
+      }
+    }
+    if (end.getSessionsCount() > 0) {
+      propose(SessionCommand.newBuilder().setEnd(end));
+    }
+    return untilNext;
+  }
+
+  /**
+   * An owner whose lease is unbroken a whole lease after a revocation has had a renewal that
+   * carried it, and one whose lease broke owns nothing. So after that the revocation can go.
+   */
+  private void forgetRevocations(long now) {
+    if (revocations != null && now - revocations.nanos() >= outwaitNanos) {
+      ports.probe().count("session_revocations_forgotten");
+      propose(SessionCommand.newBuilder().setForgetRevocations(revocations.position()));
+      revocations = null;
+    } else if (revocations == null && table.hasRevocations()) {
+      revocations = new Mark(controller.position(), now);
+    }
+  }
+
+  private void outwaitRecovery(long now) {
+    if (table.recoveredAt() == 0) {
+      return;
+    }
+    if (recovery == null || recovery.position() != table.recoveredAt()) {
+      recovery = new Mark(table.recoveredAt(), now);
+    } else if (now - recovery.nanos() >= outwaitNanos) {
+      ports.probe().count("session_recovery_outwaited");
+      propose(SessionCommand.newBuilder().setRecoveryOutwaited(recovery.position()));
+    }
+  }
+
+  /** A later sweep repeats what fails. Only a leader's command is sure not to take effect late. */
+  private void propose(SessionCommand.Builder command) {
+    if (controller.leading()) {
+      commit
+          .apply(command.build())
+          .whenDone(result -> {}, refusal -> ports.probe().count("session_command_refused"));
+    }
+  }
+}

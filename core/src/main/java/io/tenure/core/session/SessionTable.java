@@ -1,0 +1,166 @@
+package io.tenure.core.session;
+
+import io.tenure.core.controller.Ledger;
+import io.tenure.core.session.Sessions.Session;
+import io.tenure.core.wire.SessionCommand;
+import io.tenure.core.wire.SessionResult;
+import io.tenure.core.wire.SessionSnapshot;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.Tenancy;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The live sessions and their revocations. An id is a log position, so it is never used again. */
+final class SessionTable implements Ledger<SessionCommand, SessionResult, SessionSnapshot> {
+  static final int MAX_SESSIONS = 50_000;
+
+  /** Per session, so that a renewal always fits in a frame. */
+  static final int MAX_REVOCATIONS = 4_096;
+
+  private static final SessionResult DONE = SessionResult.getDefaultInstance();
+  private static final SessionResult FULL = SessionResult.newBuilder().setFull(true).build();
+
+  private final Long2ObjectMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<Map<Tenancy, Long>> revocations =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final List<Runnable> deathListeners = new ArrayList<>();
+  private long recoveredAt;
+
+  @Nullable Session get(long id) {
+    return sessions.get(id);
+  }
+
+  LongSet ids() {
+    return sessions.keySet();
+  }
+
+  Set<Tenancy> revoked(long session) {
+    return revocations.getOrDefault(session, Map.of()).keySet();
+  }
+
+  boolean hasRevocations() {
+    return !revocations.isEmpty();
+  }
+
+  /** The position of a recovery from before which leases may still run; otherwise 0. */
+  long recoveredAt() {
+    return recoveredAt;
+  }
+
+  void onDeath(Runnable listener) {
+    deathListeners.add(listener);
+  }
+
+  @Override
+  public SessionResult apply(long position, SessionCommand command) {
+    return switch (command.getChangeCase()) {
+      case OPEN -> open(position, command.getOpen());
+      case END -> end(command.getEnd());
+      case REVOKE -> revoke(position, command.getRevoke());
+      case FORGET_REVOCATIONS -> forget(command.getForgetRevocations());
+      case RECOVERY_OUTWAITED -> outwaited(command.getRecoveryOutwaited());
+      case CHANGE_NOT_SET -> DONE;
+    };
+  }
+
+  @Override
+  public SessionSnapshot snapshot() {
+    var snapshot = SessionSnapshot.newBuilder().setRecoveredAt(recoveredAt);
+    for (Session session : sessions.values()) {
+      snapshot.addSessions(
+          SessionSnapshot.Entry.newBuilder()
+              .setId(session.id())
+              .setLabel(session.label())
+              .setPrincipal(session.principal()));
+    }
+    for (Map<Tenancy, Long> ofSession : revocations.values()) {
+      ofSession.forEach(
+          (tenancy, position) ->
+              snapshot.addRevocations(
+                  SessionSnapshot.Revocation.newBuilder()
+                      .setTenancy(tenancy)
+                      .setPosition(position)));
+    }
+    return snapshot.build();
+  }
+
+  @Override
+  public void restore(SessionSnapshot snapshot) {
+    sessions.clear();
+    revocations.clear();
+    for (SessionSnapshot.Entry entry : snapshot.getSessionsList()) {
+      sessions.put(
+          entry.getId(), new Session(entry.getId(), entry.getLabel(), entry.getPrincipal()));
+    }
+    snapshot.getRevocationsList().forEach(entry -> revoke(entry.getPosition(), entry.getTenancy()));
+    recoveredAt = snapshot.getRecoveredAt();
+    announceDeaths();
+  }
+
+  /**
+   * Deaths and revocations may have been forgotten, so no session can be trusted. Openings may have
+   * been forgotten too, so for one lease no earlier id counts as dead, listed or not.
+   */
+  @Override
+  public void recovered(long position) {
+    sessions.clear();
+    revocations.clear();
+    recoveredAt = position;
+  }
+
+  private SessionResult open(long position, SessionCommand.Open open) {
+    if (sessions.size() >= MAX_SESSIONS) {
+      return FULL;
+    }
+    long id = Ids.session(open.getSeat(), position);
+    sessions.put(id, new Session(id, open.getLabel(), open.getPrincipal()));
+    return SessionResult.newBuilder().setSession(id).build();
+  }
+
+  private SessionResult end(SessionCommand.End end) {
+    for (long id : end.getSessionsList()) {
+      sessions.remove(id);
+      revocations.remove(id);
+    }
+    announceDeaths();
+    return DONE;
+  }
+
+  private SessionResult revoke(long position, Tenancy tenancy) {
+    if (!sessions.containsKey(tenancy.getSession())) {
+      return DONE;
+    }
+    Map<Tenancy, Long> ofSession =
+        revocations.computeIfAbsent(tenancy.getSession(), (long id) -> new LinkedHashMap<>());
+    if (ofSession.size() >= MAX_REVOCATIONS && !ofSession.containsKey(tenancy)) {
+      return FULL;
+    }
+    ofSession.put(tenancy, position);
+    return DONE;
+  }
+
+  private SessionResult forget(long upTo) {
+    revocations.values().forEach(ofSession -> ofSession.values().removeIf(at -> at <= upTo));
+    revocations.values().removeIf(Map::isEmpty);
+    return DONE;
+  }
+
+  private SessionResult outwaited(long recovery) {
+    if (recovery == recoveredAt) {
+      recoveredAt = 0;
+      announceDeaths();
+    }
+    return DONE;
+  }
+
+  private void announceDeaths() {
+    deathListeners.forEach(Runnable::run);
+  }
+}
