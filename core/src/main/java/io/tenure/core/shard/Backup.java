@@ -1,0 +1,146 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.wire.RunRemark;
+import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.wire.ShardMember;
+import io.tenure.core.wire.ShardRun;
+import io.tenure.core.wire.TermStart;
+import org.jspecify.annotations.Nullable;
+
+/** What a primary has sent to, and heard from, one other member in one term. */
+final class Backup {
+  /**
+   * What the acknowledgement of one run will prove.
+   *
+   * @param through the position synced, or -1 if the run needed no sync
+   * @param question the last read whose confirmation was asked for before the run was sent
+   */
+  record Sent(Backup backup, long through, long question) {}
+
+  final ShardMember member;
+  private final Leader leader;
+  private final Link link;
+  private final long term;
+  private final long startsAfter;
+  private @Nullable TermStart unsentStart;
+  private long sent;
+  private long synced = -1;
+  private long answered;
+  private long toldCommitted;
+  private long toldHorizon;
+  private long latestBatch;
+  private boolean complete;
+  private String objection = "";
+  private boolean queued;
+  private boolean retired;
+
+  Backup(Leader leader, Link link, ShardMember member, long term, TermStart start) {
+    this.leader = leader;
+    this.link = link;
+    this.member = member;
+    this.term = term;
+    unsentStart = start;
+    startsAfter = start.getLast();
+    sent = start.getCommitted();
+    toldHorizon = start.getHorizon();
+    link.retain();
+    wake();
+  }
+
+  boolean joined() {
+    return synced >= startsAfter;
+  }
+
+  long synced() {
+    return synced;
+  }
+
+  long answered() {
+    return answered;
+  }
+
+  boolean complete() {
+    return complete;
+  }
+
+  String objection() {
+    return objection;
+  }
+
+  boolean retired() {
+    return retired;
+  }
+
+  void retire() {
+    retired = true;
+    link.release();
+  }
+
+  /** Has a run sent in the next batch. */
+  void wake() {
+    if (!queued) {
+      queued = true;
+      link.enqueue(this);
+    }
+  }
+
+  /** Passes on what no entry has carried, and asks again of a member that was not in order. */
+  void sweep() {
+    if (toldCommitted < leader.tail().committed()
+        || toldHorizon < leader.replica().horizon()
+        || !complete
+        || !objection.isEmpty()) {
+      wake();
+    }
+  }
+
+  /** Fills in the next run, up to about so many bytes. */
+  Sent write(ShardRun.Builder run, int room) {
+    queued = false;
+    Tail tail = leader.tail();
+    toldCommitted = tail.committed();
+    run.setShard(leader.replica().id.packed()).setTerm(term).setCommitted(toldCommitted);
+    if (unsentStart != null) {
+      run.setStart(unsentStart);
+      unsentStart = null;
+    }
+    if (toldHorizon < leader.replica().horizon()) {
+      toldHorizon = leader.replica().horizon();
+      run.setHorizon(toldHorizon);
+    }
+    int left = room;
+    while (sent < tail.last() && left > 0) {
+      Tail.Change change = tail.at(++sent);
+      ShardEntry entry = complete ? change.entry : change.whole;
+      run.addEntries(entry);
+      left -= entry.getSerializedSize();
+    }
+    if (sent < tail.last()) {
+      wake();
+    }
+    return new Sent(this, run.hasStart() || left < room ? sent : -1, leader.questions());
+  }
+
+  void acknowledge(long batch, Sent run, RunRemark remark) {
+    if (retired) {
+      return;
+    }
+    if (remark.getVerdict() == RunRemark.Verdict.SEALED) {
+      leader.deposed();
+      return;
+    }
+    boolean wasJoined = joined();
+    boolean wasComplete = complete;
+    synced = Math.max(synced, run.through());
+    answered = Math.max(answered, run.question());
+    if (batch >= latestBatch) {
+      latestBatch = batch;
+      complete = !remark.getIncomplete();
+      objection = remark.getObjection();
+    }
+    if (wasJoined != joined() || wasComplete != complete) {
+      leader.membersChanged();
+    }
+    leader.advance();
+  }
+}

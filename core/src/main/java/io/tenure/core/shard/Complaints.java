@@ -1,0 +1,47 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.PeerComplaint;
+import io.tenure.core.wire.ShardMember;
+import java.util.List;
+
+/** Tells the controller's leader of peers that are late, or whose connections broke. */
+final class Complaints {
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Roster roster;
+
+  Complaints(Scheduler scheduler, Messenger messenger, Controller controller, Roster roster) {
+    this.messenger = messenger;
+    this.controller = controller;
+    this.roster = roster;
+    messenger.onDisconnect(new Backlog<>(scheduler, this::reset)::add);
+  }
+
+  void late(List<ShardMember> peers) {
+    send(PeerComplaint.newBuilder().addAllLate(peers));
+  }
+
+  private void reset(List<Address> addresses) {
+    PeerComplaint.Builder complaint = PeerComplaint.newBuilder();
+    for (Roster.Host host : roster.hosts()) {
+      Address address = host.peer().address();
+      // Telling a dead leader of itself would break the connection again, without end.
+      if (host.up() && addresses.contains(address) && !address.equals(controller.leader())) {
+        complaint.addReset(Terms.member(host.peer()));
+      }
+    }
+    send(complaint);
+  }
+
+  private void send(PeerComplaint.Builder complaint) {
+    Address leader = controller.leader();
+    if (leader != null && complaint.getLateCount() + complaint.getResetCount() > 0) {
+      messenger.send(leader, complaint.build());
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Peer;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.CopyPage;
+import io.tenure.core.wire.CopyRequest;
+import io.tenure.core.wire.DiskInquiry;
+import io.tenure.core.wire.DiskReport;
+import io.tenure.core.wire.DiskReports;
+import io.tenure.core.wire.HealthProbe;
+import io.tenure.core.wire.HealthProbeReply;
+
+/** Answers other hosts' questions about this disk, whether or not it belongs to any term. */
+final class DiskService {
+  /** Small enough that reading one holds up no client for long. */
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private final Peer self;
+  private final Store store;
+  private final Replicas replicas;
+  private final Leaders leaders;
+
+  DiskService(Peer self, Store store, Replicas replicas, Leaders leaders) {
+    this.self = self;
+    this.store = store;
+    this.replicas = replicas;
+    this.leaders = leaders;
+  }
+
+  void serve(Messenger messenger, Controller controller) {
+    messenger.serve(CopyRequest.class, Messenger.Scope.CLUSTER, (from, asked) -> page(asked));
+    messenger.serve(HealthProbe.class, Messenger.Scope.CLUSTER, (from, probe) -> afterSync());
+    messenger.serve(
+        DiskInquiry.class,
+        Messenger.Scope.CLUSTER,
+        (from, asked) -> controller.catchUp(asked.getPosition()).map(done -> reports(asked)));
+  }
+
+  private Async<CopyPage> page(CopyRequest request) {
+    Replica replica = replicas.find(request.getShard());
+    if (replica == null) {
+      return Async.of(CopyPage.getDefaultInstance());
+    }
+    if (replica.agreement(request) > replica.disk().committed()) {
+      // Someone else has committed part of this tail, so this host is not the primary any more.
+      leaders.resign(request.getShard());
+    }
+    return Async.of(replica.offer(request, PAGE_BYTES));
+  }
+
+  private DiskReports reports(DiskInquiry inquiry) {
+    DiskReports.Builder reports = DiskReports.newBuilder().setIncarnation(self.incarnation());
+    for (long shard : inquiry.getShardsList()) {
+      Replica replica = replicas.find(shard);
+      if (replica != null) {
+        reports.addReports(
+            DiskReport.newBuilder()
+                .setShard(shard)
+                .setTerm(replica.term())
+                .setLast(replica.disk().last()));
+      }
+    }
+    return reports.build();
+  }
+
+  private Async<HealthProbeReply> afterSync() {
+    var reply = new Async<HealthProbeReply>();
+    store.sync(
+        () ->
+            reply.complete(
+                HealthProbeReply.newBuilder().setIncarnation(self.incarnation()).build()));
+    return reply;
+  }
+}

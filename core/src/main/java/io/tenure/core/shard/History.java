@@ -1,0 +1,49 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.wire.TermSpan;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Which term wrote which positions of a log. A term has one primary, which writes each position
+ * once, so two logs that have a position from the same term agree up to it.
+ *
+ * @param spans oldest first; the last is open-ended
+ */
+record History(List<TermSpan> spans) {
+  /** Starts a term after the log's last entry. Terms that wrote nothing are left out. */
+  History begin(long term, long last) {
+    var result = new ArrayList<>(spans);
+    result.removeIf(span -> span.getFirst() > last);
+    result.add(TermSpan.newBuilder().setTerm(term).setFirst(last + 1).build());
+    return new History(result);
+  }
+
+  /** Forgets the terms that ended before a position. */
+  History from(long position) {
+    int keep = 0;
+    while (keep + 1 < spans.size() && spans.get(keep + 1).getFirst() <= position) {
+      keep++;
+    }
+    return new History(List.copyOf(spans.subList(keep, spans.size())));
+  }
+
+  /** The last position, up to a limit, known to be the same in both logs; 0 if there is none. */
+  long agreement(History other, long limit) {
+    for (int mine = spans.size() - 1; mine >= 0; mine--) {
+      for (int theirs = other.spans.size() - 1; theirs >= 0; theirs--) {
+        if (spans.get(mine).getTerm() == other.spans.get(theirs).getTerm()) {
+          long shared = Math.min(limit, Math.min(end(mine), other.end(theirs)));
+          if (shared >= spans.get(mine).getFirst()) {
+            return shared;
+          }
+        }
+      }
+    }
+    return 0;
+  }
+
+  private long end(int span) {
+    return span + 1 < spans.size() ? spans.get(span + 1).getFirst() - 1 : Long.MAX_VALUE;
+  }
+}

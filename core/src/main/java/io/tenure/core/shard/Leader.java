@@ -1,0 +1,336 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.wire.ShardMember;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
+import io.tenure.core.wire.TermProgress;
+import io.tenure.core.wire.TermStart;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This host as one shard's primary, through consecutive terms. An entry commits when the term is
+ * open and every member has synced it. Until a new term opens, changes and reads are held.
+ */
+final class Leader {
+  private static final int MAX_READS = 16_384;
+
+  /** Sweeps without progress after which callers are told so. Failover takes far less. */
+  private static final int STALLED_SWEEPS = 4;
+
+  private static final int HORIZON_SWEEPS = 15;
+
+  /** While a former member may return, its copy is worth more than the tombstones' space. */
+  private static final int PATIENT_HORIZON_SWEEPS = 600;
+
+  /** Leaves room for the spells that one term may have. */
+  private static final int SPELL_BITS = 20;
+
+  /** What this host's own sync, begun now, will prove. */
+  record SyncMark(Leader leader, long term, long last) {
+    void reached() {
+      leader.synced(term, last);
+    }
+  }
+
+  private final Leaders host;
+  private final Replica replica;
+  private final Tail tail;
+  private final List<Backup> backups = new ArrayList<>(2);
+  private final Queue<Async<Done>> reads = new ArrayDeque<>(2);
+  private ShardTerm term = ShardTerm.getDefaultInstance();
+  private int counted;
+  private boolean open;
+  private boolean resigned;
+  private long syncedTerm;
+  private long synced;
+  private boolean syncDue;
+  private long questions;
+  private @Nullable Spell spell;
+  private long lastSpell;
+
+  /** A spell starts only once nothing from before it can still commit. */
+  private long serveAfter;
+
+  private long progressAtSweep;
+  private int stalledSweeps;
+  private int horizonSweeps;
+  private long nextHorizon;
+
+  Leader(Leaders host, Replica replica, Tail.Budget budget) {
+    this.host = host;
+    this.replica = replica;
+    tail = new Tail(budget, replica.disk().committed());
+    serveAfter = replica.disk().last();
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  Tail tail() {
+    return tail;
+  }
+
+  ShardTerm term() {
+    return term;
+  }
+
+  @Nullable Spell spell() {
+    return spell;
+  }
+
+  long questions() {
+    return questions;
+  }
+
+  /** Seals earlier terms and sends the members this one's tail. Refused if it cannot be read. */
+  void enter(ShardTerm next) {
+    tail.makeWhole(replica.disk().tail());
+    term = next;
+    open = false;
+    counted = (int) next.getMembersList().stream().filter(each -> !each.getLeaving()).count();
+    TermStart start = replica.lead(next.getNumber());
+    retireBackups();
+    for (ShardMember member : next.getMembersList().subList(1, next.getMembersCount())) {
+      backups.add(new Backup(this, host.outbox().link(member), member, next.getNumber(), start));
+    }
+    syncSoon();
+  }
+
+  void opened() {
+    open = true;
+    advance();
+  }
+
+  /** A member has joined a later term. */
+  void deposed() {
+    host.resign(replica.id.packed());
+  }
+
+  void resign() {
+    resigned = true;
+    open = false;
+    retireBackups();
+    endSpell("it has a new primary");
+    tail.clear();
+  }
+
+  /** Whether a head-only entry must travel with its body. */
+  boolean needsBodies() {
+    for (Backup backup : backups) {
+      if (!backup.complete()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Why a write would not have its full number of copies within the rules; null if it would. */
+  @Nullable Refusal whyCannotSave() {
+    if (!term.getUnmet().isEmpty()) {
+      return new Refusal(ErrorCode.RULES_UNMET, term.getUnmet(), 1000);
+    }
+    if (counted < term.getReplicas()) {
+      return new Refusal(
+          ErrorCode.UNAVAILABLE,
+          "shard %s has %d of its %d replicas, and no substitute yet"
+              .formatted(replica.id, counted, term.getReplicas()),
+          200);
+    }
+    String own = host.policy().objection(replica.id.table());
+    if (own != null && !term.getMembers(0).getLeaving()) {
+      return objected(term.getMembers(0), own);
+    }
+    for (Backup backup : backups) {
+      if (!backup.objection().isEmpty() && !backup.member.getLeaving()) {
+        return objected(backup.member, backup.objection());
+      }
+    }
+    return null;
+  }
+
+  Async<Done> append(ShardEntry entry, ShardEntry whole, boolean save) {
+    var result = new Async<Done>();
+    replica.disk().append(entry);
+    tail.add(new Tail.Change(entry, whole, save, result));
+    backups.forEach(Backup::wake);
+    syncSoon();
+    return result;
+  }
+
+  Async<Done> confirm() {
+    if (reads.size() >= MAX_READS) {
+      return Async.refused(overloaded());
+    }
+    if (open && backups.isEmpty()) {
+      return Async.DONE;
+    }
+    var result = new Async<Done>();
+    reads.add(result);
+    questions++;
+    backups.forEach(Backup::wake);
+    return result;
+  }
+
+  Refusal overloaded() {
+    host.probe().count("shard_overloaded");
+    return new Refusal(
+        ErrorCode.OVERLOADED, "shard " + replica.id + " has too much waiting for its replicas", 50);
+  }
+
+  SyncMark mark() {
+    syncDue = false;
+    return new SyncMark(this, term.getNumber(), tail.last());
+  }
+
+  /** Commits, confirms and starts serving as far as the members' answers allow. */
+  void advance() {
+    if (!open) {
+      return;
+    }
+    long everywhere = synced;
+    long answered = questions;
+    for (Backup backup : backups) {
+      everywhere = Math.min(everywhere, backup.synced());
+      answered = Math.min(answered, backup.answered());
+    }
+    while (open && tail.committed() < everywhere) {
+      commitFirst();
+    }
+    while (open && questions - reads.size() < answered) {
+      reads.remove().complete(Done.DONE);
+    }
+    if (open && spell == null && tail.committed() >= serveAfter && !replica.hasGaps()) {
+      lastSpell = Math.max(lastSpell + 1, term.getNumber() << SPELL_BITS);
+      spell = new Spell(this, lastSpell);
+      host.announce(spell);
+    }
+  }
+
+  void membersChanged() {
+    host.report(this);
+  }
+
+  /**
+   * What the controller should hear, if it has not: that the term may open, and who is complete.
+   */
+  @Nullable TermProgress news(ShardState state) {
+    if (resigned
+        || syncedTerm != term.getNumber()
+        || Terms.latest(state).getNumber() != term.getNumber()
+        || (state.hasNext() && MapLedger.overruled(term, state.getPlacement()))
+        || !backups.stream().allMatch(Backup::joined)) {
+      return null;
+    }
+    TermProgress.Builder progress =
+        TermProgress.newBuilder()
+            .setShard(replica.id.packed())
+            .setTerm(term.getNumber())
+            .setPrimaryFilling(replica.hasGaps());
+    if (replica.complete()) {
+      progress.addComplete(term.getMembers(0).getHost());
+    }
+    backups.stream()
+        .filter(Backup::complete)
+        .forEach(b -> progress.addComplete(b.member.getHost()));
+    boolean known =
+        !state.hasNext()
+            && state.getCompleteList().equals(progress.getCompleteList())
+            && state.getPrimaryFilling() == progress.getPrimaryFilling();
+    return known ? null : progress.build();
+  }
+
+  /** Runs about once a second. */
+  void sweep() {
+    if (nextHorizon > replica.horizon() || tail.committed() > nextHorizon) {
+      considerHorizon();
+    }
+    backups.forEach(Backup::sweep);
+    long progress = tail.committed() + questions - reads.size();
+    boolean waiting = tail.last() > tail.committed() || !reads.isEmpty();
+    stalledSweeps = waiting && progress == progressAtSweep ? stalledSweeps + 1 : 0;
+    progressAtSweep = progress;
+    if (stalledSweeps >= STALLED_SWEEPS && spell != null) {
+      host.probe().count("shard_stalled");
+      endSpell("its replicas do not answer");
+      advance();
+    }
+  }
+
+  /** Tombstones may go once every member has them, and no other copy is likely to be wanted. */
+  private void considerHorizon() {
+    if (!open || !replica.complete() || needsBodies()) {
+      horizonSweeps = 0;
+    } else if (++horizonSweeps % HORIZON_SWEEPS == 0
+        && (horizonSweeps >= PATIENT_HORIZON_SWEEPS || !host.hasFormerMembers(replica.id))) {
+      replica.raiseHorizon(nextHorizon);
+      nextHorizon = tail.committed();
+      horizonSweeps = 0;
+    }
+  }
+
+  private void commitFirst() {
+    Tail.Change first = tail.at(tail.committed() + 1);
+    Refusal misplaced = first.save && first.result != null ? whyCannotSave() : null;
+    if (misplaced != null) {
+      host.probe().count("shard_save_misplaced");
+      endSpell(misplaced.reason());
+    }
+    Tail.Change change = tail.commitFirst();
+    replica.disk().commit(tail.committed());
+    if (change.result != null) {
+      change.result.complete(Done.DONE);
+    }
+  }
+
+  private void synced(long inTerm, long last) {
+    synced = last;
+    if (syncedTerm != inTerm) {
+      syncedTerm = inTerm;
+      membersChanged();
+    }
+    advance();
+  }
+
+  private void syncSoon() {
+    if (!syncDue) {
+      syncDue = true;
+      host.outbox().sync(this);
+    }
+  }
+
+  private void endSpell(String why) {
+    Spell ended = spell;
+    if (ended == null) {
+      return;
+    }
+    spell = null;
+    serveAfter = tail.last();
+    List<Async<Done>> changes = tail.takeResults();
+    List<Async<Done>> unconfirmed = List.copyOf(reads);
+    reads.clear();
+    ended.end();
+    String message = "shard " + replica.id + " was interrupted: " + why;
+    changes.forEach(result -> result.refuse(new Refusal(ErrorCode.UNKNOWN, message, 20)));
+    unconfirmed.forEach(result -> result.refuse(new Refusal(ErrorCode.UNAVAILABLE, message, 20)));
+  }
+
+  private void retireBackups() {
+    backups.forEach(Backup::retire);
+    backups.clear();
+  }
+
+  private static Refusal objected(ShardMember member, String rule) {
+    return new Refusal(
+        ErrorCode.RULES_UNMET, "replica host " + member.getHost() + " breaks a rule: " + rule, 200);
+  }
+}

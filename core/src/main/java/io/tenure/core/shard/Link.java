@@ -1,0 +1,181 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.RunRemark;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.core.wire.ShardBatchAck;
+import io.tenure.core.wire.ShardMember;
+import io.tenure.core.wire.ShardRun;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries all shards' runs to one process, in batches that are repeated until acknowledged. Few are
+ * under way at once, so the busier the link, the larger its batches.
+ */
+final class Link {
+  private static final int WINDOW = 3;
+  private static final int BATCH_BYTES = 1 << 20;
+
+  /** Ages are counted in ticks, so that a host's own pause does not make its peers seem late. */
+  private static final int LATE_TICKS = 5;
+
+  private static final class Flight {
+    final ShardBatch batch;
+    final List<Backup.Sent> runs;
+    int ticks;
+    boolean early;
+    boolean sentAsOldest;
+
+    Flight(ShardBatch batch, List<Backup.Sent> runs) {
+      this.batch = batch;
+      this.runs = runs;
+    }
+  }
+
+  final ShardMember peer;
+  private final @Nullable Address address;
+  private final Messenger messenger;
+  private final Consumer<Link> onReady;
+  private final Queue<Backup> waiting = new ArrayDeque<>();
+  private final List<Flight> flights = new ArrayList<>(WINDOW);
+  private long lastBatch;
+  private int users;
+  private boolean ready;
+
+  /**
+   * @param address null for a host that has left the roster, and will be replaced
+   * @param lastBatch above the id of any batch of an earlier link to the process
+   */
+  Link(
+      ShardMember peer,
+      @Nullable Address address,
+      long lastBatch,
+      Messenger messenger,
+      Consumer<Link> onReady) {
+    this.peer = peer;
+    this.address = address;
+    this.lastBatch = lastBatch;
+    this.messenger = messenger;
+    this.onReady = onReady;
+  }
+
+  void retain() {
+    users++;
+  }
+
+  void release() {
+    users--;
+  }
+
+  boolean unused() {
+    return users == 0;
+  }
+
+  boolean busy() {
+    return !flights.isEmpty();
+  }
+
+  void enqueue(Backup backup) {
+    waiting.add(backup);
+    checkReady();
+  }
+
+  void flush() {
+    while (!waiting.isEmpty() && flights.size() < WINDOW) {
+      sendBatch();
+    }
+    ready = false;
+  }
+
+  void acknowledge(ShardBatchAck ack) {
+    Flight flight = find(ack.getId());
+    if (flight == null) {
+      return;
+    }
+    flight.early = false;
+    int remarks = 0;
+    for (int run = 0; run < flight.runs.size(); run++) {
+      RunRemark remark =
+          remarks < ack.getRemarksCount() && ack.getRemarks(remarks).getRun() == run
+              ? ack.getRemarks(remarks++)
+              : RunRemark.getDefaultInstance();
+      Backup.Sent sent = flight.runs.get(run);
+      if (remark.getVerdict() == RunRemark.Verdict.EARLY) {
+        flight.early |= !sent.backup().retired();
+      } else {
+        sent.backup().acknowledge(ack.getId(), sent, remark);
+      }
+    }
+    if (!flight.early) {
+      flights.remove(flight);
+    }
+    if (busy() && flights.getFirst().early && !flights.getFirst().sentAsOldest) {
+      transmit(flights.getFirst());
+    }
+    checkReady();
+  }
+
+  /** Repeats what is unanswered, less and less often, and says whether the peer is late. */
+  boolean tick() {
+    flights.removeIf(flight -> flight.runs.stream().allMatch(run -> run.backup().retired()));
+    for (Flight flight : flights) {
+      int ticks = ++flight.ticks;
+      if (ticks == 2 || ticks == 4 || ticks % 8 == 0) {
+        transmit(flight);
+      }
+    }
+    checkReady();
+    return busy() && flights.getFirst().ticks >= LATE_TICKS;
+  }
+
+  private void sendBatch() {
+    ShardBatch.Builder batch =
+        ShardBatch.newBuilder().setId(++lastBatch).setToIncarnation(peer.getIncarnation());
+    var runs = new ArrayList<Backup.Sent>(waiting.size());
+    int room = BATCH_BYTES;
+    while (room > 0 && !waiting.isEmpty()) {
+      Backup backup = waiting.remove();
+      if (!backup.retired()) {
+        ShardRun.Builder builder = ShardRun.newBuilder();
+        runs.add(backup.write(builder, room));
+        ShardRun run = builder.build();
+        batch.addRuns(run);
+        room -= run.getSerializedSize();
+      }
+    }
+    if (!runs.isEmpty()) {
+      var flight = new Flight(batch.build(), runs);
+      flights.add(flight);
+      transmit(flight);
+    }
+  }
+
+  private void transmit(Flight flight) {
+    flight.sentAsOldest = flights.indexOf(flight) == 0;
+    if (address != null) {
+      messenger.send(address, flight.batch);
+    }
+  }
+
+  private @Nullable Flight find(long id) {
+    for (Flight flight : flights) {
+      if (flight.batch.getId() == id) {
+        return flight;
+      }
+    }
+    return null;
+  }
+
+  private void checkReady() {
+    if (!ready && !waiting.isEmpty() && flights.size() < WINDOW) {
+      ready = true;
+      onReady.accept(this);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.controller.Roster;
+import io.tenure.core.wire.ShardState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A shard that has no primary, and what it waits for. */
+public record Outage(ShardId shard, String reason) {
+  /** Null if the map and the roster show nothing wrong. */
+  static @Nullable String reason(@Nullable ShardState state, Roster roster) {
+    if (state == null) {
+      return "it has not been placed yet";
+    }
+    if (Terms.running(Terms.primary(state), roster) != null) {
+      if (state.hasNext()) {
+        return "its members are being changed";
+      }
+      return state.getPrimaryFilling()
+          ? "its primary is fetching records that it lacks" + from(down(state, roster))
+          : null;
+    }
+    String unmet = state.getPlacement().getUnmet();
+    if (!state.hasOpen()) {
+      return unmet.isEmpty() ? "it has not been opened yet" : "it cannot be placed: " + unmet;
+    }
+    if (state.getRecovering()) {
+      List<String> silent =
+          roster.hosts().stream()
+              .filter(host -> !host.up())
+              .map(host -> host.peer().name())
+              .filter(name -> !roster.lost(name))
+              .toList();
+      return silent.isEmpty()
+          ? "no surviving disk is known to have its latest writes"
+          : "after a recovery it waits for " + String.join(", ", silent) + returnOrRecover();
+    }
+    List<String> down = down(state, roster);
+    return down.isEmpty()
+        ? "a new primary is being chosen from the disks of "
+            + String.join(", ", Terms.hosts(state.getOpen()))
+        : "no reachable copy is known to be current; it waits for "
+            + String.join(", ", down)
+            + returnOrRecover()
+            + (unmet.isEmpty() ? "" : "; " + unmet);
+  }
+
+  private static String returnOrRecover() {
+    return " to return, or to be declared lost with `tenure cluster recover`";
+  }
+
+  private static String from(List<String> down) {
+    return down.isEmpty() ? "" : ", and may need " + String.join(", ", down) + " to return";
+  }
+
+  private static List<String> down(ShardState state, Roster roster) {
+    List<String> hosts =
+        state.getPrimaryFilling() && state.getFormerCount() > 0
+            ? state.getFormerList()
+            : Terms.hosts(state.getOpen());
+    return hosts.stream()
+        .filter(
+            name -> {
+              Roster.Host host = roster.host(name);
+              return host == null || !host.up();
+            })
+        .toList();
+  }
+}

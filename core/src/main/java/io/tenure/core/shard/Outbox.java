@@ -1,0 +1,128 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.ShardBatchAck;
+import io.tenure.core.wire.ShardMember;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Sends what all of this host's primaries appended, and syncs it here at the same time. Its one
+ * timer runs only while something is unanswered.
+ */
+final class Outbox {
+  private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
+
+  private record PeerKey(String host, long incarnation) {}
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Roster roster;
+  private final Store store;
+  private final Complaints complaints;
+  private final Map<PeerKey, Link> links = new LinkedHashMap<>();
+  private final List<Link> ready = new ArrayList<>();
+  private final List<Leader> unsynced = new ArrayList<>();
+  private long linksMade;
+  private boolean flushDue;
+  private boolean ticking;
+
+  Outbox(Ports ports, Messenger messenger, Roster roster, Store store, Complaints complaints) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.roster = roster;
+    this.store = store;
+    this.complaints = complaints;
+    messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);
+  }
+
+  Link link(ShardMember member) {
+    return links.computeIfAbsent(
+        new PeerKey(member.getHost(), member.getIncarnation()),
+        process -> {
+          Roster.Host host = roster.host(process.host());
+          // Each link numbers its batches apart, so a late answer to an earlier link proves
+          // nothing.
+          return new Link(
+              member,
+              host == null ? null : host.peer().address(),
+              linksMade++ << 40,
+              messenger,
+              this::ready);
+        });
+  }
+
+  void sync(Leader leader) {
+    unsynced.add(leader);
+    flushSoon();
+  }
+
+  void dropUnusedLinks() {
+    links.values().removeIf(Link::unused);
+  }
+
+  private void ready(Link link) {
+    ready.add(link);
+    flushSoon();
+  }
+
+  private void flushSoon() {
+    if (!flushDue) {
+      flushDue = true;
+      ports.scheduler().soon(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushDue = false;
+    if (!ready.isEmpty()) {
+      ready.forEach(Link::flush);
+      ready.clear();
+      tickSoon();
+    }
+    if (!unsynced.isEmpty()) {
+      var marks = new ArrayList<Leader.SyncMark>(unsynced.size());
+      unsynced.forEach(leader -> marks.add(leader.mark()));
+      unsynced.clear();
+      store.sync(() -> marks.forEach(Leader.SyncMark::reached));
+    }
+  }
+
+  private void acknowledge(Peer from, ShardBatchAck ack) {
+    Link link = links.get(new PeerKey(from.name(), from.incarnation()));
+    if (link != null) {
+      link.acknowledge(ack);
+    }
+  }
+
+  private void tickSoon() {
+    if (!ticking) {
+      ticking = true;
+      ports.scheduler().after(TICK_NANOS, this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    var late = new ArrayList<ShardMember>();
+    for (Link link : links.values()) {
+      if (link.busy() && link.tick()) {
+        late.add(link.peer);
+      }
+      if (link.busy()) {
+        tickSoon();
+      }
+    }
+    if (!late.isEmpty()) {
+      ports.probe().count("shard_peer_late");
+      complaints.late(late);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.wire.PositionRange;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of positions.
+ *
+ * @param list ascending, with no two touching
+ */
+record Ranges(List<PositionRange> list) {
+  static final Ranges NONE = new Ranges(List.of());
+
+  static PositionRange range(long after, long through) {
+    return PositionRange.newBuilder().setAfter(after).setThrough(through).build();
+  }
+
+  boolean isEmpty() {
+    return list.isEmpty();
+  }
+
+  boolean contains(long position) {
+    for (PositionRange range : list) {
+      if (position <= range.getThrough()) {
+        return position > range.getAfter();
+      }
+    }
+    return false;
+  }
+
+  @Nullable PositionRange first() {
+    return list.isEmpty() ? null : list.getFirst();
+  }
+
+  Ranges plus(long after, long through) {
+    if (after >= through) {
+      return this;
+    }
+    var result = new ArrayList<PositionRange>();
+    long low = after;
+    long high = through;
+    int before = 0;
+    for (PositionRange range : list) {
+      if (range.getThrough() < after) {
+        result.add(range);
+        before++;
+      } else if (range.getAfter() > through) {
+        result.add(range);
+      } else {
+        low = Math.min(low, range.getAfter());
+        high = Math.max(high, range.getThrough());
+      }
+    }
+    result.add(before, range(low, high));
+    return new Ranges(result);
+  }
+
+  Ranges minus(long after, long through) {
+    if (after >= through) {
+      return this;
+    }
+    var result = new ArrayList<PositionRange>();
+    for (PositionRange range : list) {
+      if (range.getAfter() < after) {
+        result.add(range(range.getAfter(), Math.min(after, range.getThrough())));
+      }
+      if (range.getThrough() > through) {
+        result.add(range(Math.max(through, range.getAfter()), range.getThrough()));
+      }
+    }
+    return new Ranges(result);
+  }
+
+  Ranges minus(Ranges other) {
+    Ranges result = this;
+    for (PositionRange range : other.list) {
+      result = result.minus(range.getAfter(), range.getThrough());
+    }
+    return result;
+  }
+}

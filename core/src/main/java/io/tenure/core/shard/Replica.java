@@ -1,0 +1,277 @@
+package io.tenure.core.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.core.port.Probe;
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.CopyPage;
+import io.tenure.core.wire.CopyRequest;
+import io.tenure.core.wire.PositionRange;
+import io.tenure.core.wire.ReplicaMeta;
+import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.wire.TermStart;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This host's copy of one shard, and what it knows of that copy.
+ *
+ * <p>A disk <i>covers</i> a committed position if it has that entry's record or the key was changed
+ * again later. So a disk that covers them all has the latest of every record, whichever disks it
+ * took them from.
+ *
+ * <p>Tombstones up to the <i>horizon</i> are forgotten. A disk that missed one of them cannot learn
+ * what to remove, so on meeting a later horizon it gives up everything below it.
+ */
+final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final int FORMAT = 1;
+  private static final int MAX_RANGES_ASKED = 256;
+
+  final ShardId id;
+  private final Store store;
+  private final Probe probe;
+  private Store.Replica disk;
+  private long term;
+  private History history;
+  private Ranges gaps;
+  private long horizon;
+  private long promised;
+  private long expectedBytes;
+  private int unsyncedPages;
+
+  Replica(Store store, Store.Replica disk, Probe probe) {
+    this.store = store;
+    this.disk = disk;
+    this.probe = probe;
+    id = ShardId.unpack(disk.id());
+    ReplicaMeta meta = parse(id, disk.meta());
+    term = meta.getTerm();
+    promised = term;
+    history = new History(meta.getHistoryList());
+    gaps = new Ranges(meta.getGapsList());
+    horizon = meta.getHorizon();
+    if (horizon > 0) {
+      disk.forgetTombstones(horizon);
+    }
+  }
+
+  Store.Replica disk() {
+    return disk;
+  }
+
+  /** The last term whose starting tail this disk took. */
+  long term() {
+    return term;
+  }
+
+  /** Earlier terms are sealed here. It need not be durable: a restart seals them all. */
+  long promised() {
+    return promised;
+  }
+
+  void promise(long later) {
+    promised = later;
+  }
+
+  long horizon() {
+    return horizon;
+  }
+
+  boolean hasGaps() {
+    return !gaps.isEmpty();
+  }
+
+  /** Whether the disk durably covers every committed position, with nothing damaged. */
+  boolean complete() {
+    return gaps.isEmpty() && unsyncedPages == 0 && disk.damaged().isEmpty();
+  }
+
+  Ranges missing() {
+    Ranges missing = gaps;
+    for (long position : disk.damaged()) {
+      missing = missing.plus(position - 1, position);
+    }
+    return missing;
+  }
+
+  long bytesToCome() {
+    return Math.max(0, expectedBytes - disk.bytes());
+  }
+
+  /** Starts a term as its primary, whose own tail is the term's. */
+  TermStart lead(long newTerm) {
+    promised = newTerm;
+    term = newTerm;
+    history = history.begin(newTerm, disk.last());
+    disk.setMeta(meta());
+    return TermStart.newBuilder()
+        .addAllHistory(history.spans())
+        .setCommitted(disk.committed())
+        .setLast(disk.last())
+        .setHorizon(horizon)
+        .setBytes(disk.bytes())
+        .build();
+  }
+
+  /**
+   * Joins the promised term: keeps what was committed and takes the primary's tail, in one step.
+   */
+  void join(TermStart start, List<ShardEntry> tail) {
+    var theirs = new History(start.getHistoryList());
+    long agreed = history.agreement(theirs, Math.min(disk.last(), start.getLast()));
+    if (agreed < disk.committed()) {
+      startOver(start);
+    } else {
+      disk.commit(Math.min(agreed, start.getCommitted()));
+      if (agreed < disk.last()) {
+        probe.count("shard_tail_dropped");
+      }
+    }
+    long committed = Math.max(disk.committed(), start.getCommitted());
+    term = promised;
+    history = theirs;
+    gaps = gaps.plus(disk.committed(), committed);
+    expectedBytes = start.getBytes();
+    disk.reset(
+        meta(), committed, tail.stream().filter(each -> each.getPosition() > committed).toList());
+    raiseHorizon(start.getHorizon());
+  }
+
+  void raiseHorizon(long position) {
+    if (position <= horizon) {
+      return;
+    }
+    boolean clean = cleanThrough(position);
+    horizon = position;
+    history = history.from(position);
+    if (clean) {
+      disk.setMeta(meta());
+      disk.forgetTombstones(position);
+    } else {
+      if (disk.records() > 0) {
+        probe.count("shard_behind_horizon");
+      }
+      gaps = gaps.plus(0, position);
+      disk.discard(meta(), position);
+    }
+  }
+
+  CopyRequest copyRequest() {
+    List<PositionRange> missing = missing().list();
+    return CopyRequest.newBuilder()
+        .setShard(id.packed())
+        .addAllHistory(history.spans())
+        .setCommitted(disk.committed())
+        .setHorizon(horizon)
+        .addAllMissing(missing.subList(0, Math.min(missing.size(), MAX_RANGES_ASKED)))
+        .build();
+  }
+
+  /** How far this log, its tail included, holds what the asker knows to be committed. */
+  long agreement(CopyRequest request) {
+    return history.agreement(
+        new History(request.getHistoryList()), Math.min(disk.last(), request.getCommitted()));
+  }
+
+  /** The first stretch of what the asker lacks that this disk covers. */
+  CopyPage offer(CopyRequest request, int maxBytes) {
+    long agreed = agreement(request);
+    if (agreed < Math.min(disk.committed(), request.getCommitted())) {
+      return CopyPage.getDefaultInstance();
+    }
+    // A former member may never have heard that the end of its tail was committed.
+    disk.commit(agreed);
+    Ranges offered =
+        new Ranges(request.getMissingList()).minus(agreed, Long.MAX_VALUE).minus(missing());
+    if (!cleanThrough(request.getHorizon())) {
+      offered = offered.minus(0, request.getHorizon());
+    }
+    for (PositionRange range : offered.list()) {
+      Store.Page page = disk.copy(range.getAfter(), range.getThrough(), maxBytes);
+      if (page.through() > range.getAfter()) {
+        return CopyPage.newBuilder()
+            .setRange(Ranges.range(range.getAfter(), page.through()))
+            .addAllRecords(page.records())
+            .setHorizon(horizon)
+            .build();
+      }
+    }
+    return CopyPage.getDefaultInstance();
+  }
+
+  /** Merges a page, unless it answers a request that no longer describes this replica. */
+  boolean take(CopyRequest request, CopyPage page, Runnable synced) {
+    if (!page.hasRange()
+        || request.getHorizon() != horizon
+        || page.getHorizon() > disk.committed()
+        || agreement(request) < request.getCommitted()) {
+      return false;
+    }
+    raiseHorizon(page.getHorizon());
+    Ranges missing = missing();
+    for (ShardEntry record : page.getRecordsList()) {
+      if (missing.contains(record.getPosition())) {
+        disk.merge(record);
+      }
+    }
+    gaps = gaps.minus(page.getRange().getAfter(), page.getRange().getThrough());
+    disk.setMeta(meta());
+    unsyncedPages++;
+    store.sync(
+        () -> {
+          unsyncedPages--;
+          synced.run();
+        });
+    return true;
+  }
+
+  /** Whether this disk has applied every removal up to the position. */
+  private boolean cleanThrough(long position) {
+    PositionRange gap = gaps.first();
+    return position <= Math.max(horizon, gap == null ? disk.committed() : gap.getAfter());
+  }
+
+  private void startOver(TermStart start) {
+    if (disk.committed() < start.getHorizon()) {
+      probe.count("shard_behind_horizon");
+    } else {
+      probe.count("shard_fork_discarded");
+      LOG.error(
+          "Shard {} went on without changes that this disk has up to position {}, as can happen"
+              + " after a recovery or two restored disks. Replacing this copy.",
+          id,
+          disk.committed());
+    }
+    disk.drop();
+    disk = store.replica(id.packed());
+    gaps = Ranges.NONE;
+    horizon = 0;
+  }
+
+  private ByteString meta() {
+    return ReplicaMeta.newBuilder()
+        .setFormat(FORMAT)
+        .setTerm(term)
+        .addAllHistory(history.spans())
+        .addAllGaps(gaps.list())
+        .setHorizon(horizon)
+        .build()
+        .toByteString();
+  }
+
+  private static ReplicaMeta parse(ShardId id, ByteString bytes) {
+    try {
+      ReplicaMeta meta = ReplicaMeta.parseFrom(bytes);
+      if (meta.getFormat() > FORMAT) {
+        throw new IllegalStateException(
+            "shard %s is on disk in format %d, and this version reads up to %d: run a later version"
+                .formatted(id, meta.getFormat(), FORMAT));
+      }
+      return meta;
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("shard " + id + " has unreadable metadata", e);
+    }
+  }
+}

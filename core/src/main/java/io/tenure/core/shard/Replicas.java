@@ -1,0 +1,46 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.port.Probe;
+import io.tenure.core.store.Store;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas on this host, by {@link ShardId#packed}. */
+final class Replicas {
+  private final Store store;
+  private final Probe probe;
+  private final Long2ObjectMap<Replica> byId = new Long2ObjectLinkedOpenHashMap<>();
+
+  Replicas(Store store, Probe probe) {
+    this.store = store;
+    this.probe = probe;
+    for (Store.Replica disk : store.replicas()) {
+      byId.put(disk.id(), new Replica(store, disk, probe));
+    }
+  }
+
+  @Nullable Replica find(long shard) {
+    return byId.get(shard);
+  }
+
+  Replica findOrCreate(long shard) {
+    Replica replica = byId.get(shard);
+    if (replica == null) {
+      replica = new Replica(store, store.replica(shard), probe);
+      byId.put(shard, replica);
+    }
+    return replica;
+  }
+
+  Collection<Replica> all() {
+    return byId.values();
+  }
+
+  void drop(Replica replica) {
+    byId.remove(replica.id.packed());
+    replica.disk().drop();
+    probe.count("shard_copy_dropped");
+  }
+}

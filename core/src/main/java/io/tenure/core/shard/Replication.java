@@ -1,0 +1,162 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.ShardState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One host's part in keeping the cluster's shards. */
+public final class Replication implements Shards {
+  private static final long SWEEP_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Ports ports;
+  private final Roster roster;
+  private final MapLedger map;
+  private final Suspicions suspicions;
+  private final Replicas replicas;
+  private final Leaders leaders;
+  private final Copier copier;
+  private final Follower follower;
+  private @Nullable HostPolicy policy;
+
+  public Replication(
+      Ports ports, Messenger messenger, Controller controller, Roster roster, Store store) {
+    this.ports = ports;
+    this.roster = roster;
+    map = new MapLedger(controller);
+    suspicions = new Suspicions(ports, messenger, controller, roster);
+    new TermIssuer(ports, messenger, controller, roster, map, suspicions).listen();
+
+    replicas = new Replicas(store, ports.probe());
+    var complaints = new Complaints(ports.scheduler(), messenger, controller, roster);
+    var outbox = new Outbox(ports, messenger, roster, store, complaints);
+    leaders = new Leaders(ports, map, replicas, outbox, complaints, this::policy);
+    copier =
+        new Copier(ports, messenger, roster, map, replicas, this::policy, leaders::coverageChanged);
+    follower =
+        new Follower(
+            ports, messenger, store, map, replicas, leaders, this::policy, copier::consider);
+    new DiskService(ports.self(), store, replicas, leaders).serve(messenger, controller);
+
+    map.onChange(new Backlog<ShardId>(ports.scheduler(), all -> all.forEach(this::follow))::addAll);
+    store.onDamage(disk -> damaged(disk.id()));
+  }
+
+  /** Must be called before {@link #start}. */
+  public void setPolicy(HostPolicy hostPolicy) {
+    policy = hostPolicy;
+  }
+
+  public void start() {
+    ports.scheduler().every(SWEEP_NANOS, leaders::sweep);
+  }
+
+  public ShardMap map() {
+    return map;
+  }
+
+  public HostHealth health() {
+    return suspicions;
+  }
+
+  /** About how much disk this host's copy of the shard needs; 0 if it has none. */
+  public long bytesHeld(ShardId shard) {
+    Replica replica = replicas.find(shard.packed());
+    return replica == null ? 0 : replica.disk().bytes();
+  }
+
+  /** How many replicas are on this host's disk, former ones included. */
+  public int replicasHeld() {
+    return replicas.all().size();
+  }
+
+  /** The cluster's shards that refuse all requests, in order. */
+  public List<Outage> unavailable() {
+    var outages = new ArrayList<Outage>();
+    for (ShardState state : map.states()) {
+      String reason = Outage.reason(state, roster);
+      if (reason != null) {
+        outages.add(new Outage(ShardId.of(state.getPlacement()), reason));
+      }
+    }
+    return outages;
+  }
+
+  @Override
+  public @Nullable Primary primary(ShardId shard) {
+    return leaders.primary(shard.packed());
+  }
+
+  @Override
+  public @Nullable Address primaryAddress(ShardId shard) {
+    ShardState state = map.state(shard);
+    Peer primary = state == null ? null : Terms.running(Terms.primary(state), roster);
+    return primary == null ? null : primary.address();
+  }
+
+  @Override
+  public String whyUnavailable(ShardId shard) {
+    return "shard %s is unavailable: %s"
+        .formatted(
+            shard,
+            Objects.requireNonNullElse(
+                Outage.reason(map.state(shard), roster), "its primary waits for its replicas"));
+  }
+
+  @Override
+  public List<Primary> primaries() {
+    return leaders.primaries();
+  }
+
+  @Override
+  public void onServe(Consumer<Primary> listener) {
+    leaders.onServe(listener);
+  }
+
+  private void follow(ShardId shard) {
+    leaders.follow(shard);
+    Replica replica = replicas.find(shard.packed());
+    ShardState state = map.state(shard);
+    if (replica == null || state == null) {
+      return;
+    }
+    follower.forgetBefore(shard, state.getOpen().getNumber());
+    if (isSpare(replica, state)) {
+      replicas.drop(replica);
+    } else {
+      copier.consider(replica);
+    }
+  }
+
+  /** A later term was complete without this copy. That stays true however old the map is. */
+  private boolean isSpare(Replica replica, ShardState state) {
+    String self = ports.self().name();
+    return replica.promised() < state.getSettledTerm()
+        && !state.getRecovering()
+        && !Terms.hosts(state.getOpen()).contains(self)
+        && !Terms.hosts(state.getNext()).contains(self);
+  }
+
+  private void damaged(long shard) {
+    Replica replica = replicas.find(shard);
+    if (replica != null) {
+      ports.probe().count("shard_record_damaged");
+      copier.consider(replica);
+      leaders.coverageChanged(replica);
+    }
+  }
+
+  private HostPolicy policy() {
+    return Objects.requireNonNull(policy, "setPolicy was not called");
+  }
+}

@@ -1,0 +1,232 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.HealthProbe;
+import io.tenure.core.wire.HealthProbeReply;
+import io.tenure.core.wire.PeerComplaint;
+import io.tenure.core.wire.ShardMember;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the controller's leader: turns complaints into blame. It first tries the accused itself, since
+ * a half-connected host accuses healthy ones. Nothing safe depends on being right.
+ */
+final class Suspicions implements HostHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(Suspicions.class);
+  private static final long PROBE_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long HEARING_NANOS = Duration.ofMillis(450).toNanos();
+  private static final long FIRST_BAN_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int MAX_DOUBLINGS = 4;
+  private static final long FORGIVEN_AFTER_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private enum Finding {
+    ANSWERS,
+    SILENT,
+    GONE
+  }
+
+  private record Blame(Peer process, String reason) {}
+
+  private record Strikes(int doublings, long atNanos) {}
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Roster roster;
+  private final Map<String, Blame> blamed = new HashMap<>();
+  private final Map<String, Strikes> strikes = new HashMap<>();
+  private final Map<Peer, Async<Finding>> probes = new HashMap<>();
+  private final Disputes disputes = new Disputes();
+  private final List<Runnable> listeners = new ArrayList<>();
+
+  Suspicions(Ports ports, Messenger messenger, Controller controller, Roster roster) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.controller = controller;
+    this.roster = roster;
+    messenger.on(PeerComplaint.class, Messenger.Scope.CLUSTER, this::hear);
+    roster.onChange(this::announce);
+    controller.onLeadership(this::takeOffice);
+  }
+
+  @Override
+  public @Nullable String whyUnusable(String name) {
+    Roster.Host host = roster.host(name);
+    if (host == null) {
+      return "it is not on the roster";
+    }
+    if (!host.up()) {
+      return "it is down";
+    }
+    Blame blame = blamed.get(name);
+    return blame != null && blame.process().equals(host.peer()) ? blame.reason() : null;
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Whatever took the last leader may have taken others, and the complaints went to it. */
+  private void takeOffice() {
+    if (controller.leading()) {
+      roster.hosts().stream().filter(Roster.Host::up).forEach(host -> checkReset(host.peer()));
+    }
+  }
+
+  private void hear(Peer reporter, PeerComplaint complaint) {
+    if (!controller.leading() || !usable(reporter.name())) {
+      return;
+    }
+    for (ShardMember member : complaint.getResetList()) {
+      Peer accused = Terms.running(member, roster);
+      if (accused != null && usable(accused.name())) {
+        checkReset(accused);
+      }
+    }
+    for (ShardMember member : complaint.getLateList()) {
+      Peer accused = Terms.running(member, roster);
+      if (reporter.equals(accused)) {
+        blame(reporter, "it cannot read its own log");
+      } else if (accused != null && usable(accused.name())) {
+        checkLate(reporter, accused);
+      }
+    }
+  }
+
+  private void checkReset(Peer accused) {
+    Async<Finding> finding = probe(accused);
+    finding.always(
+        () -> {
+          if (finding.now() == Finding.GONE) {
+            blame(accused, "its process is gone");
+          }
+        });
+  }
+
+  private void checkLate(Peer reporter, Peer accused) {
+    Async<Finding> finding = probe(accused);
+    finding.always(
+        () -> {
+          switch (finding.now()) {
+            case GONE -> blame(accused, "its process is gone");
+            case SILENT -> blameIfFew(accused, "it is late to answer or to sync");
+            case ANSWERS -> {
+              if (disputes.isEmpty()) {
+                ports.scheduler().after(HEARING_NANOS, this::settleDisputes);
+              }
+              disputes.add(reporter.name(), accused.name());
+            }
+          }
+        });
+  }
+
+  private void settleDisputes() {
+    String name;
+    while ((name = disputes.commonFactor(this::usable)) != null) {
+      Roster.Host host = roster.host(name);
+      if (host == null || !blameIfFew(host.peer(), "replication to or from it is late")) {
+        break;
+      }
+      ports.probe().count("shard_common_factor_blamed");
+    }
+    disputes.clear();
+  }
+
+  /** When many hosts are slow the cause is load, and replacing them would add to it. */
+  private boolean blameIfFew(Peer process, String reason) {
+    List<Roster.Host> up = roster.hosts().stream().filter(Roster.Host::up).toList();
+    long already = up.stream().filter(host -> !usable(host.peer().name())).count();
+    return already < Math.max(1, (up.size() + 2) / 3) && blame(process, reason);
+  }
+
+  private boolean blame(Peer process, String reason) {
+    String name = process.name();
+    if (!usable(name) || Terms.running(Terms.member(process), roster) == null) {
+      return false;
+    }
+    long now = ports.scheduler().nowNanos();
+    Strikes last = strikes.get(name);
+    int doublings =
+        last == null || now - last.atNanos() > FORGIVEN_AFTER_NANOS
+            ? 0
+            : Math.min(MAX_DOUBLINGS, last.doublings() + 1);
+    strikes.put(name, new Strikes(doublings, now));
+    var blame = new Blame(process, reason);
+    blamed.put(name, blame);
+    LOG.warn("Replacing {} in its shards: {}", process, reason);
+    ports.probe().count("shard_host_blamed");
+    ports.scheduler().after(FIRST_BAN_NANOS << doublings, () -> reconsider(blame));
+    announce();
+    return true;
+  }
+
+  private void reconsider(Blame blame) {
+    Peer process = blame.process();
+    if (!controller.leading() || Terms.running(Terms.member(process), roster) == null) {
+      lift(blame);
+      return;
+    }
+    Async<Finding> finding = probe(process);
+    finding.always(
+        () -> {
+          if (finding.now() == Finding.ANSWERS) {
+            LOG.info("{} answers again, and may rejoin its shards", process);
+            lift(blame);
+          } else {
+            ports.scheduler().after(FIRST_BAN_NANOS, () -> reconsider(blame));
+          }
+        });
+  }
+
+  private void lift(Blame blame) {
+    if (blamed.remove(blame.process().name(), blame)) {
+      announce();
+    }
+  }
+
+  private Async<Finding> probe(Peer process) {
+    Async<Finding> open = probes.get(process);
+    if (open != null) {
+      return open;
+    }
+    long deadline = ports.scheduler().nowNanos() + PROBE_NANOS;
+    Async<Finding> finding =
+        messenger
+            .call(
+                process.address(),
+                HealthProbe.getDefaultInstance(),
+                HealthProbeReply.class,
+                PROBE_NANOS)
+            .handle(
+                reply ->
+                    Async.of(
+                        reply.getIncarnation() == process.incarnation()
+                            ? Finding.ANSWERS
+                            : Finding.GONE),
+                refusal ->
+                    Async.of(
+                        ports.scheduler().nowNanos() - deadline < -PROBE_NANOS / 10
+                            ? Finding.GONE
+                            : Finding.SILENT));
+    probes.put(process, finding);
+    finding.always(() -> probes.remove(process));
+    return finding;
+  }
+
+  private void announce() {
+    listeners.forEach(Runnable::run);
+  }
+}

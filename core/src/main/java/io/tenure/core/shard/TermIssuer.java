@@ -1,0 +1,187 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.DiskReport;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
+import io.tenure.core.wire.TermIssue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** On the controller's leader: issues a new term for each shard whose members should change. */
+final class TermIssuer {
+  private static final Logger LOG = LoggerFactory.getLogger(TermIssuer.class);
+
+  /** Going on short-handed fails the writes under way, so the planner gets this long first. */
+  private static final long SUBSTITUTE_WAIT_NANOS = Duration.ofMillis(300).toNanos();
+
+  private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final Ports ports;
+  private final Controller controller;
+  private final Roster roster;
+  private final MapLedger map;
+  private final HostHealth health;
+  private final Canvass canvass;
+  private final Backlog<ShardId> backlog;
+  private final Set<ShardId> committing = new HashSet<>();
+  private final Map<String, Long> unusableSince = new HashMap<>();
+
+  TermIssuer(
+      Ports ports,
+      Messenger messenger,
+      Controller controller,
+      Roster roster,
+      MapLedger map,
+      HostHealth health) {
+    this.ports = ports;
+    this.controller = controller;
+    this.roster = roster;
+    this.map = map;
+    this.health = health;
+    backlog = new Backlog<>(ports.scheduler(), this::review);
+    canvass = new Canvass(ports.scheduler(), messenger, controller, backlog::add);
+  }
+
+  void listen() {
+    map.onChange(
+        shards -> {
+          if (controller.leading()) {
+            backlog.addAll(shards);
+          }
+        });
+    health.onChange(this::reviewAll);
+    controller.onLeadership(this::reviewAll);
+  }
+
+  private void reviewAll() {
+    if (controller.leading()) {
+      unusableSince.keySet().removeIf(health::usable);
+      map.states().forEach(state -> backlog.add(ShardId.of(state.getPlacement())));
+    }
+  }
+
+  private void review(List<ShardId> shards) {
+    if (!controller.leading()) {
+      return;
+    }
+    var issues = new ArrayList<TermIssue>();
+    for (ShardId shard : shards) {
+      ShardState state = map.state(shard);
+      TermIssue issue = state == null || committing.contains(shard) ? null : plan(shard, state);
+      if (issue != null) {
+        issues.add(issue);
+      }
+    }
+    canvass.ask();
+    if (!issues.isEmpty()) {
+      commit(issues);
+    }
+  }
+
+  private @Nullable TermIssue plan(ShardId shard, ShardState state) {
+    TermIssue.Builder issue = TermIssue.newBuilder();
+    String primary = Succession.survivor(state, this::usable);
+    if (primary == null) {
+      primary = chooseByDisk(shard, state, issue);
+    } else {
+      canvass.forget(shard);
+    }
+    ShardTerm term = primary == null ? null : Succession.term(state, primary, this::usable);
+    if (term == null || isCurrent(state, term) || awaitsSubstitute(state)) {
+      return null;
+    }
+    return issue
+        .setShard(shard.packed())
+        .setOpen(state.getOpen().getNumber())
+        .setNext(state.getNext().getNumber())
+        .setChosenAt(controller.position())
+        .setTerm(term)
+        .build();
+  }
+
+  private @Nullable String chooseByDisk(ShardId shard, ShardState state, TermIssue.Builder issue) {
+    List<String> asked = mayHaveLatestDisk(state);
+    Map<String, DiskReport> answers =
+        canvass.answers(
+            shard,
+            Math.max(state.getOpen().getNumber(), map.recoveredAt()),
+            asked.stream().map(this::usable).filter(Objects::nonNull).toList());
+    answers.forEach(
+        (host, report) -> {
+          if (report.getTerm() > 0) {
+            issue.addHolders(host);
+          }
+        });
+    String chosen = Succession.latestDisk(state, asked, answers, this::usable);
+    if (chosen != null) {
+      ports.probe().count("shard_primary_chosen_by_disk");
+    }
+    return chosen;
+  }
+
+  /** Nobody waits for a host that an operator has given up. */
+  private List<String> mayHaveLatestDisk(ShardState state) {
+    List<String> hosts =
+        state.getRecovering()
+            ? roster.hosts().stream()
+                .filter(host -> state.hasOpen() || host.up())
+                .map(host -> host.peer().name())
+                .toList()
+            : Terms.hosts(state.getOpen());
+    return hosts.stream().filter(host -> roster.host(host) != null && !roster.lost(host)).toList();
+  }
+
+  private static boolean isCurrent(ShardState state, ShardTerm term) {
+    return Terms.primary(state) != null
+        && Terms.latest(state).toBuilder().clearNumber().build().equals(term);
+  }
+
+  private boolean awaitsSubstitute(ShardState state) {
+    long now = ports.scheduler().nowNanos();
+    boolean waiting = false;
+    for (String host : state.getPlacement().getHostsList()) {
+      if (!health.usable(host)) {
+        if (unusableSince.putIfAbsent(host, now) == null) {
+          ports.scheduler().after(SUBSTITUTE_WAIT_NANOS, this::reviewAll);
+        }
+        waiting |= now - unusableSince.getOrDefault(host, now) < SUBSTITUTE_WAIT_NANOS;
+      }
+    }
+    return waiting;
+  }
+
+  private void commit(List<TermIssue> issues) {
+    List<ShardId> shards = issues.stream().map(issue -> ShardId.unpack(issue.getShard())).toList();
+    committing.addAll(shards);
+    Runnable reviewAgain =
+        () -> {
+          shards.forEach(committing::remove);
+          backlog.addAll(shards);
+        };
+    LOG.info(
+        "Issuing new terms for {} shards, the first of them {}", shards.size(), shards.getFirst());
+    map.issue(issues)
+        .whenDone(
+            done -> reviewAgain.run(),
+            refusal -> ports.scheduler().after(RETRY_NANOS, reviewAgain));
+  }
+
+  private @Nullable Peer usable(String name) {
+    Roster.Host host = roster.host(name);
+    return host != null && health.usable(name) ? host.peer() : null;
+  }
+}

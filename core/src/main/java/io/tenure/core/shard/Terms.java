@@ -1,0 +1,45 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Peer;
+import io.tenure.core.wire.ShardMember;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Small questions about terms and their members. */
+final class Terms {
+  private Terms() {}
+
+  /** The last term issued, open or not. */
+  static ShardTerm latest(ShardState state) {
+    return state.hasNext() ? state.getNext() : state.getOpen();
+  }
+
+  /** The process that is to lead the shard; null before its first term, or after a recovery. */
+  static @Nullable ShardMember primary(ShardState state) {
+    ShardTerm term = state.getRecovering() ? state.getNext() : latest(state);
+    return term.getMembersCount() == 0 ? null : term.getMembers(0);
+  }
+
+  static List<String> hosts(ShardTerm term) {
+    return term.getMembersList().stream().map(ShardMember::getHost).toList();
+  }
+
+  static ShardMember member(Peer peer) {
+    return ShardMember.newBuilder().setHost(peer.name()).setIncarnation(peer.incarnation()).build();
+  }
+
+  static boolean is(@Nullable ShardMember member, Peer peer) {
+    return member != null
+        && member.getIncarnation() == peer.incarnation()
+        && member.getHost().equals(peer.name());
+  }
+
+  /** The member's process, if the roster has it as up and not restarted since. */
+  static @Nullable Peer running(@Nullable ShardMember member, Roster roster) {
+    Roster.Host host = member == null ? null : roster.host(member.getHost());
+    return host != null && host.up() && is(member, host.peer()) ? host.peer() : null;
+  }
+}
