@@ -29,6 +29,9 @@ public interface Store {
   /** Calls back, in the order asked, once every change so far is durable. Syncs are shared. */
   void sync(Runnable synced);
 
+  /** False while the disk is nearly full. Take no new bodies then, or the host may stop. */
+  boolean hasRoom();
+
   /** Told, never from inside a call to the store, when a replica has a newly damaged record. */
   void onDamage(Consumer<Replica> listener);
 

@@ -1,0 +1,73 @@
+package io.tenure.core.store;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Frames that go to the disk in one write, and share its sync. */
+final class Batch {
+  private static final int PAGE_BYTES = 4 << 10;
+  private static final int SMALL_BYTES = 32 << 10;
+  private static final int AHEAD_BYTES = 256 << 10;
+
+  final Segment segment;
+  final int offset;
+  private ByteBuffer buffer;
+  private boolean hasFrames;
+
+  Batch(Segment segment, int offset, ByteBuffer buffer) {
+    this.segment = segment;
+    this.offset = offset;
+    this.buffer = buffer.clear();
+    if (offset == 0) {
+      reserve(SegmentHeader.BYTES);
+      segment.header.writeTo(this.buffer);
+    }
+  }
+
+  int bytes() {
+    return buffer.position();
+  }
+
+  /** The address that follows its last frame. */
+  long end() {
+    return Segment.address(segment.number(), offset + bytes());
+  }
+
+  void add(Frame frame) {
+    reserve(FrameCodec.bytes(frame.entry()));
+    FrameCodec.encode(frame, segment.tag(offset + bytes()), !hasFrames, buffer);
+    hasFrames = true;
+  }
+
+  void read(long address, ByteBuffer into) {
+    into.put(buffer.array(), Segment.offsetOf(address) - offset, into.remaining());
+  }
+
+  /**
+   * Zeros follow the frames to the end of the page, so that the system need not read the page
+   * first. A small batch that grows the file adds more, so that the next ones overwrite.
+   */
+  void write(int segmentBytes, Runnable synced) {
+    int end = offset + bytes();
+    int ahead = 0;
+    if (end > segment.file.size() && bytes() < SMALL_BYTES) {
+      ahead = Math.clamp(segmentBytes - end, 0, Math.min(end, AHEAD_BYTES));
+    }
+    int length = Math.ceilDiv(end + ahead, PAGE_BYTES) * PAGE_BYTES - offset;
+    reserve(length - bytes());
+    Arrays.fill(buffer.array(), bytes(), length, (byte) 0);
+    segment.file.write(offset, ByteBuffer.wrap(buffer.array(), 0, length), synced);
+  }
+
+  /** For another batch, once this one has synced. */
+  ByteBuffer buffer() {
+    return buffer;
+  }
+
+  private void reserve(int more) {
+    if (buffer.remaining() < more) {
+      int capacity = Math.max(2 * buffer.capacity(), bytes() + more + PAGE_BYTES);
+      buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.tenure.core.store;
+
+import io.tenure.core.port.Ports;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Decides when to {@link Sweep}, and which segments to empty, so that disk and replay stay bounded.
+ */
+final class Compactor {
+  /** Garbage worth this many segments is never worth a sweep. */
+  private static final int SLACK_SEGMENTS = 4;
+
+  private static final int REPLAY_SEGMENTS = 32;
+
+  /** Checkpoints take at most one part in this many of what is written. */
+  private static final int REPLAY_CHECKPOINTS = 4;
+
+  private final Ports ports;
+  private final Log log;
+  private final Segments segments;
+  private final Collection<LogReplica> replicas;
+
+  /** The segment after the last sweep. */
+  private long sweptThrough;
+
+  private boolean sweeping;
+  private boolean wanted;
+  private long reserveBytes;
+  private boolean hasRoom = true;
+
+  Compactor(Ports ports, Log log, Segments segments, Collection<LogReplica> replicas) {
+    this.ports = ports;
+    this.log = log;
+    this.segments = segments;
+    this.replicas = replicas;
+    sweptThrough = log.replayFrom();
+  }
+
+  /** Whether more could be written and still leave what a sweep needs to free space. */
+  boolean hasRoom() {
+    return hasRoom;
+  }
+
+  /** Asks for a sweep, so that no later replay has to cross damage. */
+  void want() {
+    wanted = true;
+  }
+
+  /** Cheap, for when the log has not grown and only others can have used the disk. */
+  void checkRoom() {
+    hasRoom = segments.roomBytes() > reserveBytes;
+  }
+
+  void consider() {
+    long segmentBytes = segments.targetBytes();
+    long checkpoint = checkpointBytes();
+    long slack = SLACK_SEGMENTS * segmentBytes;
+    reserveBytes = 2 * checkpoint + 2 * slack;
+    checkRoom();
+    long room = segments.roomBytes();
+    if (sweeping || room < checkpoint + segmentBytes) {
+      return;
+    }
+    // As much garbage as data, unless the disk is short.
+    long allowed = Math.max(slack, Math.min(segments.liveBytes(), room / 2));
+    long stride = Math.max(REPLAY_SEGMENTS * segmentBytes, REPLAY_CHECKPOINTS * checkpoint);
+    segments.trimSpares(ports.disk().freeBytes() < reserveBytes ? 0 : allowed + slack);
+
+    long newest = Segment.numberOf(log.end());
+    List<Segment> sealed = segments.all().stream().filter(s -> s.number() < newest).toList();
+    long garbage = garbageBytes(sealed) - checkpoint;
+    boolean due = wanted || (newest - sweptThrough) * segmentBytes > stride;
+    if (due || garbage > allowed) {
+      long movable = Math.min(stride, (room - checkpoint) / 2);
+      List<Segment> condemned = sparsest(sealed, garbage + checkpoint - allowed * 3 / 4, movable);
+      if (due || garbageBytes(condemned) > checkpoint + segmentBytes) {
+        sweep(condemned);
+      }
+    }
+  }
+
+  /** Every segment that is nearly empty, and more until enough is freed or too much must move. */
+  private static List<Segment> sparsest(List<Segment> sealed, long freeBytes, long movableBytes) {
+    var candidates = new ArrayList<>(sealed);
+    candidates.sort(Comparator.comparingDouble(Compactor::fullness));
+    var chosen = new ArrayList<Segment>();
+    long freed = 0;
+    long moved = 0;
+    for (Segment segment : candidates) {
+      moved += segment.liveBytes;
+      if (moved > movableBytes || (freed >= freeBytes && fullness(segment) > 0.125)) {
+        break;
+      }
+      freed += segment.garbageBytes();
+      chosen.add(segment);
+    }
+    return chosen;
+  }
+
+  private static double fullness(Segment segment) {
+    return segment.liveBytes / (segment.file.size() + 1.0);
+  }
+
+  private static long garbageBytes(List<Segment> some) {
+    return some.stream().mapToLong(Segment::garbageBytes).sum();
+  }
+
+  private void sweep(List<Segment> condemned) {
+    sweeping = true;
+    wanted = false;
+    Runnable done =
+        () -> {
+          sweeping = false;
+          sweptThrough = Segment.numberOf(log.end());
+          ports.probe().count("store_swept");
+          consider();
+        };
+    new Sweep(ports.scheduler(), log, segments, List.copyOf(replicas), condemned, done).step();
+  }
+
+  /** What a sweep writes even if it moves nothing. */
+  private long checkpointBytes() {
+    long bytes = 0;
+    for (LogReplica replica : replicas) {
+      bytes += 4L * FrameCodec.HEADER_BYTES + replica.meta().size();
+      bytes += (long) replica.state.index.size() * Row.BYTES;
+      for (Logged logged : replica.state.tail) {
+        bytes += FrameCodec.bytes(logged.entry());
+      }
+    }
+    return bytes;
+  }
+}

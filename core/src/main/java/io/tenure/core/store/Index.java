@@ -1,0 +1,167 @@
+package io.tenure.core.store;
+
+import io.tenure.core.store.KeyHash.Digest;
+import io.tenure.core.wire.ShardEntry;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's rows. Every change passes here, which keeps the counts and the segments' true. */
+final class Index {
+  private final RowTable rows = new RowTable();
+  private final Segments segments;
+  private final Runnable onDamage;
+  private long bytes;
+  private int tombstones;
+  private int damaged;
+
+  /** No tombstone is lower, which spares most calls to forget them a pass over the rows. */
+  private long tombstoneFloor = Long.MAX_VALUE;
+
+  Index(Segments segments, Runnable onDamage) {
+    this.segments = segments;
+    this.onDamage = onDamage;
+  }
+
+  /** Rows are numbered as in {@link RowTable}. */
+  int size() {
+    return rows.size();
+  }
+
+  Row get(int number) {
+    return rows.get(number);
+  }
+
+  @Nullable Row find(Digest key) {
+    int number = rows.find(key);
+    return number == RowTable.ABSENT ? null : rows.get(number);
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  int records() {
+    return rows.size() - tombstones;
+  }
+
+  /** Makes an entry its record's latest change. A head for no record leaves the body lost. */
+  void apply(Digest key, Logged logged) {
+    ShardEntry entry = logged.entry();
+    long bodyAt = Row.NONE;
+    int bodyBytes = 0;
+    if (entry.getKind() == ShardEntry.Kind.PUT) {
+      bodyAt = logged.bodyLost() ? Row.LOST : logged.address();
+      bodyBytes = FrameCodec.bytes(entry);
+    } else if (entry.getKind() == ShardEntry.Kind.HEAD) {
+      Row old = find(key);
+      bodyAt = old == null || old.isTombstone() ? Row.LOST : old.bodyAt();
+      bodyBytes = old == null ? 0 : old.bodyBytes();
+    }
+    int headBytes = FrameCodec.frontBytes(entry);
+    put(new Row(key, entry.getPosition(), logged.address(), bodyAt, headBytes, bodyBytes));
+  }
+
+  void put(Row row) {
+    int number = rows.find(row.key());
+    if (number == RowTable.ABSENT) {
+      rows.add(row);
+    } else {
+      count(rows.get(number), -1);
+      rows.set(number, row);
+    }
+    count(row, 1);
+    if (row.isTombstone()) {
+      tombstoneFloor = Math.min(tombstoneFloor, row.position());
+    }
+    if (row.isDamaged()) {
+      onDamage.run();
+    }
+  }
+
+  void removeThrough(long position) {
+    for (int number = rows.size() - 1; number >= 0; number--) {
+      if (rows.position(number) <= position) {
+        remove(number);
+      }
+    }
+  }
+
+  boolean mayHaveTombstonesThrough(long position) {
+    return tombstones > 0 && tombstoneFloor <= position;
+  }
+
+  void removeTombstonesThrough(long position) {
+    tombstoneFloor = Long.MAX_VALUE;
+    for (int number = rows.size() - 1; number >= 0; number--) {
+      Row row = rows.get(number);
+      if (row.isTombstone() && row.position() <= position) {
+        remove(number);
+      } else if (row.isTombstone()) {
+        tombstoneFloor = Math.min(tombstoneFloor, row.position());
+      }
+    }
+  }
+
+  /** The first {@code limit} rows with positions in {@code (after, through]}, lowest first. */
+  List<Row> lowest(long after, long through, int limit) {
+    var highestFirst =
+        new IntHeapPriorityQueue((a, b) -> Long.compare(rows.position(b), rows.position(a)));
+    long ceiling = through;
+    for (int number = 0; number < rows.size(); number++) {
+      long position = rows.position(number);
+      if (position > after && position <= ceiling) {
+        highestFirst.enqueue(number);
+        if (highestFirst.size() > limit) {
+          ceiling = rows.position(highestFirst.dequeueInt());
+        }
+      }
+    }
+    var found = new Row[highestFirst.size()];
+    for (int i = found.length - 1; i >= 0; i--) {
+      found[i] = rows.get(highestFirst.dequeueInt());
+    }
+    return List.of(found);
+  }
+
+  boolean hasDamage() {
+    return damaged > 0;
+  }
+
+  List<Long> damagedPositions() {
+    if (!hasDamage()) {
+      return List.of();
+    }
+    return IntStream.range(0, rows.size())
+        .mapToObj(rows::get)
+        .filter(Row::isDamaged)
+        .map(Row::position)
+        .sorted()
+        .toList();
+  }
+
+  private void remove(int number) {
+    count(rows.get(number), -1);
+    rows.remove(number);
+  }
+
+  private void count(Row row, int sign) {
+    if (row.isTombstone()) {
+      tombstones += sign;
+    } else {
+      charge(row.bodyAt(), sign * row.bodyBytes());
+    }
+    if (!row.isOneFrame()) {
+      charge(row.headAt(), sign * row.headBytes());
+    }
+    if (row.isDamaged()) {
+      damaged += sign;
+    }
+  }
+
+  private void charge(long address, int amount) {
+    segments.charge(address, amount);
+    bytes += amount;
+  }
+}

@@ -1,0 +1,240 @@
+package io.tenure.core.store;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.store.Frame.Op;
+import io.tenure.core.wire.ShardEntry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A replica: checks each call, writes its frame, and applies that to the state. */
+final class LogReplica implements Store.Replica {
+  final ReplicaState state;
+  final Records records;
+  private final long id;
+  private final Log log;
+  private final Runnable onDrop;
+  private boolean dropped;
+
+  LogReplica(long id, ReplicaState state, Log log, Runnable onDrop) {
+    this.id = id;
+    this.state = state;
+    this.log = log;
+    this.onDrop = onDrop;
+    this.records = new Records(state.index, state.hash, log);
+  }
+
+  @Override
+  public long id() {
+    return id;
+  }
+
+  @Override
+  public ByteString meta() {
+    return state.meta();
+  }
+
+  @Override
+  public void setMeta(ByteString meta) {
+    write(Op.META, 0, meta);
+  }
+
+  @Override
+  public long committed() {
+    return state.committed();
+  }
+
+  @Override
+  public long last() {
+    return state.committed() + state.tail.size();
+  }
+
+  @Override
+  public void append(ShardEntry entry) {
+    require(entry.getPosition() == last() + 1, "append", entry.getPosition());
+    write(Op.APPEND, entry, List.of());
+  }
+
+  @Override
+  public void commit(long position) {
+    require(position <= last(), "commit", position);
+    state.commit(position);
+  }
+
+  @Override
+  public List<ShardEntry> tail() {
+    var entries = new ArrayList<ShardEntry>();
+    var latest = new HashMap<ByteString, ShardEntry>();
+    for (Logged logged : state.tail) {
+      if (logged.bodyLost()) {
+        throw Records.damaged();
+      }
+      ShardEntry entry = logged.entry();
+      if (entry.getKind() == ShardEntry.Kind.HEAD) {
+        entry = Records.withBody(entry, keptBody(entry.getKey(), latest.get(entry.getKey())));
+      }
+      latest.put(entry.getKey(), entry);
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  @Override
+  public void reset(ByteString meta, long committed, List<ShardEntry> tail) {
+    require(committed >= committed(), "reset to", committed);
+    var entries = new ArrayList<Logged>();
+    for (ShardEntry entry : tail) {
+      require(entry.getPosition() == committed + entries.size() + 1, "take", entry.getPosition());
+      entries.add(new Logged(entry, 0, false));
+    }
+    var count = ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(0, tail.size()));
+    write(Op.RESET, Frame.arguments(committed, count, meta), stage(entries));
+  }
+
+  @Override
+  public void merge(ShardEntry record) {
+    long position = record.getPosition();
+    require(position <= committed() && record.getKind() != ShardEntry.Kind.HEAD, "merge", position);
+    Row old = state.index.find(state.hash.of(record.getKey()));
+    if (old == null
+        || old.position() < position
+        || (old.position() == position && old.isDamaged())) {
+      write(Op.MERGE, record, List.of());
+    }
+  }
+
+  @Override
+  public Store.Page copy(long after, long through, int maxBytes) {
+    return records.copy(after, through, maxBytes);
+  }
+
+  @Override
+  public void forgetTombstones(long through) {
+    if (state.index.mayHaveTombstonesThrough(through)) {
+      write(Op.FORGET, through, ByteString.EMPTY);
+    }
+  }
+
+  @Override
+  public void discard(ByteString meta, long through) {
+    write(Op.DISCARD, through, meta);
+  }
+
+  @Override
+  public @Nullable ByteString head(ByteString key) {
+    return records.head(key);
+  }
+
+  @Override
+  public ByteString body(ByteString key) {
+    return Objects.requireNonNullElse(records.body(key), ByteString.EMPTY);
+  }
+
+  @Override
+  public Store.Keys keys() {
+    return records.keys();
+  }
+
+  @Override
+  public List<Long> damaged() {
+    return state.index.damagedPositions();
+  }
+
+  @Override
+  public long bytes() {
+    return state.index.bytes();
+  }
+
+  @Override
+  public long records() {
+    return state.index.records();
+  }
+
+  @Override
+  public void drop() {
+    if (isOnDisk()) {
+      write(Op.DROP, 0, ByteString.EMPTY);
+    }
+    if (!dropped) {
+      dropped = true;
+      onDrop.run();
+    }
+  }
+
+  boolean isOnDisk() {
+    return !dropped && state.lastFrame() != 0;
+  }
+
+  /**
+   * Writes all but the rows again, the tail included, so that no earlier frame is needed for it.
+   */
+  void beginSnapshot() {
+    ShardEntry arguments = Frame.arguments(state.tail.size(), state.hash.secret(), meta());
+    write(Op.SNAPSHOT, arguments, stage(state.tail));
+  }
+
+  void writeRows(ByteString rows) {
+    write(Op.ROWS, 0, rows);
+  }
+
+  void endSnapshot() {
+    write(Op.SNAPSHOT_END, 0, ByteString.EMPTY);
+  }
+
+  private ByteString keptBody(ByteString key, @Nullable ShardEntry earlierInTail) {
+    if (earlierInTail != null && earlierInTail.getKind() == ShardEntry.Kind.PUT) {
+      return earlierInTail.getBody();
+    }
+    ByteString body = earlierInTail == null ? records.body(key) : null;
+    if (body == null) {
+      throw Records.damaged();
+    }
+    return body;
+  }
+
+  /** The staged frames must come right before the one that takes them. */
+  private List<Logged> stage(Collection<Logged> entries) {
+    open();
+    var staged = new ArrayList<Logged>();
+    for (Logged old : entries) {
+      long address = log.append(new Frame(Op.STAGE, id, 0, 0, old.entry(), old.bodyLost()));
+      staged.add(new Logged(old.entry(), address, old.bodyLost()));
+    }
+    return staged;
+  }
+
+  private void write(Op op, long position, ByteString head) {
+    write(op, Frame.arguments(position, ByteString.EMPTY, head), List.of());
+  }
+
+  private void write(Op op, ShardEntry entry, List<Logged> staged) {
+    open();
+    chain(op, entry, staged);
+  }
+
+  private void open() {
+    if (dropped) {
+      throw new IllegalStateException("Replica " + id + " was dropped");
+    }
+    if (state.lastFrame() == 0) {
+      chain(Op.CREATE, Frame.arguments(0, state.hash.secret(), ByteString.EMPTY), List.of());
+    }
+  }
+
+  private void chain(Op op, ShardEntry entry, List<Logged> staged) {
+    var frame = new Frame(op, id, state.lastFrame(), committed(), entry, false);
+    state.apply(frame, log.append(frame), staged);
+  }
+
+  private void require(boolean inOrder, String action, long position) {
+    if (!inOrder) {
+      throw new IllegalArgumentException(
+          "Replica %d cannot %s %d: it has committed %d of %d"
+              .formatted(id, action, position, committed(), last()));
+    }
+  }
+}

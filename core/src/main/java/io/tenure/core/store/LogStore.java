@@ -1,0 +1,139 @@
+package io.tenure.core.store;
+
+import io.tenure.core.port.Ports;
+import io.tenure.core.wire.ShardEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The store: one log for all of a host's replicas, in which each entry is written once. */
+public final class LogStore implements Store {
+  private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Spare files go back to the file system after this long without a new segment. */
+  private static final int SPARE_TICKS = 30;
+
+  private final Ports ports;
+  private final Segments segments;
+  private final Log log;
+  private final NavigableMap<Long, LogReplica> replicas = new TreeMap<>();
+  private final Compactor compactor;
+  private final RollCall rollCall;
+  private final Scrub scrub;
+  private final List<Consumer<Replica>> damageListeners = new ArrayList<>();
+  private final Set<Long> newlyDamaged = new TreeSet<>();
+  private int ticksInSegment;
+
+  /** Recovers what the disk holds. */
+  public LogStore(Ports ports) {
+    this.ports = ports;
+    segments = new Segments(ports.disk());
+    log = new Log(ports, segments);
+    compactor = new Compactor(ports, log, segments, replicas.values());
+    rollCall = new RollCall(log);
+    scrub = new Scrub(ports.scheduler(), replicas);
+    log.onNewSegment(
+        () -> {
+          ticksInSegment = 0;
+          compactor.consider();
+        });
+    recover();
+    ports.scheduler().soon(compactor::consider);
+    ports.scheduler().every(TICK_NANOS, this::tick);
+  }
+
+  @Override
+  public List<Replica> replicas() {
+    return replicas.values().stream()
+        .filter(LogReplica::isOnDisk)
+        .map(Replica.class::cast)
+        .toList();
+  }
+
+  @Override
+  public Replica replica(long id) {
+    LogReplica replica = replicas.get(id);
+    return replica != null ? replica : add(id, newState(id, KeyHash.random(ports.random())));
+  }
+
+  @Override
+  public void sync(Runnable synced) {
+    log.sync(synced);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return compactor.hasRoom();
+  }
+
+  @Override
+  public void onDamage(Consumer<Replica> listener) {
+    damageListeners.add(listener);
+  }
+
+  private void recover() {
+    var recovery = new Recovery(ports.probe(), this::newState);
+    log.resumeAfter(recovery.replay(segments, log.replayFrom()));
+    recovery.replicas().forEach(this::add);
+    for (long id : recovery.givenUp()) {
+      LOG.warn(
+          "Replica {} may have lost a change to damage; it is dropped, to be copied again", id);
+      ports.probe().count("store_replica_lost");
+      // Otherwise a later roll call, which does not name it, would clear it of doubt.
+      log.append(Frame.loose(Frame.Op.DROP, id, ShardEntry.getDefaultInstance()));
+    }
+    if (recovery.metDamage()) {
+      compactor.want();
+    }
+  }
+
+  private ReplicaState newState(long id, KeyHash hash) {
+    return new ReplicaState(
+        hash,
+        segments,
+        () -> {
+          if (newlyDamaged.add(id)) {
+            ports.scheduler().soon(() -> reportDamage(id));
+          }
+        });
+  }
+
+  private LogReplica add(long id, ReplicaState state) {
+    var replica = new LogReplica(id, state, log, () -> replicas.remove(id));
+    replicas.put(id, replica);
+    return replica;
+  }
+
+  private void reportDamage(long id) {
+    newlyDamaged.remove(id);
+    LogReplica replica = replicas.get(id);
+    if (replica != null && replica.state.index.hasDamage()) {
+      LOG.warn("Replica {} has {} damaged records, to be rebuilt", id, replica.damaged().size());
+      ports.probe().count("store_record_damaged");
+      compactor.want();
+      damageListeners.forEach(listener -> listener.accept(replica));
+    }
+  }
+
+  private void tick() {
+    if (rollCall.isDue()) {
+      rollCall.write(replicas.values());
+      compactor.consider();
+    } else {
+      log.releaseBuffers();
+      compactor.checkRoom();
+    }
+    if (++ticksInSegment == SPARE_TICKS) {
+      segments.trimSpares(0);
+    }
+    scrub.step();
+  }
+}

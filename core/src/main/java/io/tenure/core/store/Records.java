@@ -1,0 +1,135 @@
+package io.tenure.core.store;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ShardEntry;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one replica's committed records from the log, and marks in the index what is damaged. */
+final class Records {
+  private static final int PAGE_RECORDS = 512;
+
+  private final Index index;
+  private final KeyHash hash;
+  private final Log log;
+
+  Records(Index index, KeyHash hash, Log log) {
+    this.index = index;
+    this.hash = hash;
+    this.log = log;
+  }
+
+  static Refusal damaged() {
+    return new Refusal(
+        ErrorCode.UNAVAILABLE,
+        "This host's copy of the record is damaged, and is being rebuilt. Try again.",
+        200);
+  }
+
+  @Nullable ByteString head(ByteString key) {
+    Row row = index.find(hash.of(key));
+    if (row == null || row.isTombstone()) {
+      return null;
+    }
+    return require(row.isDamaged() ? null : front(row), key).getHead();
+  }
+
+  /** Null if there is no record. */
+  @Nullable ByteString body(ByteString key) {
+    Row row = index.find(hash.of(key));
+    if (row == null || row.isTombstone()) {
+      return null;
+    }
+    return require(read(row, row.bodyAt(), row.bodyBytes(), true), key).getBody();
+  }
+
+  /** The latest change without its body; null if that is damaged. */
+  @Nullable ShardEntry front(Row row) {
+    return read(row, row.headAt(), row.headBytes(), false);
+  }
+
+  /** A {@code PUT} or a {@code TOMBSTONE}; null if any of it is damaged. */
+  @Nullable ShardEntry whole(Row row) {
+    if (row.isDamaged()) {
+      return null;
+    }
+    if (row.isTombstone()) {
+      return front(row);
+    }
+    ShardEntry saved = read(row, row.bodyAt(), row.bodyBytes(), true);
+    if (saved == null || row.isOneFrame()) {
+      return saved;
+    }
+    ShardEntry amended = front(row);
+    return amended == null ? null : withBody(amended, saved.getBody());
+  }
+
+  static ShardEntry withBody(ShardEntry head, ByteString body) {
+    return head.toBuilder().setKind(ShardEntry.Kind.PUT).setBody(body).build();
+  }
+
+  Store.Page copy(long after, long through, int maxBytes) {
+    List<Row> rows = index.lowest(after, through, PAGE_RECORDS);
+    var page = new ArrayList<ShardEntry>();
+    long bytes = 0;
+    for (Row row : rows) {
+      boolean full = bytes > maxBytes;
+      ShardEntry entry = full ? null : whole(row);
+      if (entry == null) {
+        return new Store.Page(page, row.position() - 1);
+      }
+      page.add(entry);
+      bytes += entry.getSerializedSize();
+    }
+    return new Store.Page(page, rows.size() < PAGE_RECORDS ? through : rows.getLast().position());
+  }
+
+  Store.Keys keys() {
+    return new Store.Keys() {
+      private int left = index.size();
+
+      @Override
+      public List<ByteString> next(int limit) {
+        var keys = new ArrayList<ByteString>();
+        int number = Math.min(left, index.size());
+        while (number > 0 && keys.size() < Math.max(limit, 1)) {
+          Row row = index.get(--number);
+          if (!row.isTombstone()) {
+            ShardEntry front = front(row);
+            if (front == null) {
+              throw damaged();
+            }
+            keys.add(front.getKey());
+          }
+        }
+        // Only now, so that a call that meets damage can be made again and miss nothing.
+        left = number;
+        return keys;
+      }
+    };
+  }
+
+  private @Nullable ShardEntry read(Row row, long address, int bytes, boolean withBody) {
+    if (address == Row.LOST) {
+      return null;
+    }
+    ShardEntry entry = log.read(address, bytes, withBody);
+    if (entry == null) {
+      index.put(row.losing(address));
+    }
+    return entry;
+  }
+
+  private static ShardEntry require(@Nullable ShardEntry entry, ByteString key) {
+    if (entry == null) {
+      throw damaged();
+    }
+    if (!entry.getKey().equals(key)) {
+      throw new IllegalStateException("The index points at another key's record");
+    }
+    return entry;
+  }
+}

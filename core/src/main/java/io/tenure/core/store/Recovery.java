@@ -1,0 +1,175 @@
+package io.tenure.core.store;
+
+import io.tenure.core.port.Probe;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds the replicas by replaying the log from the start of the last finished sweep. A replica
+ * that may have lost a frame is given up: absent, it is copied again, while an older one could be
+ * believed.
+ */
+final class Recovery implements SegmentReader.Visitor {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  private final Probe probe;
+  private final BiFunction<Long, KeyHash, ReplicaState> newState;
+  private final Long2ObjectLinkedOpenHashMap<ReplicaState> states =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  /** Replicas whose snapshot has begun and not ended, so that rows are missing. */
+  private final LongLinkedOpenHashSet partial = new LongLinkedOpenHashSet();
+
+  /** Replicas not heard of since a gap, with the address of the first such gap. */
+  private final Long2LongLinkedOpenHashMap doubted = new Long2LongLinkedOpenHashMap();
+
+  private final Set<Long> givenUp = new TreeSet<>();
+  private final List<Logged> staged = new ArrayList<>();
+  private boolean metDamage;
+
+  Recovery(Probe probe, BiFunction<Long, KeyHash, ReplicaState> newState) {
+    this.probe = probe;
+    this.newState = newState;
+  }
+
+  /** Returns the address at which the log ends. */
+  long replay(Segments segments, long firstSegment) {
+    var reader = new SegmentReader(this);
+    long end = 0;
+    for (Segment segment : segments.all()) {
+      long number = segment.number();
+      if (number < firstSegment) {
+        continue;
+      }
+      if (end != 0 && Segment.numberOf(end) != number - 1) {
+        gap(end);
+      }
+      Segment next = segments.numbered(number + 1);
+      if (next == null) {
+        end = Segment.address(number, reader.readOpen(segment));
+      } else {
+        end = Segment.address(number, next.header.previousEnd());
+        reader.readSealed(segment, next.header.previousEnd());
+      }
+    }
+    List.copyOf(partial).forEach(this::giveUp);
+    List.copyOf(doubted.keySet()).forEach(this::giveUp);
+    return end;
+  }
+
+  Map<Long, ReplicaState> replicas() {
+    return Collections.unmodifiableMap(states);
+  }
+
+  Set<Long> givenUp() {
+    return givenUp;
+  }
+
+  boolean metDamage() {
+    return metDamage;
+  }
+
+  @Override
+  public void frame(Frame frame, long address) {
+    switch (frame.op()) {
+      case STAGE -> {
+        staged.add(new Logged(frame.entry(), address, frame.bodyLost()));
+        return;
+      }
+      case MOVED -> {}
+      case ROLL_CALL -> rollCall(frame);
+      case DROP -> {
+        remove(frame.replica());
+        givenUp.remove(frame.replica());
+      }
+      default -> chained(frame, address);
+    }
+    staged.clear();
+  }
+
+  @Override
+  public void gap(long address) {
+    LOG.warn(
+        "The log is damaged in segment {} at offset {}",
+        Segment.numberOf(address),
+        Segment.offsetOf(address));
+    probe.count("store_log_gap");
+    metDamage = true;
+    staged.clear();
+    states.keySet().forEach((long id) -> doubted.putIfAbsent(id, address));
+  }
+
+  @Override
+  public void torn() {
+    probe.count("store_torn_write");
+  }
+
+  private void chained(Frame frame, long address) {
+    long id = frame.replica();
+    int taken = ReplicaState.stagedFor(frame);
+    ReplicaState state = states.get(id);
+    if (state != null && (state.lastFrame() != frame.previous() || taken > staged.size())) {
+      giveUp(id);
+      state = null;
+    }
+    if (state == null) {
+      boolean snapshot = frame.op() == Frame.Op.SNAPSHOT && taken <= staged.size();
+      if (!snapshot && frame.op() != Frame.Op.CREATE) {
+        // Its snapshot is further on, or was lost.
+        return;
+      }
+      state = newState.apply(id, KeyHash.withSecret(frame.entry().getKey()));
+      states.put(id, state);
+      givenUp.remove(id);
+      if (snapshot) {
+        partial.add(id);
+      }
+    }
+    doubted.remove(id);
+    state.apply(frame, address, staged.subList(staged.size() - taken, staged.size()));
+    if (frame.op() == Frame.Op.ROWS) {
+      state.load(frame.entry().getHead());
+    } else if (frame.op() == Frame.Op.SNAPSHOT_END) {
+      partial.remove(id);
+    }
+  }
+
+  private void rollCall(Frame frame) {
+    if (doubted.isEmpty()) {
+      return;
+    }
+    RollCall.read(frame)
+        .forEach(
+            (id, lastFrame) -> {
+              ReplicaState state = states.get(id.longValue());
+              if (state != null && state.lastFrame() != lastFrame) {
+                giveUp(id);
+              }
+            });
+    doubted.values().removeIf((long gap) -> gap >= RollCall.since(frame));
+  }
+
+  private void giveUp(long id) {
+    remove(id);
+    givenUp.add(id);
+  }
+
+  private void remove(long id) {
+    ReplicaState state = states.remove(id);
+    if (state != null) {
+      state.clear();
+    }
+    partial.remove(id);
+    doubted.remove(id);
+  }
+}

@@ -1,0 +1,185 @@
+package io.tenure.core.store;
+
+import io.tenure.core.store.KeyHash.Digest;
+import java.util.Arrays;
+
+/**
+ * A hash table of rows in primitive arrays, 56 bytes each. It uses linear hashing with one bucket
+ * per row: adding a row splits one bucket and removing one joins two, so it never rehashes whole.
+ *
+ * <p>Rows are numbered densely, and the last fills the gap that a removal leaves. So a pass from
+ * the top down meets every row that stays, whatever is added or removed on the way.
+ */
+final class RowTable {
+  static final int ABSENT = -1;
+
+  private static final int HIGH = 0;
+  private static final int LOW = 1;
+  private static final int POSITION = 2;
+  private static final int HEAD_AT = 3;
+  private static final int BODY_AT = 4;
+  private static final int SIZES = 5;
+
+  /** The first row of the bucket with this number, and the row after this one in its own bucket. */
+  private static final int LINKS = 6;
+
+  private static final int WORDS = 7;
+  private static final int PAGE_BITS = 10;
+  private static final int PAGE_ROWS = 1 << PAGE_BITS;
+
+  private long[][] pages = new long[0][];
+  private int size;
+
+  int size() {
+    return size;
+  }
+
+  int find(Digest key) {
+    int row = size == 0 ? ABSENT : first(bucket(key.low()));
+    while (row != ABSENT && (word(row, LOW) != key.low() || word(row, HIGH) != key.high())) {
+      row = next(row);
+    }
+    return row;
+  }
+
+  Row get(int row) {
+    long[] page = pages[row >>> PAGE_BITS];
+    int at = start(row);
+    return new Row(
+        new Digest(page[at + HIGH], page[at + LOW]),
+        page[at + POSITION],
+        page[at + HEAD_AT],
+        page[at + BODY_AT],
+        (int) (page[at + SIZES] >> 32),
+        (int) page[at + SIZES]);
+  }
+
+  long position(int row) {
+    return word(row, POSITION);
+  }
+
+  /** The key must be the one that the row has. */
+  void set(int row, Row value) {
+    long[] page = pages[row >>> PAGE_BITS];
+    int at = start(row);
+    page[at + HIGH] = value.key().high();
+    page[at + LOW] = value.key().low();
+    page[at + POSITION] = value.position();
+    page[at + HEAD_AT] = value.headAt();
+    page[at + BODY_AT] = value.bodyAt();
+    page[at + SIZES] = pair(value.headBytes(), value.bodyBytes());
+  }
+
+  /** The key must be absent. */
+  void add(Row value) {
+    int row = size++;
+    makeRoom(row);
+    setWord(row, LINKS, pair(ABSENT, ABSENT));
+    if (row > 0) {
+      redistribute(row - Integer.highestOneBit(row));
+    }
+    set(row, value);
+    link(row);
+  }
+
+  void remove(int row) {
+    int last = size - 1;
+    unlink(row);
+    if (row != last) {
+      unlink(last);
+      set(row, get(last));
+      link(row);
+    }
+    size = last;
+    redistribute(last);
+    giveBackRoom();
+  }
+
+  private int bucket(long hash) {
+    int half = Integer.highestOneBit(size);
+    int bucket = (int) hash & (2 * half - 1);
+    return bucket < size ? bucket : bucket - half;
+  }
+
+  private void redistribute(int bucket) {
+    int row = first(bucket);
+    setFirst(bucket, ABSENT);
+    while (row != ABSENT) {
+      int after = next(row);
+      link(row);
+      row = after;
+    }
+  }
+
+  private void link(int row) {
+    int bucket = bucket(word(row, LOW));
+    setNext(row, first(bucket));
+    setFirst(bucket, row);
+  }
+
+  private void unlink(int row) {
+    int bucket = bucket(word(row, LOW));
+    int before = first(bucket);
+    if (before == row) {
+      setFirst(bucket, next(row));
+      return;
+    }
+    while (next(before) != row) {
+      before = next(before);
+    }
+    setNext(before, next(row));
+  }
+
+  /** The last page grows by a quarter at a time, as most replicas never fill one. */
+  private void makeRoom(int row) {
+    int page = row >>> PAGE_BITS;
+    if (page == pages.length) {
+      pages = Arrays.copyOf(pages, page + 1);
+      pages[page] = new long[0];
+    }
+    if (start(row) == pages[page].length) {
+      int rows = Math.min(PAGE_ROWS, row % PAGE_ROWS + 2 + row / 4);
+      pages[page] = Arrays.copyOf(pages[page], rows * WORDS);
+    }
+  }
+
+  private void giveBackRoom() {
+    if (pages.length > Math.ceilDiv(size + size / 4, PAGE_ROWS)) {
+      pages = Arrays.copyOf(pages, pages.length - 1);
+    } else if (pages[0].length > 2 * (size + 2) * WORDS) {
+      pages[0] = Arrays.copyOf(pages[0], size * WORDS);
+    }
+  }
+
+  private int first(int bucket) {
+    return (int) (word(bucket, LINKS) >> 32);
+  }
+
+  private int next(int row) {
+    return (int) word(row, LINKS);
+  }
+
+  private void setFirst(int bucket, int row) {
+    setWord(bucket, LINKS, pair(row, next(bucket)));
+  }
+
+  private void setNext(int row, int after) {
+    setWord(row, LINKS, pair(first(row), after));
+  }
+
+  private long word(int row, int field) {
+    return pages[row >>> PAGE_BITS][start(row) + field];
+  }
+
+  private void setWord(int row, int field, long value) {
+    pages[row >>> PAGE_BITS][start(row) + field] = value;
+  }
+
+  private static int start(int row) {
+    return (row & (PAGE_ROWS - 1)) * WORDS;
+  }
+
+  private static long pair(int high, int low) {
+    return ((long) high << 32) | Integer.toUnsignedLong(low);
+  }
+}

@@ -1,0 +1,90 @@
+package io.tenure.core.store;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+
+/**
+ * Reads segments for recovery. Bad bytes before the last batch had synced, so they are damage, and
+ * reading goes on after them. In the last batch they are a torn write, and the log ends there.
+ */
+final class SegmentReader {
+  /** Told of a segment's contents in order. */
+  interface Visitor {
+    void frame(Frame frame, long address);
+
+    /** Frames of unknown replicas are lost from here to the next one told. */
+    void gap(long address);
+
+    void torn();
+  }
+
+  private final Visitor visitor;
+  private ByteBuffer in = ByteBuffer.allocate(0);
+
+  SegmentReader(Visitor visitor) {
+    this.visitor = visitor;
+  }
+
+  /** For a segment whose end its successor gives. */
+  void readSealed(Segment segment, int end) {
+    load(segment, end);
+    read(segment, end, end);
+  }
+
+  /** For a segment with no successor. Returns the offset at which its frames end. */
+  int readOpen(Segment segment) {
+    load(segment, Math.toIntExact(segment.file.size()));
+    int lastBatch = SegmentHeader.BYTES;
+    int lastFrame = 0;
+    for (int at = seek(segment, lastBatch); at < in.limit(); ) {
+      lastFrame = at;
+      if (FrameCodec.opensBatch(in, at)) {
+        lastBatch = at;
+      }
+      at = seek(segment, at + FrameCodec.bytesAt(in, at));
+    }
+    int end = read(segment, lastBatch, lastFrame + 1);
+    if (end <= lastFrame) {
+      visitor.torn();
+    }
+    return end;
+  }
+
+  private int read(Segment segment, int syncedEnd, int end) {
+    int at = SegmentHeader.BYTES;
+    while (at < end) {
+      long address = Segment.address(segment.number(), at);
+      boolean sound = FrameCodec.startsAt(in, at, segment.tag(at));
+      ByteString body = sound ? FrameCodec.body(in, at) : null;
+      if (body == null && at >= syncedEnd) {
+        break;
+      }
+      if (sound) {
+        visitor.frame(FrameCodec.decode(in, at, body), address);
+        at += FrameCodec.bytesAt(in, at);
+      } else {
+        visitor.gap(address);
+        at = seek(segment, at);
+      }
+    }
+    return at;
+  }
+
+  /** The offset of the next sound frame, or one that is past every end. */
+  private int seek(Segment segment, int from) {
+    for (int at = from; at < in.limit(); at++) {
+      if (FrameCodec.startsAt(in, at, segment.tag(at))) {
+        return at;
+      }
+    }
+    return Integer.MAX_VALUE;
+  }
+
+  private void load(Segment segment, int bytes) {
+    if (in.capacity() < bytes) {
+      in = ByteBuffer.allocate(bytes + bytes / 8);
+    }
+    segment.file.read(0, in.clear().limit(bytes));
+    in.flip();
+  }
+}

@@ -1,0 +1,125 @@
+package io.tenure.core.store;
+
+import io.tenure.core.port.Disk;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log's files, and how much of each is still needed. An emptied file is kept for a while as a
+ * spare, since a sync that overwrites blocks costs a third to a half of one that allocates them.
+ */
+final class Segments {
+  private static final String PREFIX = "log-";
+  private static final int LEAST_BYTES = 4 << 10;
+  private static final int USUAL_BYTES = 8 << 20;
+  private static final int MOST_BYTES = 32 << 20;
+
+  private final Disk disk;
+  private final long baseBytes;
+  private final Long2ObjectLinkedOpenHashMap<Segment> byNumber =
+      new Long2ObjectLinkedOpenHashMap<>(4);
+  private final Deque<String> spares = new ArrayDeque<>(0);
+  private long lastName;
+  private long liveBytes;
+
+  Segments(Disk disk) {
+    this.disk = disk;
+    baseBytes = Math.clamp(disk.capacityBytes() / 1024, LEAST_BYTES, USUAL_BYTES);
+    var found = new ArrayList<Segment>();
+    for (String name : disk.list()) {
+      if (name.matches(PREFIX + "[0-9]{1,18}")) {
+        lastName = Math.max(lastName, Long.parseLong(name.substring(PREFIX.length())));
+        Disk.File file = disk.open(name);
+        SegmentHeader header = SegmentHeader.read(name, file);
+        if (header == null) {
+          spares.add(name);
+        } else {
+          found.add(new Segment(name, file, header));
+        }
+      }
+    }
+    found.sort(Comparator.comparingLong(Segment::number));
+    found.forEach(segment -> byNumber.put(segment.number(), segment));
+  }
+
+  /** The size at which a segment ends: small on a small disk, larger when files would be many. */
+  int targetBytes() {
+    return Math.clamp(liveBytes / 256, (int) baseBytes, MOST_BYTES);
+  }
+
+  /** Oldest first. */
+  Collection<Segment> all() {
+    return byNumber.values();
+  }
+
+  @Nullable Segment numbered(long number) {
+    return byNumber.get(number);
+  }
+
+  @Nullable Segment at(long address) {
+    return numbered(Segment.numberOf(address));
+  }
+
+  @Nullable Segment newest() {
+    return byNumber.isEmpty() ? null : byNumber.get(byNumber.lastLongKey());
+  }
+
+  Segment begin(SegmentHeader header) {
+    String name = spares.isEmpty() ? PREFIX + ++lastName : spares.pop();
+    var segment = new Segment(name, disk.open(name), header);
+    byNumber.put(header.number(), segment);
+    return segment;
+  }
+
+  /** Counts bytes at an address as needed; or, if negative, as needed no more. */
+  void charge(long address, int bytes) {
+    Segment segment = at(address);
+    if (segment != null) {
+      segment.liveBytes += bytes;
+      liveBytes += bytes;
+    }
+  }
+
+  /** No state that a crash could bring back may point into them. */
+  void release(List<Segment> emptied) {
+    for (Segment segment : emptied) {
+      if (segment.liveBytes != 0) {
+        throw new IllegalStateException(segment.name + " has " + segment.liveBytes + " live bytes");
+      }
+      byNumber.remove(segment.number());
+      if (segment.file.size() <= 2L * targetBytes()) {
+        spares.push(segment.name);
+      } else {
+        disk.delete(segment.name);
+      }
+    }
+  }
+
+  /** Gives the spares back to the file system, but for those that fit in so many bytes. */
+  void trimSpares(long keepBytes) {
+    for (long held = spareBytes(); !spares.isEmpty() && held > keepBytes; ) {
+      String name = spares.removeLast();
+      held -= disk.open(name).size();
+      disk.delete(name);
+    }
+  }
+
+  long liveBytes() {
+    return liveBytes;
+  }
+
+  /** What the log could still write. */
+  long roomBytes() {
+    return disk.freeBytes() + spareBytes();
+  }
+
+  private long spareBytes() {
+    return spares.stream().mapToLong(name -> disk.open(name).size()).sum();
+  }
+}

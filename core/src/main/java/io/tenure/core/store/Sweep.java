@@ -1,0 +1,135 @@
+package io.tenure.core.store;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.wire.ShardEntry;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * One pass over every row, in short steps: checkpoint and compaction at once. It moves the records
+ * that are in condemned segments, and writes each row into the log. A row states what is true at
+ * its place in the log, so changes go on meanwhile, and replay from the pass's start rebuilds
+ * everything.
+ */
+final class Sweep {
+  private static final int FRAME_ROWS = 1024;
+  private static final int REPLICA_COST_BYTES = 512;
+  private static final long PAUSE_NANOS = 1_000_000;
+
+  private final Scheduler scheduler;
+  private final Log log;
+  private final Segments segments;
+  private final Deque<LogReplica> replicas;
+  private final List<Segment> condemned;
+  private final Runnable done;
+  private final long firstSegment;
+  private final long appendedBefore;
+  private final ByteBuffer rows = ByteBuffer.allocate(FRAME_ROWS * Row.BYTES);
+  private long ownBytes;
+  private boolean inSnapshot;
+  private int rowsLeft;
+
+  /** The condemned segments must all be older than the newest. */
+  Sweep(
+      Scheduler scheduler,
+      Log log,
+      Segments segments,
+      List<LogReplica> replicas,
+      List<Segment> condemned,
+      Runnable done) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.segments = segments;
+    this.replicas = new ArrayDeque<>(replicas);
+    this.condemned = condemned;
+    this.done = done;
+    firstSegment = Segment.numberOf(log.end());
+    appendedBefore = log.appendedBytes();
+    condemned.forEach(segment -> segment.condemned = true);
+  }
+
+  void step() {
+    long before = log.appendedBytes();
+    var budget = new Budget(scheduler);
+    while (!replicas.isEmpty() && budget.isLeft()) {
+      if (advance(replicas.getFirst(), budget)) {
+        replicas.removeFirst();
+        inSnapshot = false;
+      }
+    }
+    ownBytes += log.appendedBytes() - before;
+    if (replicas.isEmpty()) {
+      log.anchor(firstSegment, this::finish);
+    } else if (log.isBackedUp()) {
+      log.sync(this::step);
+    } else {
+      // Keeping up with the clients, byte for byte, bounds what they add during the pass.
+      boolean behind = log.appendedBytes() - appendedBefore > 2 * ownBytes;
+      scheduler.after(behind ? 0 : PAUSE_NANOS, this::step);
+    }
+  }
+
+  private void finish() {
+    segments.release(condemned);
+    done.run();
+  }
+
+  /** Whether the replica is finished. */
+  private boolean advance(LogReplica replica, Budget budget) {
+    if (!replica.isOnDisk()) {
+      return true;
+    }
+    Index index = replica.state.index;
+    long before = log.appendedBytes();
+    if (!inSnapshot) {
+      inSnapshot = true;
+      rowsLeft = index.size();
+      replica.beginSnapshot();
+      budget.spend(REPLICA_COST_BYTES + log.appendedBytes() - before);
+    }
+    rowsLeft = Math.min(rowsLeft, index.size());
+    rows.clear();
+    while (rowsLeft > 0 && rows.hasRemaining() && budget.isLeft()) {
+      Row row = index.get(--rowsLeft);
+      if (isCondemned(row.bodyAt()) || isCondemned(row.headAt())) {
+        move(replica, row, budget);
+        row = index.get(rowsLeft);
+      }
+      row.writeTo(rows);
+      budget.spend(Row.BYTES);
+    }
+    if (rows.position() > 0) {
+      replica.writeRows(ByteString.copyFrom(rows.flip()));
+    }
+    if (rowsLeft == 0) {
+      replica.endSnapshot();
+    }
+    return rowsLeft == 0;
+  }
+
+  /** A body stays where it is if only its head must go. */
+  private void move(LogReplica replica, Row row, Budget budget) {
+    boolean withBody = isCondemned(row.bodyAt());
+    ShardEntry entry = withBody ? replica.records.whole(row) : replica.records.front(row);
+    budget.spendOnRead(withBody ? row.bodyBytes() : row.headBytes());
+    Index index = replica.state.index;
+    if (entry == null) {
+      // Its repair brings the whole record, so no part of it need hold a segment back.
+      Row lost = row.losing(row.headAt());
+      index.put(row.isTombstone() ? lost : lost.losing(row.bodyAt()));
+      return;
+    }
+    long at = log.append(Frame.loose(Frame.Op.MOVED, replica.id(), entry));
+    long bodyAt = withBody ? at : row.bodyAt();
+    int bodyBytes = withBody ? FrameCodec.bytes(entry) : row.bodyBytes();
+    index.put(new Row(row.key(), row.position(), at, bodyAt, row.headBytes(), bodyBytes));
+  }
+
+  private boolean isCondemned(long address) {
+    Segment segment = segments.at(address);
+    return segment != null && segment.condemned;
+  }
+}

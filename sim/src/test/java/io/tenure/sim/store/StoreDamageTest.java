@@ -1,0 +1,88 @@
+package io.tenure.sim.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.ShardEntry;
+import java.time.Duration;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+
+class StoreDamageTest {
+  private final Rig rig = new Rig(1, 1L << 30);
+
+  @Test
+  void theScrubFindsDamageThatNobodyReadsAndACopyMendsIt() {
+    ShardEntry record = rig.put(1, 7, 100);
+    var reported = new ArrayList<Long>();
+    rig.store().onDamage(replica -> reported.addAll(replica.damaged()));
+    rig.rest();
+    rig.corrupt(record.getBody());
+
+    rig.world.runUntil(Duration.ofMinutes(2), () -> !reported.isEmpty());
+    assertThat(reported).containsExactly(record.getPosition());
+    assertThatThrownBy(() -> rig.replica(1).body(record.getKey())).isInstanceOf(Refusal.class);
+
+    rig.replica(1).merge(record);
+    rig.sync();
+    rig.restart();
+    assertThat(rig.replica(1).body(record.getKey())).isEqualTo(record.getBody());
+    assertThat(rig.replica(1).damaged()).isEmpty();
+  }
+
+  @Test
+  void damageInTheLastChangeIsNotTakenForATornWrite() {
+    ShardEntry record = rig.put(1, 7, 100);
+    rig.rest();
+    rig.corrupt(record.getBody());
+    rig.restart();
+    assertThat(rig.replica(1).damaged()).containsExactly(record.getPosition());
+  }
+
+  @Test
+  void aFrameThatCannotSayWhoseItWasCostsOnlyItsOwnReplica() {
+    ShardEntry idle = rig.put(1, 7, 100);
+    rig.put(2, 7, 100);
+    ShardEntry hit = rig.put(2, 7, 100);
+    rig.rest();
+    rig.corrupt(hit.getHead());
+    for (int life = 0; life < 2; life++) {
+      rig.restart();
+      assertThat(rig.store().replicas()).extracting(Store.Replica::id).containsExactly(1L);
+      assertThat(rig.replica(1).body(idle.getKey())).isEqualTo(idle.getBody());
+      rig.rest();
+    }
+  }
+
+  @Test
+  void aCopyStopsBeforeADamagedRecord() {
+    ShardEntry first = rig.put(1, 1, 100);
+    ShardEntry second = rig.put(1, 2, 100);
+    rig.put(1, 3, 100);
+    rig.sync();
+    rig.corrupt(second.getBody());
+    Store.Page page = rig.replica(1).copy(0, 3, 1 << 20);
+    assertThat(page.records()).containsExactly(first);
+    assertThat(page.through()).isEqualTo(1);
+  }
+
+  @Test
+  void aHeadForNoRecordIsDamageAndNotAnEmptyObject() {
+    ShardEntry head = rig.commit(1, ShardEntry.Kind.HEAD, 7, 0);
+    assertThatThrownBy(() -> rig.replica(1).body(head.getKey())).isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void aScanThatMeetsDamageCanGoOnOnceItIsMended() {
+    ShardEntry record = rig.put(1, 1, 100);
+    rig.put(1, 2, 100);
+    rig.sync();
+    rig.corrupt(record.getHead());
+    Store.Keys keys = rig.replica(1).keys();
+    assertThatThrownBy(() -> keys.next(10)).isInstanceOf(Refusal.class);
+    rig.replica(1).merge(record);
+    assertThat(keys.next(10)).containsExactlyInAnyOrder(Rig.key(1), Rig.key(2));
+  }
+}

@@ -1,0 +1,100 @@
+package io.tenure.sim.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.ShardEntry;
+import io.tenure.protocol.Limits;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class StoreSpaceTest {
+  private static final long DISK_BYTES = 64 << 20;
+  private static final long SLACK_BYTES = 1 << 20;
+
+  private final Rig rig = new Rig(1, DISK_BYTES);
+
+  @Test
+  void endlessOverwritingKeepsDiskUseBounded() {
+    long most = 0;
+    for (int round = 0; round < 2000; round++) {
+      for (int i = 0; i < 50; i++) {
+        rig.put(i % 5, rig.random.nextInt(800), 1000);
+      }
+      rig.sync();
+      most = Math.max(most, rig.machine.disk().usedBytes());
+    }
+    long live = rig.store().replicas().stream().mapToLong(Store.Replica::bytes).sum();
+    assertThat(most).isLessThan(3 * live);
+  }
+
+  @Test
+  void aDroppedReplicaFreesItsSpace() {
+    for (int key = 0; key < 10_000; key++) {
+      rig.put(key % 100 == 0 ? 2 : 1, key, 1000);
+    }
+    rig.sync();
+    rig.replica(1).drop();
+    rig.world.runFor(Duration.ofMinutes(1));
+    assertThat(rig.machine.disk().usedBytes()).isLessThan(SLACK_BYTES);
+    rig.restart();
+    assertThat(rig.store().replicas()).extracting(Store.Replica::records).containsExactly(100L);
+  }
+
+  @Test
+  void recordsThatAreCreatedAndDeletedLeaveNothing() {
+    for (int key = 0; key < 20_000; key++) {
+      rig.put(1, key, 500);
+      rig.commit(1, ShardEntry.Kind.TOMBSTONE, key, 0);
+      if (key % 100 == 99) {
+        rig.replica(1).forgetTombstones(rig.replica(1).committed());
+        rig.sync();
+      }
+    }
+    rig.world.runFor(Duration.ofMinutes(1));
+    assertThat(rig.replica(1).bytes()).isZero();
+    assertThat(rig.machine.disk().usedBytes()).isLessThan(SLACK_BYTES);
+  }
+
+  @Test
+  void aFullStoreSaysSoAndRecoversWhenRecordsAreDeleted() {
+    int keys = 0;
+    while (rig.store().hasRoom()) {
+      rig.put(1, keys++, 4000);
+      rig.sync();
+    }
+    assertThat(rig.replica(1).bytes()).isGreaterThan(DISK_BYTES * 3 / 4);
+    for (int key = 0; key < keys; key += 2) {
+      rig.commit(1, ShardEntry.Kind.TOMBSTONE, key, 0);
+    }
+    rig.world.runFor(Duration.ofMinutes(1));
+    assertThat(rig.store().hasRoom()).isTrue();
+    assertThat(rig.machine.disk().freeBytes()).isGreaterThan(DISK_BYTES / 4);
+  }
+
+  @Test
+  void anIdleStoreWritesNothing() {
+    rig.replica(1);
+    rig.rest();
+    assertThat(rig.machine.disk().list()).isEmpty();
+    rig.put(1, 1, 100);
+    rig.rest();
+    var before = rig.machine.disk().contents("log-1");
+    rig.world.runFor(Duration.ofHours(1));
+    assertThat(rig.machine.disk().list()).containsExactly("log-1");
+    assertThat(rig.machine.disk().contents("log-1")).isEqualTo(before);
+    assertThat(before.size()).isLessThanOrEqualTo(4096);
+  }
+
+  @Test
+  void theLargestBodyIsWrittenOnceHoweverOftenItsHeadChanges() {
+    ShardEntry record = rig.put(1, 1, Limits.STATE_BYTES);
+    for (int i = 0; i < 5000; i++) {
+      rig.commit(1, ShardEntry.Kind.HEAD, 1, 0);
+      rig.sync();
+    }
+    assertThat(rig.machine.disk().usedBytes()).isLessThan(Limits.STATE_BYTES + SLACK_BYTES);
+    rig.restart();
+    assertThat(rig.replica(1).body(record.getKey())).isEqualTo(record.getBody());
+  }
+}
