@@ -1,7 +1,6 @@
 package io.tenure.cli;
 
 /**
- * Marks a picocli command that sits directly under {@code tenure}. Each is listed in {@code
- * META-INF/services/io.tenure.cli.Subcommand}.
+ * Marks a picocli command that sits directly under {@code tenure}. The build finds every public class that implements this.
  */
 public interface Subcommand {}

@@ -8,6 +8,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.io.UncheckedIOException;
+import java.nio.file.StandardCopyOption;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -34,6 +39,13 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 public final class StrictFile {
   private static final int MAX_BYTES = 3 << 20;
 
+  private static final ObjectMapper JSON = build(JsonMapper.builder());
+
+  /** Loaded only for a file that needs it. */
+  private static final class Yaml {
+    static final ObjectMapper MAPPER = build(YAMLMapper.builder(new YAMLAnchorReplayingFactory()));
+  }
+
   private StrictFile() {}
 
   public static <T> T read(Path file, Class<T> type) {
@@ -48,6 +60,18 @@ public final class StrictFile {
               .toList();
       int line = bad.getLocation() == null ? 1 : Math.max(1, bad.getLocation().getLineNr());
       throw failure(file, path.isEmpty() ? line : lineOf(file, path), Json.explain(bad));
+    }
+  }
+
+  /** Replaces a file in one step, with what {@link #read} reads back. */
+  public static void write(Path file, Object value) {
+    byte[] text = mapperFor(file).writerWithDefaultPrettyPrinter().writeValueAsBytes(value);
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    try {
+      Files.createDirectories(file.toAbsolutePath().getParent());
+      Files.move(Files.write(draft, text), file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException failed) {
+      throw new UncheckedIOException(failed);
     }
   }
 
@@ -117,9 +141,7 @@ public final class StrictFile {
   }
 
   private static ObjectMapper mapperFor(Path file) {
-    return file.toString().endsWith(".json")
-        ? build(JsonMapper.builder())
-        : build(YAMLMapper.builder(new YAMLAnchorReplayingFactory()));
+    return file.toString().endsWith(".json") ? JSON : Yaml.MAPPER;
   }
 
   private static <M extends ObjectMapper, B extends MapperBuilder<M, B>> M build(B builder) {
@@ -127,9 +149,20 @@ public final class StrictFile {
         .propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
         .addModule(
             new SimpleModule()
+                .addSerializer(Duration.class, asText(time -> time.toNanos() + "ns"))
+                .addSerializer(Size.class, asText(Size::toString))
                 .addDeserializer(Duration.class, scalar(Units::duration))
                 .addDeserializer(Size.class, scalar(Size::parse)))
         .build();
+  }
+
+  private static <T> ValueSerializer<T> asText(Function<T, String> format) {
+    return new ValueSerializer<>() {
+      @Override
+      public void serialize(T value, JsonGenerator generator, SerializationContext context) {
+        generator.writeString(format.apply(value));
+      }
+    };
   }
 
   private static <T> ValueDeserializer<T> scalar(Function<String, T> parse) {

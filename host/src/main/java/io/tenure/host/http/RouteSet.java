@@ -2,7 +2,7 @@ package io.tenure.host.http;
 
 import io.tenure.core.Node;
 
-/** One area's routes. Each is listed in {@code META-INF/services/io.tenure.host.http.RouteSet}. */
+/** One area's routes. The build finds every public class that implements this. */
 public interface RouteSet {
   void addTo(Router router, Node node);
 }

@@ -1,0 +1,140 @@
+package io.tenure.cli.host;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.Subcommand;
+import io.tenure.cli.file.Size;
+import io.tenure.cli.file.StrictFile;
+import io.tenure.core.Settings;
+import io.tenure.core.port.Address;
+import io.tenure.host.Host;
+import io.tenure.host.HostSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs one host until the process is ended. */
+@Command(name = "host", description = "Run one host.", sortOptions = false)
+public final class HostCommand implements Subcommand, Callable<Integer> {
+  /** In the line that a host logs once it answers on both ports. */
+  public static final String READY = "is listening on";
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "FILE",
+      description = "A YAML or JSON file with these options as keys. Options override it.")
+  @Nullable Path file;
+
+  @Option(names = "--cluster", paramLabel = "NAME", description = "The cluster that it belongs to.")
+  @Nullable String cluster;
+
+  @Option(names = "--name", paramLabel = "NAME", description = "Its name, unique in the cluster.")
+  @Nullable String name;
+
+  @Option(names = "--data", paramLabel = "FOLDER", description = "Where it keeps its data.")
+  @Nullable Path data;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "For other hosts and the Java client. Default: 127.0.0.1:7400.")
+  @Nullable String listen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Where others reach it. Default: the --listen address.")
+  @Nullable String advertise;
+
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description = "For the HTTP API. Default: 127.0.0.1:7480.")
+  @Nullable String http;
+
+  @Option(
+      names = "--join",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The --listen addresses of a few hosts, of this cluster and of others.")
+  @Nullable List<String> join;
+
+  @Option(names = "--tag", paramLabel = "K=V", description = "A tag for rules, such as rack=r1.")
+  Map<String, String> tags = new TreeMap<>();
+
+  @Option(names = "--quota", paramLabel = "SIZE", description = "The most disk to use: 200GiB.")
+  @Nullable Size quota;
+
+  @Option(
+      names = "--insecure",
+      description = "Listen beyond loopback, where anyone who connects may do anything.")
+  boolean insecure;
+
+  @Override
+  public Integer call() {
+    HostSpec spec;
+    Host host;
+    try {
+      spec = spec(file == null ? HostFile.EMPTY : StrictFile.read(file, HostFile.class));
+      host = Host.start(spec);
+    } catch (IllegalArgumentException bad) {
+      throw CommandFailure.badInput((file == null ? "" : file + ": ") + bad.getMessage());
+    } catch (IOException unusable) {
+      throw CommandFailure.refused(String.valueOf(unusable.getMessage()));
+    }
+    LoggerFactory.getLogger(Host.class)
+        .info("{}/{} {} {} and {}", spec.cluster(), spec.name(), READY, host.address(), host.httpUrl());
+    Long owner = spec.lab() == null ? null : spec.lab().owner();
+    if (owner == null) {
+      new CompletableFuture<Void>().join();
+    } else {
+      ProcessHandle.of(owner).ifPresent(process -> process.onExit().join());
+    }
+    return 0;
+  }
+
+  private HostSpec spec(HostFile given) {
+    var allTags = new TreeMap<>(requireNonNullElse(given.tags(), Map.<String, String>of()));
+    allTags.putAll(tags);
+    String advertised = either(advertise, given.advertise());
+    Size limit = either(quota, given.quota());
+    Path dataInFile = file == null || given.data() == null ? null : file.resolveSibling(given.data());
+    return new HostSpec(
+        required("cluster", either(cluster, given.cluster())),
+        required("name", either(name, given.name())),
+        required("data", either(data, dataInFile)),
+        new Address(requireNonNullElse(either(listen, given.listen()), "127.0.0.1:7400")),
+        advertised == null ? null : new Address(advertised),
+        new Address(requireNonNullElse(either(http, given.http()), "127.0.0.1:7480")),
+        requireNonNullElse(either(join, given.join()), List.<String>of()).stream()
+            .map(Address::new)
+            .toList(),
+        allTags,
+        limit == null ? OptionalLong.empty() : OptionalLong.of(limit.bytes()),
+        file == null ? Settings.DEFAULTS : SettingsFile.resolve(given.settings(), file),
+        insecure || given.insecure(),
+        given.lab());
+  }
+
+  private static <T> @Nullable T either(@Nullable T option, @Nullable T inFile) {
+    return option != null ? option : inFile;
+  }
+
+  private static <T> T required(String key, @Nullable T value) {
+    if (value == null) {
+      throw new IllegalArgumentException("a host needs --" + key + ", or " + key + " in its file");
+    }
+    return value;
+  }
+}

@@ -1,0 +1,33 @@
+package io.tenure.cli.host;
+
+import io.tenure.cli.file.Size;
+import io.tenure.host.lab.LabConditions;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The options of {@link HostCommand} as a file, and two sections that have no option. */
+public record HostFile(
+    @Nullable String cluster,
+    @Nullable String name,
+    @Nullable String data,
+    @Nullable String listen,
+    @Nullable String advertise,
+    @Nullable String http,
+    @Nullable List<String> join,
+    @Nullable Map<String, String> tags,
+    @Nullable Size quota,
+    boolean insecure,
+    @Nullable SettingsFile settings,
+    @Nullable LabConditions lab) {
+
+  static final HostFile EMPTY =
+      new HostFile(null, null, null, null, null, null, null, null, null, false, null, null);
+
+  /** The same host, in other conditions. */
+  public HostFile withLab(LabConditions conditions) {
+    return new HostFile(
+        cluster, name, data, listen, advertise, http, join, tags, quota, insecure, settings,
+        conditions);
+  }
+}

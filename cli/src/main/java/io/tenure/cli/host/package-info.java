@@ -1,0 +1,2 @@
+/** The {@code host} command and its file. */
+package io.tenure.cli.host;

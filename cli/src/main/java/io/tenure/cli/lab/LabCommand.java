@@ -1,0 +1,93 @@
+package io.tenure.cli.lab;
+
+import io.tenure.cli.Output;
+import io.tenure.cli.Subcommand;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands of a {@link Lab}. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@Command(name = "lab", description = "Run a group of real hosts on this machine, and deal it faults.")
+public final class LabCommand implements Subcommand {
+  private static final String SIDE = "Clusters and hosts (cluster/name), with commas between.";
+
+  static final class Folder {
+    @Option(names = "--dir", required = true, paramLabel = "D", description = "The lab's folder.")
+    Path path;
+
+    Lab lab() {
+      return Lab.open(path);
+    }
+  }
+
+  static final class Target {
+    @Parameters(paramLabel = "HOST", description = "As cluster/name.")
+    String id;
+  }
+
+  @Command(description = "Start a process for each host, and return when the group serves.")
+  void up(
+      @Parameters(paramLabel = "FILE", description = "The topology.") Path file,
+      @Mixin Folder folder,
+      @Option(
+              names = "--machine",
+              paramLabel = "NAME",
+              description = "Which of the file's machines this is.")
+          @Nullable String machine,
+      @Option(names = "--timeout", paramLabel = "TIME", description = "Default: 3m.")
+          @Nullable Duration timeout,
+      @Mixin Output output) {
+    Duration limit = timeout != null ? timeout : Lab.USUAL_PATIENCE;
+    List<LabHost> hosts = Lab.up(file, folder.path, machine, null, limit, output::progress).hosts();
+    var rows = new ArrayList<List<?>>();
+    rows.add(List.of("HOST", "RACK", "PID", "ADDRESS", "HTTP"));
+    hosts.forEach(h -> rows.add(List.of(h.id(), h.rack(), h.pid(), h.address(), h.http())));
+    output.print(hosts, () -> Output.table(rows));
+  }
+
+  @Command(description = "End every host. Their data and logs stay.")
+  void down(@Mixin Folder folder) {
+    folder.lab().close();
+  }
+
+  @Command(description = "End a host at once, as a crash would.")
+  void kill(@Mixin Target host, @Mixin Folder folder) {
+    folder.lab().kill(host.id);
+  }
+
+  @Command(description = "Freeze a host. Its connections stay open.")
+  void pause(@Mixin Target host, @Mixin Folder folder) {
+    folder.lab().pause(host.id);
+  }
+
+  @Command(description = "Let a paused host go on.")
+  void resume(@Mixin Target host, @Mixin Folder folder) {
+    folder.lab().resume(host.id);
+  }
+
+  @Command(description = "Start a host again from its disk, and return once it listens.")
+  void start(@Mixin Target host, @Mixin Folder folder) {
+    folder.lab().start(host.id);
+  }
+
+  @Command(description = "Silently drop the traffic between two sets of hosts.")
+  void cut(
+      @Parameters(index = "0", paramLabel = "A", description = SIDE) String a,
+      @Parameters(index = "1", paramLabel = "B", description = SIDE) String b,
+      @Option(names = "--one-way", description = "Drop only what A sends to B.") boolean oneWay,
+      @Mixin Folder folder) {
+    folder.lab().cut(List.of(a.split(",", -1)), List.of(b.split(",", -1)), oneWay);
+  }
+
+  @Command(description = "Remove every cut.")
+  void heal(@Mixin Folder folder) {
+    folder.lab().heal();
+  }
+}

@@ -1,0 +1,101 @@
+package io.tenure.cli.lab;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.file.Size;
+import io.tenure.cli.file.StrictFile;
+import io.tenure.host.lab.Cut;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** What a lab remembers between commands. Several may run at once. */
+final class LabFolder {
+  /** A file lock belongs to the whole process, so its threads need a lock of their own. */
+  private static final Object THREADS = new Object();
+
+  /** {@code hosts} has every host's id, those on other machines too. */
+  record State(List<String> hosts, Size heap, List<Cut> cuts) {}
+
+  private final Path path;
+
+  LabFolder(Path path) {
+    this.path = path.toAbsolutePath().normalize();
+  }
+
+  boolean exists() {
+    return Files.exists(hostsFile());
+  }
+
+  void create(State state) {
+    StrictFile.write(stateFile(), state);
+    if (!exists()) {
+      StrictFile.write(hostsFile(), List.of());
+    }
+  }
+
+  Path dataOf(Slot slot) {
+    return path.resolve("hosts").resolve(slot.cluster()).resolve(slot.name()).resolve("data");
+  }
+
+  List<LabHost> hosts() {
+    if (!exists()) {
+      throw CommandFailure.badInput(path + " holds no lab; start one with `tenure lab up`");
+    }
+    return List.of(StrictFile.read(hostsFile(), LabHost[].class));
+  }
+
+  /** Adds hosts, or replaces the entries of the same names. */
+  void record(List<LabHost> changed) {
+    locked(
+        () -> {
+          var hosts = new LinkedHashMap<String, LabHost>();
+          hosts().forEach(host -> hosts.put(host.id(), host));
+          changed.forEach(host -> hosts.put(host.id(), host));
+          StrictFile.write(hostsFile(), hosts.values());
+        });
+  }
+
+  State state() {
+    return StrictFile.read(stateFile(), State.class);
+  }
+
+  void changeCuts(UnaryOperator<List<Cut>> change) {
+    locked(
+        () -> {
+          State old = state();
+          StrictFile.write(stateFile(), new State(old.hosts(), old.heap(), change.apply(old.cuts())));
+        });
+  }
+
+  @Override
+  public String toString() {
+    return path.toString();
+  }
+
+  private void locked(Runnable change) {
+    synchronized (THREADS) {
+      try (var file =
+              FileChannel.open(
+                  path.resolve("lab.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+          var _ = file.lock()) {
+        change.run();
+      } catch (IOException failed) {
+        throw new UncheckedIOException(failed);
+      }
+    }
+  }
+
+  private Path hostsFile() {
+    return path.resolve("hosts.json");
+  }
+
+  private Path stateFile() {
+    return path.resolve("lab.json");
+  }
+}

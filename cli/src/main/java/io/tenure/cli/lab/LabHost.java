@@ -1,0 +1,54 @@
+package io.tenure.cli.lab;
+
+import io.tenure.cli.HostClient;
+import io.tenure.core.port.Address;
+import io.tenure.host.net.Endpoints;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * One entry of {@code hosts.json}.
+ *
+ * @param pid of its latest process, running or not
+ * @param http the base URL of its API
+ * @param state {@code running}, {@code paused} or {@code stopped}, as the lab's commands left it
+ */
+public record LabHost(
+    String cluster,
+    String name,
+    String rack,
+    long pid,
+    String address,
+    String http,
+    String data,
+    String state) {
+
+  static final String RUNNING = "running";
+  static final String PAUSED = "paused";
+  static final String STOPPED = "stopped";
+
+  public String id() {
+    return cluster + "/" + name;
+  }
+
+  public HostClient client() {
+    return new HostClient(http, Duration.ofSeconds(30));
+  }
+
+  public Path log() {
+    return Path.of(data).resolveSibling("host.log");
+  }
+
+  Path file() {
+    return Path.of(data).resolveSibling("host.json");
+  }
+
+  InetSocketAddress socket() {
+    return Endpoints.resolve(new Address(address));
+  }
+
+  LabHost with(long newPid, String newState) {
+    return new LabHost(cluster, name, rack, newPid, address, http, data, newState);
+  }
+}

@@ -1,0 +1,32 @@
+package io.tenure.cli.lab;
+
+import io.tenure.cli.CommandFailure;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One deadline for a series of things that can only be polled for. */
+final class Patience {
+  private static final long FIRST_GAP_NANOS = 5_000_000;
+  private static final long LONGEST_GAP_NANOS = 200_000_000;
+
+  private final Duration limit;
+  private final long startNanos = System.nanoTime();
+
+  Patience(Duration limit) {
+    this.limit = limit;
+  }
+
+  /** Asks until there is no obstacle. The last one is the reason given for failing. */
+  void await(Supplier<@Nullable String> obstacle) {
+    long gap = FIRST_GAP_NANOS;
+    for (String found = obstacle.get(); found != null; found = obstacle.get()) {
+      if (System.nanoTime() - startNanos > limit.toNanos()) {
+        throw CommandFailure.refused("gave up after " + limit.toSeconds() + " s: " + found);
+      }
+      LockSupport.parkNanos(gap);
+      gap = Math.min(gap + gap / 4, LONGEST_GAP_NANOS);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.tenure.host;
+
+import io.tenure.core.Node;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Network;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.host.disk.FolderDisk;
+import io.tenure.host.http.HttpConnection;
+import io.tenure.host.http.Role;
+import io.tenure.host.http.RouteSet;
+import io.tenure.host.http.Router;
+import io.tenure.host.lab.LabNetwork;
+import io.tenure.host.net.Listener;
+import io.tenure.host.net.Loop;
+import io.tenure.host.net.TcpNetwork;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Objects;
+import java.util.ServiceLoader;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A real host: the core on a socket, a data folder and a clock. It has no orderly shutdown, since
+ * everything acknowledged is already on disk and a crash is the path that is tested.
+ */
+public final class Host {
+  /** The exit status of a host that met a bug or a failed disk. */
+  public static final int CRASHED = 70;
+
+  private static final Logger log = LoggerFactory.getLogger(Host.class);
+
+  private final HostSpec spec;
+  private final Loop loop = new Loop(Host::crash);
+  private final Counters counters = new Counters();
+  private final FolderDisk disk;
+  private final Listener listener;
+  private final Listener httpListener;
+
+  private Host(HostSpec spec) throws IOException {
+    this.spec = spec;
+    listener = new Listener(loop, spec.listen(), counters);
+    httpListener = new Listener(loop, spec.http(), counters);
+    disk = FolderDisk.open(spec.data(), spec.quotaBytes(), loop);
+  }
+
+  /**
+   * Returns once the host answers on both its ports. If it cannot start, the process must exit.
+   *
+   * @throws IOException if a port or the data folder cannot be used, in words for the operator
+   */
+  public static Host start(HostSpec spec) throws IOException {
+    var host = new Host(spec);
+    var outcome = new CompletableFuture<Host>();
+    host.loop.execute(
+        () -> {
+          try {
+            host.wire();
+            outcome.complete(host);
+          } catch (Refusal unfit) {
+            outcome.completeExceptionally(unfit);
+          }
+        });
+    try {
+      return outcome.join();
+    } catch (CompletionException unfit) {
+      throw new IOException(spec.data() + ": " + Objects.requireNonNull(unfit.getCause()).getMessage(), unfit);
+    }
+  }
+
+  public Address address() {
+    return Objects.requireNonNullElseGet(spec.advertise(), listener::address);
+  }
+
+  public String httpUrl() {
+    return "http://" + httpListener.address();
+  }
+
+  private void wire() {
+    var entropy = new SecureRandom();
+    var self = new Peer(spec.cluster(), spec.name(), entropy.nextLong(1, Long.MAX_VALUE), address());
+    var router = new Router();
+    var tcp = new TcpNetwork(loop, self, counters);
+    Network network = tcp;
+    if (spec.lab() != null) {
+      network = new LabNetwork(tcp, loop, self, spec.lab()).controlledThrough(router);
+    }
+    var random = new SplittableRandom(entropy.nextLong());
+    var ports = new Ports(self, loop, network, disk, random, counters);
+    var node = new Node(ports, spec.settings(), spec.tags(), spec.join());
+
+    ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));
+    router.get("/v1/counters", Role.OPERATOR, _ -> Async.of(counters.snapshot()));
+
+    node.start();
+    httpListener.accept(connection -> HttpConnection.setUp(loop, router, connection));
+  }
+
+  private static void crash(Throwable cause) {
+    try {
+      log.error("Stopping, as this host can no longer be trusted. Restarting it is safe.", cause);
+    } finally {
+      Runtime.getRuntime().halt(CRASHED);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.tenure.host;
+
+import io.tenure.core.Settings;
+import io.tenure.core.port.Address;
+import io.tenure.host.lab.LabConditions;
+import io.tenure.host.net.Endpoints;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run one host. The constructor refuses a bad value with words for the operator.
+ *
+ * @param advertise where others reach this host, if not at {@code listen}
+ * @param insecure whether it may listen beyond loopback, where anyone who connects has every role
+ * @param lab null unless the host was started for a lab, and only then can faults be injected
+ */
+public record HostSpec(
+    String cluster,
+    String name,
+    Path data,
+    Address listen,
+    @Nullable Address advertise,
+    Address http,
+    List<Address> join,
+    Map<String, String> tags,
+    OptionalLong quotaBytes,
+    Settings settings,
+    boolean insecure,
+    @Nullable LabConditions lab) {
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+  private static final List<String> BUILT_IN_TAGS =
+      List.of("cluster", "host", "ip", "freedisk", "shards");
+
+  public HostSpec {
+    checkName("cluster", cluster);
+    checkName("host", name);
+    checkTags(tags);
+    join.forEach(Endpoints::parse);
+    checkExposure(listen, insecure);
+    checkExposure(http, insecure);
+    if (advertise != null) {
+      Endpoints.parse(advertise);
+    } else if (Endpoints.resolve(listen).getAddress().isAnyLocalAddress()) {
+      throw new IllegalArgumentException(
+          "other hosts cannot dial " + listen + "; give this machine's address with --advertise");
+    }
+  }
+
+  public static void checkName(String kind, String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "'%s' cannot name a %s: use up to 63 letters, digits, '.', '_' and '-', starting with a letter or digit"
+              .formatted(name, kind));
+    }
+  }
+
+  public static void checkTags(Map<String, String> tags) {
+    tags.forEach(
+        (tag, value) -> {
+          checkName("tag", tag);
+          if (BUILT_IN_TAGS.contains(tag)) {
+            throw new IllegalArgumentException("the tag " + tag + " is built in and cannot be set");
+          }
+          if (value.isBlank() || value.length() > 256) {
+            throw new IllegalArgumentException(
+                "the tag " + tag + " needs a value of 1 to 256 characters");
+          }
+        });
+  }
+
+  private static void checkExposure(Address address, boolean insecure) {
+    InetAddress ip = Endpoints.resolve(address).getAddress();
+    if (!ip.isLoopbackAddress() && !insecure) {
+      throw new IllegalArgumentException(
+          address
+              + " is not a loopback address, and anyone who reaches it could read and change"
+              + " everything; on a network that you trust, say --insecure");
+    }
+  }
+}

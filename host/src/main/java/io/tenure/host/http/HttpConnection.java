@@ -1,0 +1,152 @@
+package io.tenure.host.http;
+
+import static java.util.stream.Collectors.joining;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.host.net.Loop;
+import io.tenure.protocol.wire.ErrorCode;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** One HTTP/1.1 connection. Its requests are carried out and answered one at a time, in order. */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+  /** Longer than any call may wait for its answer. */
+  private static final int IDLE_SECONDS = 300;
+
+  private final Loop loop;
+  private final Router router;
+  private final Access access;
+  private final Channel channel;
+  private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(2);
+  private boolean busy;
+
+  private HttpConnection(Loop loop, Router router, Channel channel) {
+    super(false);
+    this.loop = loop;
+    this.router = router;
+    this.channel = channel;
+    var local = (InetSocketAddress) channel.parent().localAddress();
+    access = new Access(local.getAddress().isLoopbackAddress());
+  }
+
+  public static void setUp(Loop loop, Router router, Channel channel) {
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(0, 0, IDLE_SECONDS),
+            new HttpServerCodec(),
+            new BodyLimit(),
+            new HttpConnection(loop, router, channel));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    waiting.add(request);
+    next();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    waiting.forEach(FullHttpRequest::release);
+    waiting.clear();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+
+  private void next() {
+    if (!busy && !waiting.isEmpty()) {
+      busy = true;
+      FullHttpRequest request = waiting.remove();
+      Throwable fault = request.decoderResult().cause();
+      boolean keep = HttpUtil.isKeepAlive(request) && (fault == null || fault instanceof Refusal);
+      loop.guard(
+          () ->
+              Async.attempt(() -> carryOut(request))
+                  .whenDone(
+                      response -> send(response, keep),
+                      refusal -> send(Answers.refusing(refusal), keep)));
+      request.release();
+    }
+    channel.config().setAutoRead(waiting.isEmpty());
+  }
+
+  private Async<FullHttpResponse> carryOut(FullHttpRequest request) {
+    Throwable fault = request.decoderResult().cause();
+    if (fault != null) {
+      throw fault instanceof Refusal refusal
+          ? refusal
+          : new Refusal(ErrorCode.INVALID, "malformed HTTP: " + fault.getMessage());
+    }
+    Target target = Target.parse(request.uri());
+    List<Router.Match> matches = router.matching(target.segments());
+    for (Router.Match match : matches) {
+      Router.Route route = match.route();
+      if (route.method().equals(request.method().name())) {
+        String principal = access.admit(request.headers(), route.role());
+        var call = new Call(match.parts(), target.parameters(), principal);
+        return route.handler().apply(call, ByteBufUtil.getBytes(request.content())).map(Answers::of);
+      }
+    }
+    return Async.of(noRoute(request, matches));
+  }
+
+  /** Never {@code NOT_FOUND}, which a client would take to be said of its object. */
+  private static FullHttpResponse noRoute(FullHttpRequest request, List<Router.Match> matches) {
+    String allowed = matches.stream().map(match -> match.route().method()).collect(joining(", "));
+    String reason =
+        matches.isEmpty() ? "there is no call at " + request.uri() : "this call takes " + allowed;
+    FullHttpResponse response = Answers.refusing(new Refusal(ErrorCode.INVALID, reason));
+    if (matches.isEmpty()) {
+      return response.setStatus(HttpResponseStatus.NOT_FOUND);
+    }
+    response.headers().set(HttpHeaderNames.ALLOW, allowed);
+    return response.setStatus(HttpResponseStatus.METHOD_NOT_ALLOWED);
+  }
+
+  private void send(FullHttpResponse response, boolean keepAlive) {
+    response.headers().set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
+    channel
+        .writeAndFlush(response)
+        .addListener(
+            written -> {
+              if (!keepAlive || !written.isSuccess()) {
+                channel.close();
+              } else if (waiting.isEmpty()) {
+                busy = false;
+              } else {
+                // Not from here, as this may be the middle of the core's work.
+                loop.soon(this::resume);
+              }
+            });
+  }
+
+  private void resume() {
+    busy = false;
+    next();
+  }
+}

@@ -1,0 +1,85 @@
+package io.tenure.host.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.LinkHello;
+import io.tenure.protocol.wire.ErrorCode;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the four bytes that name a new connection's format, and hands it over or refuses it. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Doorway extends ByteToMessageDecoder {
+  private static final Logger log = LoggerFactory.getLogger(Doorway.class);
+  private static final int FORMAT_BYTES = 4;
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Loop loop;
+  private final Outbox outbox;
+  private final Consumer<Outbox> host;
+  private final Consumer<Outbox> client;
+  private Scheduler.Timer patience = () -> {};
+  private boolean refused;
+
+  Doorway(Loop loop, Outbox outbox, Consumer<Outbox> host, Consumer<Outbox> client) {
+    this.loop = loop;
+    this.outbox = outbox;
+    this.host = host;
+    this.client = client;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    patience = loop.after(PATIENCE_NANOS, context::close);
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    patience.cancel();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+    if (refused) {
+      in.skipBytes(in.readableBytes());
+    } else if (in.readableBytes() >= FORMAT_BYTES) {
+      String format = in.readString(FORMAT_BYTES, StandardCharsets.US_ASCII);
+      switch (format) {
+        case Link.FORMAT -> host.accept(outbox);
+        case ClientConnection.FORMAT -> client.accept(outbox);
+        default -> refuse(context, format);
+      }
+      if (!refused) {
+        context.pipeline().remove(this);
+      }
+    }
+  }
+
+  private void refuse(ChannelHandlerContext context, String format) {
+    refused = true;
+    String reason =
+        "the format '%s' is unknown here; this port speaks %s to hosts and %s to clients, and no HTTP"
+            .formatted(format.replaceAll("[^ -~]", "?"), Link.FORMAT, ClientConnection.FORMAT);
+    log.warn("Refused {}: {}", context.channel().remoteAddress(), reason);
+    outbox.add(
+        format.startsWith("TNH")
+            ? LinkHello.newBuilder().setRefusal(reason).build()
+            : ClientConnection.failure(0, new Refusal(ErrorCode.INVALID, reason)));
+    outbox.attach(context.channel());
+    outbox.closeWhenSent();
+  }
+}

@@ -1,0 +1,40 @@
+package io.tenure.host.net;
+
+import io.netty.util.NetUtil;
+import io.tenure.core.port.Address;
+import java.net.InetSocketAddress;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Converts between {@code host:port} and socket addresses. */
+public final class Endpoints {
+  private static final Pattern FORM =
+      Pattern.compile("(?:\\[([0-9a-fA-F:.]+)]|([A-Za-z0-9._-]{1,253})):([0-9]{1,5})");
+
+  private Endpoints() {}
+
+  /** Checks the form without looking the name up. */
+  public static InetSocketAddress parse(Address address) {
+    Matcher parts = FORM.matcher(address.text());
+    if (!parts.matches() || Integer.parseInt(parts.group(3)) > 65_535) {
+      throw new IllegalArgumentException(
+          "'" + address + "' is not an address such as 127.0.0.1:7400");
+    }
+    String host = parts.group(1) != null ? parts.group(1) : parts.group(2);
+    return InetSocketAddress.createUnresolved(host, Integer.parseInt(parts.group(3)));
+  }
+
+  /** May wait for DNS, so it is never called on the core's thread. */
+  public static InetSocketAddress resolve(Address address) {
+    InetSocketAddress named = parse(address);
+    var resolved = new InetSocketAddress(named.getHostString(), named.getPort());
+    if (resolved.isUnresolved()) {
+      throw new IllegalArgumentException("the name in " + address + " has no IP address");
+    }
+    return resolved;
+  }
+
+  public static Address of(InetSocketAddress address) {
+    return new Address(NetUtil.toSocketAddressString(address.getHostString(), address.getPort()));
+  }
+}

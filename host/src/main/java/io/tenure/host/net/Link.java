@@ -1,0 +1,162 @@
+package io.tenure.host.net;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Internal;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Network;
+import io.tenure.core.port.Packet;
+import io.tenure.core.port.Peer;
+import io.tenure.core.wire.LinkHello;
+import org.jspecify.annotations.Nullable;
+
+/** One connection between two hosts, in the format of link.proto. Both send on it. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Link extends Framed {
+  static final String FORMAT = "TNH1";
+  private static final int HEADER_BYTES = Integer.BYTES + 4 * Long.BYTES;
+  private static final int IDLE_SWEEPS = 3;
+
+  private static final ClassValue<Integer> TYPE_IDS =
+      new ClassValue<>() {
+        @Override
+        protected Integer computeValue(Class<?> type) {
+          return Network.typeId(Internal.getDefaultInstance(type.asSubclass(Message.class)));
+        }
+      };
+
+  private final TcpNetwork network;
+  private final Outbox outbox;
+  private @Nullable Address address;
+  private @Nullable Channel channel;
+  private @Nullable Peer peer;
+  private boolean unused = true;
+  private boolean parting;
+  private int idleSweeps;
+
+  /** The address is the one dialled; an accepted connection learns its own from the hello. */
+  Link(TcpNetwork network, Outbox outbox, Peer self, @Nullable Address address) {
+    this.network = network;
+    this.outbox = outbox;
+    this.address = address;
+    outbox.add(
+        LinkHello.newBuilder()
+            .setCluster(self.cluster())
+            .setName(self.name())
+            .setIncarnation(self.incarnation())
+            .setAddress(self.address().text())
+            .build());
+  }
+
+  @Nullable Address address() {
+    return address;
+  }
+
+  @Nullable Peer peer() {
+    return peer;
+  }
+
+  boolean unused() {
+    return unused;
+  }
+
+  void attach(Channel connected) {
+    channel = connected;
+    install(connected.pipeline(), HEADER_BYTES + Network.MAX_BODY_BYTES);
+    outbox.attach(connected);
+  }
+
+  /** False if the packet was dropped because the peer is too far behind. */
+  boolean send(Packet packet) {
+    if (outbox.isFull()) {
+      return false;
+    }
+    unused = false;
+    idleSweeps = 0;
+    Message body = packet.body();
+    ByteBuf frame =
+        outbox
+            .startFrame(HEADER_BYTES + body.getSerializedSize())
+            .writeInt(TYPE_IDS.get(body.getClass()))
+            .writeLong(packet.group())
+            .writeLong(packet.clusterId())
+            .writeLong(packet.version())
+            .writeLong(packet.call());
+    outbox.addBody(frame, body);
+    return true;
+  }
+
+  /**
+   * An idle link says goodbye and lets the other side close it, so that nothing in flight is lost
+   * and neither side takes the close for a failure.
+   */
+  void sweep() {
+    idleSweeps++;
+    if (idleSweeps == IDLE_SWEEPS) {
+      part();
+      outbox.startFrame(0);
+    } else if (idleSweeps > IDLE_SWEEPS) {
+      drop();
+    }
+  }
+
+  /** Ends the link without reporting it. */
+  void drop() {
+    part();
+    outbox.discard();
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  @Override
+  void read(ByteBuf frame) throws InvalidProtocolBufferException {
+    if (peer == null) {
+      greet(LinkHello.parseFrom(frame.nioBuffer()));
+    } else if (!frame.isReadable()) {
+      part();
+      outbox.closeWhenSent();
+    } else {
+      if (!parting) {
+        idleSweeps = 0;
+      }
+      Parser<? extends Message> parser = network.parser(frame.readInt());
+      if (parser != null) {
+        long group = frame.readLong();
+        long clusterId = frame.readLong();
+        long version = frame.readLong();
+        long call = frame.readLong();
+        Message body = parser.parseFrom(frame.nioBuffer());
+        network.deliver(peer, new Packet(group, clusterId, version, call, body));
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    outbox.discard();
+    network.closed(this, !parting);
+  }
+
+  private void greet(LinkHello hello) throws InvalidProtocolBufferException {
+    if (!hello.getRefusal().isEmpty()) {
+      throw new InvalidProtocolBufferException("it says: " + hello.getRefusal());
+    }
+    var advertised = new Address(hello.getAddress());
+    Endpoints.parse(advertised);
+    peer = new Peer(hello.getCluster(), hello.getName(), hello.getIncarnation(), advertised);
+    if (address == null) {
+      address = advertised;
+      network.offer(this, peer);
+    }
+  }
+
+  private void part() {
+    parting = true;
+    network.unroute(this);
+  }
+}

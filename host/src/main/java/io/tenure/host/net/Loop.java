@@ -1,0 +1,144 @@
+package io.tenure.host.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tenure.core.port.Scheduler;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The host's one thread. A turn handles whatever the sockets, timers and disk have ready, then the
+ * work that was put off with {@link #soon}, and then flushes each connection once.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every task is guarded, so no future can fail.
+public final class Loop implements Scheduler, Executor, AutoCloseable {
+  /** Work that keeps putting off more work gives way to the sockets after so many rounds. */
+  private static final int ROUNDS_PER_TURN = 8;
+
+  /** TCP doubles its wait at each retry, so after a long partition a new connection is quicker. */
+  private static final int UNACKNOWLEDGED_MS = 10_000;
+
+  private final boolean epoll = Epoll.isAvailable();
+  private final EventLoopGroup group;
+  private final EventLoop thread;
+  private final Consumer<Throwable> onBug;
+  private final ArrayDeque<Runnable> putOff = new ArrayDeque<>();
+  private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
+  private boolean endOfTurnQueued;
+
+  /** {@code onBug} is given any exception that escapes the core, and must stop the process. */
+  public Loop(Consumer<Throwable> onBug) {
+    this.onBug = onBug;
+    group =
+        new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory("core"),
+            epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    thread = group.next();
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public Timer after(long delayNanos, Runnable task) {
+    Future<?> scheduled = thread.schedule(() -> guard(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public void soon(Runnable task) {
+    putOff.add(task);
+    queueEndOfTurn();
+  }
+
+  /** The only way in from another thread. */
+  @Override
+  public void execute(Runnable task) {
+    thread.execute(() -> guard(task));
+  }
+
+  /** Netty logs an exception and carries on, which a core in an unknown state must not do. */
+  public void guard(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error bug) {
+      onBug.accept(bug);
+    }
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  void flushAtEndOfTurn(Outbox outbox) {
+    unflushed.add(outbox);
+    queueEndOfTurn();
+  }
+
+  ServerBootstrap server() {
+    var server = new ServerBootstrap().group(group).childOption(ChannelOption.SO_KEEPALIVE, true);
+    return epoll
+        ? server
+            .channel(EpollServerSocketChannel.class)
+            .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
+        : server.channel(NioServerSocketChannel.class);
+  }
+
+  Bootstrap dialer() {
+    var dialer = new Bootstrap().group(group);
+    return epoll
+        ? dialer
+            .channel(EpollSocketChannel.class)
+            .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
+        : dialer.channel(NioSocketChannel.class);
+  }
+
+  private void queueEndOfTurn() {
+    if (!endOfTurnQueued) {
+      endOfTurnQueued = true;
+      execute(this::endTurn);
+    }
+  }
+
+  private void endTurn() {
+    for (int round = 0; round < ROUNDS_PER_TURN && !putOff.isEmpty(); round++) {
+      for (int left = putOff.size(); left > 0; left--) {
+        putOff.remove().run();
+      }
+    }
+    while (!unflushed.isEmpty()) {
+      unflushed.remove().flush();
+    }
+    if (putOff.isEmpty()) {
+      endOfTurnQueued = false;
+    } else {
+      // A timer, unlike a task, waits until the sockets have been polled.
+      after(0, this::endTurn);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.tenure.host.net;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** What one connection has yet to send, packed so that a turn's frames cost one system call. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Outbox {
+  private static final int FIRST_CHUNK_BYTES = 8 << 10;
+  private static final int LATER_CHUNK_BYTES = 64 << 10;
+  private static final int MAX_BYTES = 48 << 20;
+
+  /** What a connection may queue however much the others have, so slow peers starve nobody. */
+  private static final int ASSURED_BYTES = 128 << 10;
+
+  private static final long MAX_HOST_BYTES = 256 << 20;
+
+  /** What all of a host's outboxes share. */
+  static final class Pool {
+    private final Loop loop;
+    private final byte[] scratch = new byte[128 << 10];
+    private long queuedBytes;
+
+    Pool(Loop loop) {
+      this.loop = loop;
+    }
+  }
+
+  private final Pool pool;
+  private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>(2);
+  private @Nullable Channel channel;
+  private long queuedBytes;
+  private boolean flushDue;
+
+  Outbox(Pool pool) {
+    this.pool = pool;
+  }
+
+  /** Until this is called, frames only gather. */
+  void attach(Channel connected) {
+    channel = connected;
+    flushSoon();
+  }
+
+  boolean isFull() {
+    return queuedBytes > MAX_BYTES
+        || (queuedBytes > ASSURED_BYTES && pool.queuedBytes > MAX_HOST_BYTES);
+  }
+
+  void add(MessageLite body) {
+    addBody(startFrame(body.getSerializedSize()), body);
+  }
+
+  /** Writes a frame's length, and returns the buffer that has room for the rest. */
+  ByteBuf startFrame(int length) {
+    int needed = Integer.BYTES + length;
+    ByteBuf chunk = chunks.peekLast();
+    if (chunk == null || chunk.writableBytes() < needed) {
+      int size = Math.max(needed, chunk == null ? FIRST_CHUNK_BYTES : LATER_CHUNK_BYTES);
+      chunk = ByteBufAllocator.DEFAULT.directBuffer(size, size);
+      chunks.add(chunk);
+      account(size);
+    }
+    flushSoon();
+    return chunk.writeInt(length);
+  }
+
+  /** Goes through an array, which is what protobuf's fastest encoder writes to. */
+  void addBody(ByteBuf frame, MessageLite body) {
+    int size = body.getSerializedSize();
+    byte[] bytes = size <= pool.scratch.length ? pool.scratch : new byte[size];
+    try {
+      body.writeTo(CodedOutputStream.newInstance(bytes, 0, size));
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    frame.writeBytes(bytes, 0, size);
+  }
+
+  void flush() {
+    flushDue = false;
+    if (channel == null || chunks.isEmpty()) {
+      return;
+    }
+    while (!chunks.isEmpty()) {
+      ByteBuf chunk = chunks.remove();
+      int size = chunk.capacity();
+      channel.write(chunk).addListener(_ -> account(-size));
+    }
+    channel.flush();
+  }
+
+  void closeWhenSent() {
+    flush();
+    if (channel != null) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  /** Drops what was never handed to a socket. */
+  void discard() {
+    while (!chunks.isEmpty()) {
+      ByteBuf chunk = chunks.remove();
+      account(-chunk.capacity());
+      chunk.release();
+    }
+  }
+
+  private void flushSoon() {
+    if (!flushDue) {
+      flushDue = true;
+      pool.loop.flushAtEndOfTurn(this);
+    }
+  }
+
+  private void account(int bytes) {
+    queuedBytes += bytes;
+    pool.queuedBytes += bytes;
+  }
+}

@@ -1,0 +1,199 @@
+package io.tenure.host.net;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tenure.core.gateway.Gateway;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Network;
+import io.tenure.core.port.Packet;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Probe;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The network port over TCP. A link is dialled at the first packet for an address, carries both
+ * directions, and is closed after about a minute without traffic.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class TcpNetwork implements Network {
+  static final long SWEEP_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int CONNECT_MS = 2_500;
+
+  private final Loop loop;
+  private final Peer self;
+  private final Probe probe;
+  private final Outbox.Pool outboxes;
+  private final Executor resolver =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+  private final Map<Address, Link> routes = new HashMap<>();
+  private final Set<Link> connected = new LinkedHashSet<>();
+  private @Nullable Receiver receiver;
+
+  public TcpNetwork(Loop loop, Peer self, Probe probe) {
+    this.loop = loop;
+    this.self = self;
+    this.probe = probe;
+    outboxes = new Outbox.Pool(loop);
+  }
+
+  @Override
+  public void listen(Receiver receiver) {
+    this.receiver = receiver;
+    loop.every(SWEEP_NANOS, this::sweep);
+  }
+
+  /** Takes both hosts and clients on the one port. */
+  public void serve(Listener listener, Gateway gateway) {
+    listener.accept(
+        connection ->
+            connection
+                .pipeline()
+                .addLast(
+                    new Doorway(
+                        loop,
+                        new Outbox(outboxes),
+                        outbox -> attach(new Link(this, outbox, self, null), connection),
+                        outbox -> new ClientConnection(loop, gateway, outbox, connection).start())));
+  }
+
+  @Override
+  public void send(Address to, Packet packet) {
+    if (packet.body().getSerializedSize() > MAX_BODY_BYTES) {
+      throw new IllegalArgumentException("too large to send: " + packet.body().getClass());
+    }
+    Link link = routes.get(to);
+    if (link == null) {
+      link = route(to);
+      dial(link, to);
+    }
+    if (!link.send(packet)) {
+      probe.count("packet_dropped_for_slow_peer");
+    }
+  }
+
+  @Nullable Parser<? extends Message> parser(int typeId) {
+    return receiver().parser(typeId);
+  }
+
+  void deliver(Peer from, Packet packet) {
+    loop.guard(() -> receiver().receive(from, packet));
+  }
+
+  /** A link that a peer dialled becomes the route to it, unless there is one to the same process. */
+  void offer(Link link, Peer peer) {
+    Link earlier = routes.get(peer.address());
+    if (earlier != null) {
+      Peer known = earlier.peer();
+      if (known == null ? !earlier.unused() : known.incarnation() == peer.incarnation()) {
+        return;
+      }
+      // If the peer's machine lost power, nothing has told the old link so.
+      earlier.drop();
+      if (known != null) {
+        loop.guard(() -> receiver().disconnected(peer.address()));
+      }
+    }
+    routes.putIfAbsent(peer.address(), link);
+  }
+
+  boolean unroute(Link link) {
+    return routes.remove(link.address(), link);
+  }
+
+  void closed(Link link, boolean broken) {
+    connected.remove(link);
+    Address address = link.address();
+    if (broken && address != null) {
+      failed(link, address, true);
+    }
+  }
+
+  void sweep() {
+    List.copyOf(connected).forEach(Link::sweep);
+  }
+
+  private Link route(Address to) {
+    var link = new Link(this, new Outbox(outboxes), self, to);
+    routes.put(to, link);
+    return link;
+  }
+
+  private void dial(Link link, Address to) {
+    resolver.execute(
+        () -> {
+          try {
+            InetSocketAddress resolved = Endpoints.resolve(to);
+            loop.execute(() -> connect(link, to, resolved));
+          } catch (IllegalArgumentException unknown) {
+            loop.execute(() -> failed(link, to, true));
+          }
+        });
+  }
+
+  private void connect(Link link, Address to, InetSocketAddress resolved) {
+    ChannelFuture attempt =
+        loop.dialer()
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MS)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(resolved);
+    attempt.addListener(
+        _ -> {
+          if (attempt.isSuccess()) {
+            attempt.channel().write(Unpooled.copiedBuffer(Link.FORMAT, StandardCharsets.US_ASCII));
+            attach(link, attempt.channel());
+          } else {
+            failed(link, to, !(attempt.cause() instanceof ConnectTimeoutException));
+          }
+        });
+  }
+
+  private void attach(Link link, Channel channel) {
+    connected.add(link);
+    link.attach(channel);
+  }
+
+  /** Packets for an address that has just failed gather for a moment, so that dialling is paced. */
+  private void failed(Link link, Address address, boolean report) {
+    boolean wasRoute = unroute(link);
+    link.drop();
+    if (wasRoute) {
+      Link next = route(address);
+      loop.after(
+          REDIAL_NANOS,
+          () -> {
+            if (next.unused()) {
+              next.drop();
+            } else {
+              dial(next, address);
+            }
+          });
+      if (report) {
+        probe.count("connection_lost");
+        loop.soon(() -> receiver().disconnected(address));
+      }
+    }
+  }
+
+  private Receiver receiver() {
+    return Objects.requireNonNull(receiver);
+  }
+}

@@ -1,0 +1,115 @@
+package io.tenure.host.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.host.net.Endpoints;
+import io.tenure.host.net.Listener;
+import io.tenure.host.net.Loop;
+import io.tenure.protocol.wire.ErrorCode;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpConnectionTest {
+  record Body(int count, @Nullable String note) {}
+
+  record Echo(String id, Body body) {}
+
+  private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
+  private final Loop loop = new Loop(bugs::add);
+  private Listener listener;
+
+  @BeforeEach
+  void start() throws IOException {
+    var router = new Router();
+    router.post(
+        "/echo/{id}",
+        Role.OPERATOR,
+        Body.class,
+        (call, body) -> Async.of(new Echo(call.path("id"), body)));
+    router.get(
+        "/later",
+        Role.ANYONE,
+        _ -> {
+          var result = new Async<String>();
+          loop.after(1, () -> result.refuse(new Refusal(ErrorCode.OVERLOADED, "busy", 1500)));
+          return result;
+        });
+    listener = new Listener(loop, new Address("127.0.0.1:0"), _ -> {});
+    loop.execute(() -> listener.accept(channel -> HttpConnection.setUp(loop, router, channel)));
+  }
+
+  @AfterEach
+  void stop() {
+    loop.close();
+    assertThat(bugs).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /echo/a%2Fb+%C3%A9 | {"count":1}           | 200 | {"id":"a/b+é","body":{"count":1}}
+          /echo/%FF          | {"count":1}           | 400 | percent-encoded UTF-8
+          /echo/%4           | {"count":1}           | 400 | percent-encoded UTF-8
+          /echo/a            | {"count":1,"nota":""} | 400 | nota: unknown key
+          /echo/a            | {"count":1,"count":1} | 400 | Duplicate
+          /echo/a            | {}                    | 400 | count: a value is required
+          /echo/a            | null                  | 400 | expected one set of keys
+          /echo/a            | {"count":             | 400 | "error":"INVALID"
+          /echo              | {}                    | 404 | "error":"INVALID"
+          /later             | {}                    | 405 | allow: GET
+          """)
+  void answers(String path, String body, int status, String text) throws IOException {
+    assertThat(exchange(post(path, body, "Connection: close")))
+        .startsWith("HTTP/1.1 " + status)
+        .contains(text);
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrderEvenPastOneThatIsTooLarge() throws IOException {
+    String answers =
+        exchange(
+            "GET /later HTTP/1.1\r\n\r\n"
+                + post("/echo/a", " ".repeat(7 << 20), "Host: localhost")
+                + post("/echo/b", "{\"count\":2}", "Connection: close"));
+    assertThat(answers)
+        .containsSubsequence(
+            "429", "retry-after: 2", "\"retryAfterMs\":1500", "413", "TOO_LARGE", "200", "\"b\"");
+  }
+
+  @Test
+  void aPageFromElsewhereIsRefused() throws IOException {
+    for (String header : List.of("Origin: http://page.example", "Host: page.example:7480")) {
+      assertThat(exchange(post("/echo/a", "{\"count\":1}", header + "\r\nConnection: close")))
+          .startsWith("HTTP/1.1 403");
+    }
+  }
+
+  private static String post(String path, String body, String header) {
+    return "POST %s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(path, header, body.length(), body);
+  }
+
+  private String exchange(String requests) throws IOException {
+    try (var socket = new Socket()) {
+      socket.connect(Endpoints.resolve(listener.address()));
+      socket.getOutputStream().write(requests.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.tenure.host.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LoopTest {
+  private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
+  @AutoClose private final Loop loop = new Loop(bug::complete);
+
+  @Test
+  void anExceptionInATimerIsReportedAsABug() {
+    var thrown = new IllegalStateException();
+    loop.execute(
+        () ->
+            loop.after(
+                1,
+                () -> {
+                  throw thrown;
+                }));
+    assertThat(bug.join()).isSameAs(thrown);
+  }
+
+  @Test
+  void workPutOffRunsAfterItsCallerAndACancelledTimerNever() {
+    var order = new ArrayList<String>();
+    var done = new CompletableFuture<List<String>>();
+    loop.execute(
+        () -> {
+          loop.after(0, () -> order.add("cancelled")).cancel();
+          loop.soon(() -> order.add("soon"));
+          loop.after(1, () -> loop.soon(() -> done.complete(order)));
+          order.add("caller");
+        });
+    assertThat(done.join()).containsExactly("caller", "soon");
+  }
+}

@@ -1,0 +1,203 @@
+package io.tenure.host.net;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Network;
+import io.tenure.core.port.Packet;
+import io.tenure.core.port.Peer;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.LinkHello;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TcpNetworkTest {
+  private record Got(Peer from, Packet packet) {}
+
+  private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
+  private final List<End> ends = new ArrayList<>();
+
+  private final class End implements Network.Receiver {
+    final Loop loop = new Loop(bugs::add);
+    final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    final List<String> counted = new CopyOnWriteArrayList<>();
+    final Peer self;
+    final TcpNetwork network;
+
+    End(String address) throws IOException {
+      var listener = new Listener(loop, new Address(address), counted::add);
+      self = new Peer("use", "h" + ends.size(), ends.size(), listener.address());
+      network = new TcpNetwork(loop, self, counted::add);
+      ends.add(this);
+      run(
+          () -> {
+            network.listen(this);
+            network.serve(
+                listener,
+                (_, request) -> Async.of(Response.newBuilder().setId(request.getId()).build()));
+          });
+    }
+
+    End() throws IOException {
+      this("127.0.0.1:0");
+    }
+
+    void run(Runnable task) {
+      CompletableFuture.runAsync(task, loop).join();
+    }
+
+    void send(End to, Packet packet) {
+      run(() -> network.send(to.self.address(), packet));
+    }
+
+    @Override
+    public Parser<? extends Message> parser(int typeId) {
+      return typeId == Network.typeId(Contents.getDefaultInstance()) ? Contents.parser() : null;
+    }
+
+    @Override
+    public void receive(Peer from, Packet packet) {
+      events.add(new Got(from, packet));
+    }
+
+    @Override
+    public void disconnected(Address address) {
+      events.add(address);
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    ends.forEach(end -> end.loop.close());
+    assertThat(bugs).isEmpty();
+  }
+
+  @Test
+  void packetsOfEverySizeArriveInOrderAndUnknownTypesAreSkipped() throws Exception {
+    var a = new End();
+    var b = new End();
+    var sent = new ArrayList<Packet>();
+    for (int size = 1; size < Network.MAX_BODY_BYTES; size *= 3) {
+      sent.add(packet(size));
+    }
+    a.send(b, new Packet(1, 2, 3, 4, Empty.getDefaultInstance()));
+    a.run(() -> sent.forEach(packet -> a.network.send(b.self.address(), packet)));
+    for (Packet packet : sent) {
+      assertThat(b.events.take()).isEqualTo(new Got(a.self, packet));
+    }
+    b.send(a, packet(5));
+    assertThat(a.events.take()).isEqualTo(new Got(b.self, packet(5)));
+  }
+
+  @Test
+  void aDeadPeerIsReportedAndItsSuccessorIsReached() throws Exception {
+    var a = new End();
+    var b = new End();
+    a.send(b, packet(1));
+    b.events.take();
+    b.loop.close();
+    assertThat(a.events.take()).as("the reset").isEqualTo(b.self.address());
+    a.send(b, packet(2));
+    assertThat(a.events.take()).as("the refusal").isEqualTo(b.self.address());
+
+    var successor = new End(b.self.address().text());
+    a.send(successor, packet(3));
+    assertThat(successor.events.take()).isEqualTo(new Got(a.self, packet(3)));
+  }
+
+  @Test
+  void anIdleLinkClosesWithoutLossOrReport() throws Exception {
+    var a = new End();
+    var b = new End();
+    for (int round = 1; round <= 50; round++) {
+      a.send(b, packet(round));
+      assertThat(b.events.take()).isEqualTo(new Got(a.self, packet(round)));
+      b.send(a, packet(round));
+      a.run(() -> List.of(1, 2, 3).forEach(_ -> a.network.sweep()));
+      assertThat(a.events.take()).isEqualTo(new Got(b.self, packet(round)));
+    }
+  }
+
+  @Test
+  void whatIsQueuedForAPeerThatDoesNotReadIsBounded() throws Exception {
+    var a = new End();
+    try (var deaf = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var address = new Address("127.0.0.1:" + deaf.getLocalPort());
+      for (int i = 0; i < 100; i++) {
+        a.run(() -> a.network.send(address, packet(1 << 20)));
+      }
+      assertThat(a.counted).contains("packet_dropped_for_slow_peer");
+      var b = new End();
+      a.send(b, packet(1));
+      assertThat(b.events.take()).isEqualTo(new Got(a.self, packet(1)));
+    }
+  }
+
+  @Test
+  void aClientIsServedOnTheSamePortUntilItsFrameIsTooLarge() throws Exception {
+    try (Socket socket = connect(new End(), "TNC1")) {
+      var out = new DataOutputStream(socket.getOutputStream());
+      byte[] request = Request.newBuilder().setId(7).build().toByteArray();
+      out.writeInt(request.length);
+      out.write(request);
+      assertThat(Response.parseFrom(frame(socket)).getId()).isEqualTo(7);
+
+      out.writeInt(Limits.FRAME_BYTES + 1);
+      assertThat(Response.parseFrom(frame(socket)).getFailure().getCode())
+          .isEqualTo(ErrorCode.TOO_LARGE);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void anUnknownFormatIsRefusedByName() throws Exception {
+    var end = new End();
+    try (Socket host = connect(end, "TNH9");
+        Socket client = connect(end, "TNC2")) {
+      assertThat(LinkHello.parseFrom(frame(host)).getRefusal()).contains("TNH9", "TNH1");
+      assertThat(Response.parseFrom(frame(client)).getFailure().getMessage())
+          .contains("TNC2", "TNC1");
+    }
+  }
+
+  private static Packet packet(int size) {
+    var body = Contents.newBuilder().setState(ByteString.copyFrom(new byte[size])).build();
+    return new Packet(-1, 2, size, -size, body);
+  }
+
+  private static Socket connect(End end, String format) throws IOException {
+    var socket = new Socket();
+    socket.connect(Endpoints.resolve(end.self.address()));
+    socket.getOutputStream().write(format.getBytes(US_ASCII));
+    return socket;
+  }
+
+  private static byte[] frame(Socket socket) throws IOException {
+    var in = new DataInputStream(socket.getInputStream());
+    return in.readNBytes(in.readInt());
+  }
+}
