@@ -32,6 +32,26 @@ public record Settings(
           Duration.ofHours(1),
           true);
 
+  public Settings {
+    requireBetween("gossip-interval", gossipInterval, Duration.ofMillis(10), Duration.ofHours(1));
+    requireBetween("session-ttl", sessionTtl, Duration.ofMillis(100), Duration.ofHours(1));
+    requireBetween("host-lease", hostLease, Duration.ofMillis(100), Duration.ofHours(1));
+    requireBetween("standing", standing, Duration.ofMillis(100), Duration.ofDays(1));
+    requireBetween("isolation-limit", isolationLimit, Duration.ofMillis(100), Duration.ofDays(30));
+  }
+
+  private static void requireBetween(String name, Duration value, Duration least, Duration most) {
+    if (value.compareTo(least) < 0 || value.compareTo(most) > 0) {
+      throw new IllegalArgumentException(
+          "%s must be from %dms to %dh".formatted(name, least.toMillis(), most.toHours()));
+    }
+  }
+
+  /** How often a controller renews its standing: with gossip, unless that would be too seldom. */
+  public long renewalNanos() {
+    return Math.min(gossipInterval.toNanos(), standing.toNanos() / 4);
+  }
+
   /** How long to wait for someone else's lease to end, allowing for clocks that drift apart. */
   public static long outwaitNanos(Duration lease) {
     return lease.toNanos() + lease.toNanos() / 10;

@@ -1,0 +1,126 @@
+package io.tenure.core.config;
+
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.VoteAnswer;
+import io.tenure.core.wire.VoteCommand;
+import io.tenure.core.wire.VoteState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers for the cluster's vote at any of its hosts, and keeps the cluster's version and this
+ * host's in step. A host's first configuration always comes from the ledger, so the hosts of one
+ * cluster cannot end up in different groups.
+ */
+final class Acceptor {
+  private final Parts parts;
+  private final VoteLedger ledger;
+  private final Function<VoteCommand, Async<VoteAnswer>> commit;
+  private final List<Runnable> listeners = new ArrayList<>();
+  private @Nullable Async<Done> learning;
+
+  Acceptor(Parts parts) {
+    this.parts = parts;
+    ledger = new VoteLedger(() -> parts.scheduler().soon(this::ledgerChanged));
+    commit =
+        parts
+            .controller()
+            .register(
+                "vote",
+                ledger,
+                VoteCommand.getDefaultInstance(),
+                VoteAnswer.getDefaultInstance(),
+                VoteState.getDefaultInstance());
+    parts.messenger().serve(VoteCommand.class, Messenger.Scope.GROUP, (from, ask) -> answer(ask));
+    parts.gossip().onFirstSight(this::sawFirst);
+    parts.held().onChange(this::keepUp);
+    parts.controller().onLeadership(this::keepUp);
+  }
+
+  VoteState state() {
+    return ledger.snapshot();
+  }
+
+  /** The cluster's configuration, which may be ahead of this host's or behind it. */
+  Configuration configuration() {
+    return state().getConfiguration();
+  }
+
+  boolean abstains() {
+    return ledger.abstains();
+  }
+
+  void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  Async<VoteAnswer> commit(VoteCommand.Builder command) {
+    return commit.apply(command.build());
+  }
+
+  /** Completes once this host has synced the version, taking it from the ledger if that has it. */
+  Async<Done> catchUp(long version) {
+    if (parts.held().version() < version) {
+      parts.held().adopt(configuration());
+    }
+    return parts.gossip().catchUp(version);
+  }
+
+  /** Completes once the cluster has committed the version or a later one. */
+  Async<Done> reach(long version) {
+    return configuration().getVersion() >= version
+        ? Async.DONE
+        : catchUp(version).then(held -> learn(parts.held().get())).then(done -> retry(version));
+  }
+
+  /** The leader's duty: a version that it holds becomes the cluster's. */
+  void keepUp() {
+    if (parts.controller().leading()) {
+      parts.held().adopt(configuration());
+      if (parts.held().version() > configuration().getVersion()) {
+        learn(parts.held().get());
+      }
+    }
+  }
+
+  /** The commit that was under way may have been of an earlier version. */
+  private Async<Done> retry(long version) {
+    return configuration().getVersion() >= version ? Async.DONE : learn(parts.held().get());
+  }
+
+  private Async<VoteAnswer> answer(VoteCommand command) {
+    parts.calls().requireAddressedHere(command.getTo());
+    return commit.apply(command);
+  }
+
+  private void sawFirst(Configuration offered) {
+    long group = configuration().getGroup();
+    if (group == offered.getGroup() && configuration().getVersion() > 0) {
+      parts.held().adopt(offered);
+    } else if (group != 0 && group != offered.getGroup()) {
+      parts.count("foreign_group_ignored");
+    } else if (parts.clusterId() != 0) {
+      learn(offered);
+    }
+  }
+
+  private Async<Done> learn(Configuration decided) {
+    if (learning == null || learning.isDone()) {
+      learning = commit(VoteCommand.newBuilder().setLearn(decided)).map(answer -> Done.DONE);
+    }
+    return learning;
+  }
+
+  private void ledgerChanged() {
+    if (parts.settings().forwardOnReceipt() || parts.held().version() == 0) {
+      parts.held().adopt(configuration());
+    }
+    keepUp();
+    listeners.forEach(Runnable::run);
+  }
+}

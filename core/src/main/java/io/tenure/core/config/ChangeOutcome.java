@@ -1,0 +1,16 @@
+package io.tenure.core.config;
+
+import io.tenure.core.wire.Configuration;
+import java.util.List;
+
+/**
+ * A change that was accepted, or in a dry run would be.
+ *
+ * @param stranded what it puts out of reach, in words
+ * @param listsChanged how many handovers it begins
+ */
+public record ChangeOutcome(Configuration configuration, List<String> stranded, int listsChanged) {
+  public String summary() {
+    return configuration.getHistoryList().getLast().getSummary();
+  }
+}

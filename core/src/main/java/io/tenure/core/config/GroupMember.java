@@ -1,0 +1,180 @@
+package io.tenure.core.config;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.tenure.core.Settings;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.gossip.ClusterCalls;
+import io.tenure.core.gossip.Contacts;
+import io.tenure.core.gossip.Envoy;
+import io.tenure.core.gossip.Gossip;
+import io.tenure.core.gossip.Knowledge;
+import io.tenure.core.gossip.Seeds;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Drained;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.Seat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One host's part in the group: gossip, the vote and the leases, put together. */
+public final class GroupMember implements Group {
+  private final Parts parts;
+  private final Knowledge knowledge;
+  private final Contacts contacts;
+  private final Envoy envoy;
+  private final Seeds seeds;
+  private final Acceptor acceptor;
+  private final Relearning relearning;
+  private final Standing standing;
+  private final LeaseGrantor grantor;
+  private final HostLease lease;
+  private final Settlement settlement;
+  private final Operator operator;
+
+  /** The seeds are addresses of hosts in any cluster. */
+  public GroupMember(
+      Ports ports,
+      Settings settings,
+      Messenger messenger,
+      Controller controller,
+      Roster roster,
+      List<Address> seedAddresses) {
+    knowledge = new Knowledge(ports, messenger);
+    contacts = new Contacts(ports.scheduler(), messenger, knowledge.cards());
+    var gossip = new Gossip(ports, settings, messenger, controller, roster, knowledge, contacts);
+    var calls = new ClusterCalls(ports, messenger, controller, knowledge.cards(), contacts);
+    envoy = new Envoy(ports, settings, controller, roster, knowledge, contacts, calls, gossip);
+    seeds = new Seeds(ports, settings, controller, knowledge, contacts, gossip, seedAddresses);
+
+    parts = new Parts(ports, settings, messenger, controller, knowledge, gossip, calls);
+    acceptor = new Acceptor(parts);
+    relearning = new Relearning(parts, acceptor);
+    var proposer = new Proposer(parts, acceptor);
+    standing = new Standing(parts, acceptor, new Finisher(parts, acceptor, proposer));
+    grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), envoy);
+    lease = new HostLease(parts, acceptor, contacts);
+    settlement = new Settlement(parts, acceptor, grantor);
+    var surveyor = new Surveyor(parts, roster, contacts, acceptor, grantor, standing.lease());
+    operator = new Operator(parts, surveyor, settlement, proposer);
+  }
+
+  public void start() {
+    parts.gossip().start();
+    envoy.start();
+    seeds.start();
+    lease.start();
+    settlement.start();
+    parts.scheduler().every(parts.intervalNanos(), this::tick);
+  }
+
+  public Operator operator() {
+    return operator;
+  }
+
+  /** Whether no host is active with a version before this host's, as far as this host knows. */
+  public boolean settled() {
+    return settlement.settled();
+  }
+
+  @Override
+  public Configuration configuration() {
+    return knowledge.held().get();
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    knowledge.held().onChange(listener);
+    knowledge.onNews(
+        news -> {
+          if (news.getFactsCount() > 0) {
+            parts.scheduler().soon(listener);
+          }
+        });
+  }
+
+  @Override
+  public Async<Done> catchUp(long version) {
+    return acceptor.catchUp(version);
+  }
+
+  @Override
+  public long heldForNanos(long version) {
+    return knowledge.held().heldForNanos(version);
+  }
+
+  @Override
+  public @Nullable Seat seat() {
+    return lease.seat();
+  }
+
+  @Override
+  public boolean active() {
+    return lease.active();
+  }
+
+  /** Why this host is not {@link #active}, as a clause about it. */
+  public String whyInactive() {
+    return lease.whyInactive();
+  }
+
+  @Override
+  public long standingLeftNanos(int seat) {
+    return lease.standingLeftNanos(seat);
+  }
+
+  @Override
+  public boolean maySave() {
+    return lease.maySave();
+  }
+
+  @Override
+  public @Nullable Address contact(Seat seat) {
+    return seat.getClusterId() == parts.clusterId()
+        ? parts.ports().self().address()
+        : contacts.forTraffic(seat.getClusterId());
+  }
+
+  @Override
+  public void contacted(Seat seat, Address contact, boolean answered) {
+    contacts.contacted(seat.getClusterId(), contact, answered);
+  }
+
+  @Override
+  public boolean seemsDark(Seat seat) {
+    return contacts.seemsDark(seat.getClusterId());
+  }
+
+  @Override
+  public long roundTripNanos(Seat seat) {
+    return MICROSECONDS.toNanos(
+        knowledge.cards().roundTripMicros(parts.clusterId(), seat.getClusterId()));
+  }
+
+  @Override
+  public void announce(Drained fact) {
+    parts.gossip().publish(knowledge.news().addFacts(fact).build());
+  }
+
+  @Override
+  public boolean finished(ListChain chain, KeeperList list) {
+    return knowledge.facts().finished(chain, list);
+  }
+
+  private void tick() {
+    if (parts.controller().leading()) {
+      acceptor.keepUp();
+      relearning.review();
+      standing.renew();
+      settlement.review();
+      grantor.forgetExpired();
+    }
+  }
+}

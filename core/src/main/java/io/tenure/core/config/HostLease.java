@@ -1,0 +1,158 @@
+package io.tenure.core.config;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.gossip.Contacts;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.HostLeaseReply;
+import io.tenure.core.wire.HostLeaseRequest;
+import io.tenure.core.wire.Seat;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This host's lease from its controller, and the standing that came with it. Neither is dropped
+ * when the configuration changes, which is why a change interrupts no cluster that stays.
+ */
+final class HostLease {
+  private static final Logger LOG = LoggerFactory.getLogger(HostLease.class);
+  private static final long FIRST_RETRY_NANOS = MILLISECONDS.toNanos(100);
+  private static final int RENEWALS_PER_LEASE = 4;
+
+  private final Parts parts;
+  private final Acceptor acceptor;
+  private final Contacts contacts;
+  private final long leaseNanos;
+  private final SeatLease standing = new SeatLease();
+  private Scheduler.@Nullable Timer next;
+  private @Nullable Seat seat;
+  private long seatedFor;
+  private boolean sameTerms;
+  private boolean wasActive;
+  private long endNanos;
+
+  HostLease(Parts parts, Acceptor acceptor, Contacts contacts) {
+    this.parts = parts;
+    this.acceptor = acceptor;
+    this.contacts = contacts;
+    leaseNanos = parts.settings().hostLease().toNanos();
+    endNanos = parts.nowNanos();
+    parts.held().onChange(this::start);
+    parts.controller().onLeadership(() -> parts.scheduler().soon(() -> renew(FIRST_RETRY_NANOS)));
+  }
+
+  /** Also the answer to a new configuration, which the leader should hear of at once. */
+  void start() {
+    Configuration configuration = parts.held().get();
+    var own = Terms.of(parts.settings());
+    sameTerms = own.equals(configuration.getLeases());
+    if (!sameTerms && configuration.getVersion() > 0) {
+      LOG.error(Terms.mismatch("this host", own, configuration.getLeases()));
+    }
+    findSeat();
+    renew(FIRST_RETRY_NANOS);
+  }
+
+  @Nullable Seat seat() {
+    if (seatedFor != parts.clusterId()) {
+      findSeat();
+    }
+    return seat;
+  }
+
+  boolean active() {
+    Seat own = seat();
+    long now = parts.nowNanos();
+    return own != null && endNanos - now > 0 && standing.leftNanos(own.getId(), now) > 0;
+  }
+
+  long standingLeftNanos(int seat) {
+    return standing.leftNanos(seat, parts.nowNanos());
+  }
+
+  boolean maySave() {
+    return standing.endedLessThan(parts.settings().isolationLimit().toNanos(), parts.nowNanos());
+  }
+
+  private void findSeat() {
+    seatedFor = parts.clusterId();
+    seat = Seats.of(parts.held().get(), seatedFor);
+  }
+
+  private void renew(long retryNanos) {
+    long longest = leaseNanos / RENEWALS_PER_LEASE / 2;
+    schedule(Math.min(retryNanos, longest), Math.min(retryNanos * 3 / 2, longest));
+    logChange();
+    Address leader = parts.controller().leader();
+    if (leader == null) {
+      return;
+    }
+    long sent = parts.nowNanos();
+    long version = parts.held().version();
+    var request =
+        HostLeaseRequest.newBuilder()
+            .setVersion(version)
+            .setOutlookRevision(contacts.outlookRevision())
+            .build();
+    parts
+        .messenger()
+        .call(leader, request, HostLeaseReply.class, leaseNanos)
+        .whenDone(reply -> answered(reply, sent, version), retriedAnyway -> {});
+  }
+
+  private void answered(HostLeaseReply reply, long sentNanos, long version) {
+    if (reply.hasOutlook()) {
+      contacts.adopt(reply.getOutlook());
+    }
+    if (reply.getNeedsVersion() != 0) {
+      acceptor.catchUp(reply.getNeedsVersion());
+      return;
+    }
+    if (sameTerms && reply.getStandingLeftNanos() > 0) {
+      standing.extend(reply.getSeat(), sentNanos + reply.getStandingLeftNanos());
+    }
+    if (sentNanos + leaseNanos - endNanos > 0) {
+      endNanos = sentNanos + leaseNanos;
+    }
+    logChange();
+    if (version == parts.held().version() && (active() || seat() == null || !sameTerms)) {
+      schedule(leaseNanos / RENEWALS_PER_LEASE, FIRST_RETRY_NANOS * 2);
+    }
+  }
+
+  private void schedule(long delayNanos, long retryNanos) {
+    if (next != null) {
+      next.cancel();
+    }
+    next = parts.scheduler().after(delayNanos, () -> renew(retryNanos));
+  }
+
+  private void logChange() {
+    if (wasActive == active()) {
+      return;
+    }
+    wasActive = !wasActive;
+    if (wasActive) {
+      LOG.info("active in configuration {}", parts.held().version());
+    } else {
+      parts.count("host_inactive");
+      LOG.warn("no longer active: {}", whyInactive());
+    }
+  }
+
+  String whyInactive() {
+    if (seat() == null) {
+      return "its cluster is not joined";
+    }
+    if (!sameTerms) {
+      return Terms.mismatch("it", Terms.of(parts.settings()), parts.held().get().getLeases());
+    }
+    return endNanos - parts.nowNanos() > 0
+        ? "its cluster has no standing, for want of an answer from half of the joined clusters"
+        : "it has no lease from its cluster's controller";
+  }
+}

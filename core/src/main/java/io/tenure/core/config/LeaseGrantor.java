@@ -1,0 +1,113 @@
+package io.tenure.core.config;
+
+import io.tenure.core.Settings;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.gossip.Envoy;
+import io.tenure.core.port.Peer;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.HostLeaseReply;
+import io.tenure.core.wire.HostLeaseRequest;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The leader's side of host leases. It renews only a host that has the cluster's version, and so
+ * knows which hosts may be active with an earlier one. It goes by the leases it gave, not by the
+ * roster, since a process that the roster has replaced may still be running.
+ */
+final class LeaseGrantor {
+  private record Given(long version, long atNanos) {}
+
+  private final Parts parts;
+  private final Roster roster;
+  private final Acceptor acceptor;
+  private final SeatLease standing;
+  private final Envoy envoy;
+  private final Map<Peer, Given> given = new LinkedHashMap<>();
+  private long leadingSinceNanos;
+
+  LeaseGrantor(Parts parts, Roster roster, Acceptor acceptor, SeatLease standing, Envoy envoy) {
+    this.parts = parts;
+    this.roster = roster;
+    this.acceptor = acceptor;
+    this.standing = standing;
+    this.envoy = envoy;
+    leadingSinceNanos = parts.nowNanos();
+    parts.controller().onLeadership(() -> leadingSinceNanos = parts.nowNanos());
+    parts
+        .messenger()
+        .serve(
+            HostLeaseRequest.class,
+            Messenger.Scope.CLUSTER,
+            (from, request) -> confirm().map(confirmed -> renew(from, request)));
+  }
+
+  /** Whether leases from an earlier leader, of which this one knows nothing, may still run. */
+  boolean isNew() {
+    return parts.nowNanos() - leadingSinceNanos < outwaitNanos();
+  }
+
+  /** The hosts with a lease from this leader that have not shown it the version. */
+  List<String> lagging(long version) {
+    forgetExpired();
+    return given.entrySet().stream()
+        .filter(lease -> lease.getValue().version() < version)
+        .map(lease -> lease.getKey().name())
+        .sorted()
+        .toList();
+  }
+
+  /** Whether the host's present process has a lease from this leader, and the version. */
+  boolean upToDate(Peer host, long version) {
+    Given lease = given.get(host);
+    return lease != null && lease.version() >= version;
+  }
+
+  void forgetExpired() {
+    long oldest = parts.nowNanos() - outwaitNanos();
+    given.values().removeIf(lease -> lease.atNanos() - oldest < 0);
+  }
+
+  private Async<?> confirm() {
+    if (!parts.controller().leading()) {
+      throw new Refusal(ErrorCode.UNAVAILABLE, parts.ports().self() + " is not the leader");
+    }
+    return parts.controller().confirmLeadership();
+  }
+
+  private HostLeaseReply renew(Peer from, HostLeaseRequest request) {
+    Roster.Host host = roster.host(from.name());
+    if (host == null || host.peer().incarnation() != from.incarnation()) {
+      throw new Refusal(ErrorCode.UNAVAILABLE, from + " is not on the roster");
+    }
+    var reply = HostLeaseReply.newBuilder();
+    if (request.getOutlookRevision() != envoy.outlookRevision()) {
+      reply.setOutlook(envoy.outlookFor(from.name()));
+    }
+    long version = acceptor.configuration().getVersion();
+    if (request.getVersion() < version) {
+      parts.count("host_lease_needs_version");
+      return reply.setNeedsVersion(version).build();
+    }
+    long now = parts.nowNanos();
+    given.merge(
+        host.peer(),
+        new Given(request.getVersion(), now),
+        (old, next) -> new Given(Math.max(old.version(), next.version()), now));
+    return reply
+        .setSeat(standing.seat())
+        .setStandingLeftNanos(standing.leftNanos(standing.seat(), now))
+        .build();
+  }
+
+  private long outwaitNanos() {
+    return Settings.outwaitNanos(
+        acceptor.configuration().hasLeases()
+            ? Terms.hostLease(acceptor.configuration())
+            : parts.settings().hostLease());
+  }
+}

@@ -1,0 +1,237 @@
+package io.tenure.core.config;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.NextConfiguration;
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.gossip.Cards;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterCard;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.PastChange;
+import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.SurveyReply;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator can do at any host: change the configuration, and see how the group stands. */
+public final class Operator {
+  private static final int MAX_COMMENT = 500;
+  private static final long DISCOVERY_NANOS = SECONDS.toNanos(3);
+  private static final long SETTLING_NANOS = SECONDS.toNanos(1);
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final Parts parts;
+  private final Surveyor surveyor;
+  private final Settlement settlement;
+  private final Proposer proposer;
+
+  Operator(Parts parts, Surveyor surveyor, Settlement settlement, Proposer proposer) {
+    this.parts = parts;
+    this.surveyor = surveyor;
+    this.settlement = settlement;
+    this.proposer = proposer;
+  }
+
+  /** Makes the first configuration, classes and all. {@code CONFLICT} if there already is one. */
+  public Async<ChangeOutcome> found(List<String> clusters, List<ClassSpec> classes, String author) {
+    return change(new ChangeRequest(new Change.Found(clusters, classes), 0L, "", author, false));
+  }
+
+  /** Completes once a majority of the new list has the version. */
+  public Async<ChangeOutcome> change(ChangeRequest request) {
+    List<String> named = request.change().clusters();
+    return Async.attempt(() -> admit(request))
+        .then(admitted -> waitUpTo(DISCOVERY_NANOS, () -> discovered(named)))
+        .then(waited -> surveyor.survey(named))
+        .then(survey -> plan(request, survey));
+  }
+
+  public Async<GroupStatus> status() {
+    return surveyor
+        .survey(List.of())
+        .map(survey -> new StatusReport(survey, parts.clusterId()).make(settlement.settled()));
+  }
+
+  private Async<Done> admit(ChangeRequest request) {
+    if (request.comment().length() > MAX_COMMENT) {
+      throw new Refusal(ErrorCode.INVALID, "a comment has at most " + MAX_COMMENT + " characters");
+    }
+    if (request.change().clusters().size() > NextConfiguration.MAX_JOINED) {
+      throw new Refusal(
+          ErrorCode.INVALID, "a group has at most " + NextConfiguration.MAX_JOINED + " clusters");
+    }
+    if (parts.clusterId() == 0) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE,
+          "this host belongs to no cluster yet; run 'tenure cluster init' first",
+          1_000);
+    }
+    return Async.DONE;
+  }
+
+  /** Standbys and directory slots are chosen once, so the round trips are worth a short wait. */
+  private boolean discovered(List<String> named) {
+    List<String> joined = Seats.names(Seats.joined(parts.held().get()));
+    if (joined.containsAll(named)) {
+      return true;
+    }
+    Cards cards = parts.knowledge().cards();
+    List<String> all = cards.all().stream().map(ClusterCard::getName).toList();
+    List<Long> ids =
+        cards.all().stream()
+            .filter(card -> named.contains(card.getName()) || joined.contains(card.getName()))
+            .map(ClusterCard::getId)
+            .toList();
+    return all.containsAll(named)
+        && ids.stream().allMatch(a -> ids.stream().allMatch(b -> cards.measured(a, b).isPresent()));
+  }
+
+  private Async<ChangeOutcome> plan(ChangeRequest request, Survey survey) {
+    Configuration current = parts.held().get();
+    requireLatest(request.after(), current, survey);
+    Configuration base =
+        current.getVersion() > 0
+            ? current
+            : current.toBuilder().setLeases(Terms.of(parts.settings())).build();
+    var entry =
+        PastChange.newBuilder()
+            .setId(parts.ports().random().nextLong())
+            .setTimestampMs(parts.scheduler().wallMillis())
+            .setAuthor(request.author())
+            .setComment(request.comment())
+            .build();
+    Configuration next = NextConfiguration.of(base, request.change(), survey, entry);
+    requireLiveMajority("now joined", Seats.joined(base), survey);
+    requireLiveMajority("that would be joined", Seats.joined(next), survey);
+    requireSameTerms(next, survey);
+    var outcome =
+        new ChangeOutcome(next, NextConfiguration.newlyStranded(next, survey), appended(base, next));
+    Configuration grouped = base.toBuilder().setGroup(next.getGroup()).build();
+    return settled(base, survey)
+        .then(settled -> request.dryRun() ? Async.DONE : decide(grouped, next))
+        .map(done -> outcome);
+  }
+
+  private static void requireLatest(@Nullable Long after, Configuration current, Survey survey) {
+    long version = current.getVersion();
+    if (survey.replies().values().stream().anyMatch(reply -> reply.getVersion() > version)) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE, "this host is behind and catching up; try again", 1_000);
+    }
+    if (after != null && after != version) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          "the configuration is at version %d, not %d; see 'tenure config show' and decide again"
+              .formatted(version, after));
+    }
+  }
+
+  private static void requireLiveMajority(String which, List<Seat> seats, Survey survey) {
+    List<Seat> dark = seats.stream().filter(seat -> !survey.answers(seat.getClusterId())).toList();
+    if (!seats.isEmpty() && dark.size() * 2 >= seats.size()) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE,
+          "a change needs a majority of the clusters %s (%s), and there is no answer from %s"
+              .formatted(which, Seats.listed(seats), Seats.listed(dark)),
+          2_000);
+    }
+  }
+
+  private static void requireSameTerms(Configuration next, Survey survey) {
+    for (Seat seat : Seats.joined(next)) {
+      SurveyReply reply = survey.replies().get(seat.getClusterId());
+      if (seat.getJoinedVersion() == next.getVersion()
+          && reply != null
+          && !reply.getLeases().equals(next.getLeases())) {
+        throw new Refusal(
+            ErrorCode.INVALID,
+            Terms.mismatch(seat.getCluster(), reply.getLeases(), next.getLeases()));
+      }
+    }
+  }
+
+  private static int appended(Configuration base, Configuration next) {
+    return (int) (lastIndexes(next) - lastIndexes(base));
+  }
+
+  private static long lastIndexes(Configuration configuration) {
+    return configuration.getChainsList().stream()
+        .map(ListChain::getListsList)
+        .mapToLong(lists -> lists.getLast().getIndex())
+        .sum();
+  }
+
+  /** A change that follows on the heels of another usually needs only a moment. */
+  private Async<Done> settled(Configuration base, Survey survey) {
+    long version = base.getVersion();
+    BooleanSupplier ready =
+        () -> version == 0 || settlement.settled() || parts.held().version() > version;
+    List<String> lagging = survey.lagging();
+    return waitUpTo(SETTLING_NANOS, ready)
+        .map(
+            waited -> {
+              if (ready.getAsBoolean()) {
+                return waited;
+              }
+              long left = Settings.outwaitNanos(Terms.standing(base)) - survey.heldForNanos(version);
+              throw new Refusal(
+                  ErrorCode.CHANGE_PENDING,
+                  ("configuration %d has not yet reached every active host; waiting for %s. That"
+                          + " ends by itself within %d s")
+                      .formatted(
+                          version,
+                          lagging.isEmpty() ? "the clusters' reports" : String.join(", ", lagging),
+                          NANOSECONDS.toSeconds(left) + 1),
+                  1_000);
+            });
+  }
+
+  private Async<Done> decide(Configuration base, Configuration next) {
+    PastChange ours = next.getHistoryList().getLast();
+    return proposer
+        .decide(base, next, true)
+        .then(
+            decided -> {
+              Async<Done> secured = proposer.secure(decided);
+              if (!decided.getHistoryList().contains(ours)) {
+                throw lostTo(decided);
+              }
+              return secured.recover(
+                  few ->
+                      Async.refused(
+                          new Refusal(
+                              ErrorCode.UNKNOWN,
+                              "configuration %d is decided, but is not known to have spread: %s"
+                                  .formatted(next.getVersion(), few.reason()))));
+            });
+  }
+
+  private static Refusal lostTo(Configuration winner) {
+    return new Refusal(
+        ErrorCode.CONFLICT,
+        "another change came first: version %d, '%s'; see 'tenure config show' and decide again"
+            .formatted(winner.getVersion(), winner.getHistoryList().getLast().getSummary()));
+  }
+
+  private Async<Done> waitUpTo(long nanos, BooleanSupplier condition) {
+    if (nanos <= 0 || condition.getAsBoolean()) {
+      return Async.DONE;
+    }
+    var later = new Async<Done>();
+    parts
+        .scheduler()
+        .after(POLL_NANOS, () -> waitUpTo(nanos - POLL_NANOS, condition).forwardTo(later));
+    return later;
+  }
+}

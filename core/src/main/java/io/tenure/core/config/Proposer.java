@@ -1,0 +1,107 @@
+package io.tenure.core.config;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.VoteAnswer;
+import io.tenure.core.wire.VoteCommand;
+import io.tenure.protocol.wire.ErrorCode;
+
+/** Runs rounds of Paxos until a version is decided, and hands the decision to gossip. */
+final class Proposer {
+  private static final int MAX_ROUNDS = 6;
+  private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+
+  private final Parts parts;
+  private final Acceptor acceptor;
+
+  Proposer(Parts parts, Acceptor acceptor) {
+    this.parts = parts;
+    this.acceptor = acceptor;
+  }
+
+  /**
+   * Completes with the value's version, or a later one, which may well not be that value. Refused
+   * as {@code UNKNOWN} if the value may yet be chosen.
+   */
+  Async<Configuration> decide(Configuration base, Configuration value, boolean fresh) {
+    return new Attempt(base, value, fresh).run(acceptor.state().getPromised().getRound() + 1, 1);
+  }
+
+  /** Completes once a majority of the configuration's clusters have committed it. */
+  Async<Done> secure(Configuration decided) {
+    return Round.majority(Seats.joined(decided), seat -> teach(seat, decided))
+        .then(enough -> acceptor.catchUp(decided.getVersion()));
+  }
+
+  private Async<VoteAnswer> teach(Seat seat, Configuration decided) {
+    var learn = VoteCommand.newBuilder().setTo(seat.getClusterId()).setLearn(decided).build();
+    return parts
+        .calls()
+        .call(seat.getClusterId(), learn, VoteAnswer.class)
+        .map(
+            answer -> {
+              if (answer.getOutcome() != VoteAnswer.Outcome.AGREED) {
+                throw new Refusal(ErrorCode.UNAVAILABLE, seat.getCluster() + " is in another group");
+              }
+              return answer;
+            });
+  }
+
+  private final class Attempt {
+    private final Configuration base;
+    private final Configuration value;
+    private final boolean fresh;
+    private boolean mayBeChosen;
+
+    Attempt(Configuration base, Configuration value, boolean fresh) {
+      this.base = base;
+      this.value = value;
+      this.fresh = fresh;
+    }
+
+    Async<Configuration> run(long number, int rounds) {
+      if (overtaken()) {
+        return Async.of(parts.held().get());
+      }
+      var round = new Round(parts, base, number);
+      return round.run(value, fresh).handle(this::announce, why -> failed(round, rounds, why));
+    }
+
+    private Async<Configuration> announce(Configuration chosen) {
+      parts.count("configuration_decided");
+      parts.gossip().publish(parts.knowledge().news().setConfiguration(chosen).build());
+      return Async.of(chosen);
+    }
+
+    private Async<Configuration> failed(Round round, int rounds, Refusal why) {
+      mayBeChosen |= round.askedForVotes();
+      if (overtaken()) {
+        return Async.of(parts.held().get());
+      }
+      if (round.outbidBy() > 0 && rounds < MAX_ROUNDS) {
+        parts.count("configuration_ballot_outbid");
+        var next = new Async<Configuration>();
+        long backoff = parts.ports().random().nextLong(BACKOFF_NANOS * rounds);
+        parts.scheduler().after(backoff, () -> run(round.outbidBy() + 1, rounds + 1).forwardTo(next));
+        return next;
+      }
+      if (mayBeChosen) {
+        throw new Refusal(
+            ErrorCode.UNKNOWN,
+            "the vote was cut short (%s) and the change may yet take effect; see 'tenure status'"
+                .formatted(why.reason()));
+      }
+      throw new Refusal(ErrorCode.UNAVAILABLE, "nothing was changed: " + why.reason(), 1_000);
+    }
+
+    private boolean overtaken() {
+      return parts.held().version() > base.getVersion();
+    }
+  }
+}

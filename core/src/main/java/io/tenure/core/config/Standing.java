@@ -1,0 +1,109 @@
+package io.tenure.core.config;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.StandingReply;
+import io.tenure.core.wire.StandingRequest;
+import io.tenure.core.wire.VoteState;
+import java.util.List;
+
+/**
+ * A cluster's lease on its version, from half of that version's clusters. A majority chose the next
+ * version, and none of them grants once it has voted, so all standing for a version ends within one
+ * lease of the next being chosen.
+ */
+final class Standing {
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
+  private static final int QUICK_RETRIES = 3;
+
+  private final Parts parts;
+  private final Acceptor acceptor;
+  private final Finisher finisher;
+  private final SeatLease lease = new SeatLease();
+  private long askedVersion;
+
+  Standing(Parts parts, Acceptor acceptor, Finisher finisher) {
+    this.parts = parts;
+    this.acceptor = acceptor;
+    this.finisher = finisher;
+    parts
+        .calls()
+        .serveAtLeader(
+            StandingRequest.class, StandingReply.class, StandingRequest::getTo, this::answer);
+    parts.controller().onLeadership(() -> ask(QUICK_RETRIES));
+    acceptor.onChange(
+        () -> {
+          if (acceptor.configuration().getVersion() > askedVersion) {
+            ask(QUICK_RETRIES);
+          }
+        });
+  }
+
+  /** What this host has won as leader. It stays true when another takes over. */
+  SeatLease lease() {
+    return lease;
+  }
+
+  void renew() {
+    ask(0);
+  }
+
+  private void ask(int retries) {
+    Configuration configuration = acceptor.configuration();
+    Seat own = Seats.of(configuration, parts.clusterId());
+    if (own == null || !parts.controller().leading()) {
+      return;
+    }
+    askedVersion = configuration.getVersion();
+    long end = parts.nowNanos() + Terms.standing(configuration).toNanos();
+    List<Async<StandingReply>> grants =
+        Seats.joined(configuration).stream().map(seat -> ask(seat, askedVersion)).toList();
+    Async.first((grants.size() + 1) / 2, grants)
+        .whenDone(
+            enough -> lease.extend(own.getId(), end),
+            tooFew -> {
+              parts.count("standing_refused");
+              if (retries > 0) {
+                parts.scheduler().after(RETRY_NANOS, () -> ask(retries - 1));
+              }
+            });
+  }
+
+  private Async<StandingReply> ask(Seat seat, long version) {
+    var request = StandingRequest.newBuilder().setTo(seat.getClusterId()).setVersion(version);
+    return parts
+        .calls()
+        .call(seat.getClusterId(), request.build(), StandingReply.class)
+        .map(
+            reply -> {
+              if (reply.getGranted()) {
+                return reply;
+              }
+              if (reply.hasAccepted()) {
+                finisher.heardOf(reply.getAccepted());
+              }
+              acceptor.catchUp(reply.getVersion());
+              throw Round.objection(seat, "grants no standing");
+            });
+  }
+
+  /** A cluster that is merely behind catches up first, so a new member need not ask twice. */
+  private Async<StandingReply> answer(StandingRequest request) {
+    return acceptor
+        .reach(request.getVersion())
+        .map(
+            reached -> {
+              VoteState state = acceptor.state();
+              long version = state.getConfiguration().getVersion();
+              var reply = StandingReply.newBuilder().setVersion(version);
+              if (version == request.getVersion() && state.hasVote()) {
+                return reply.setAccepted(state.getVote().getValue()).build();
+              }
+              return reply.setGranted(version == request.getVersion() && !acceptor.abstains()).build();
+            });
+  }
+}

@@ -1,0 +1,127 @@
+package io.tenure.core.config;
+
+import io.tenure.core.config.change.Handovers;
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.wire.ClusterCard;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.SurveyReply;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** Turns a survey into a {@link GroupStatus}. */
+final class StatusReport {
+  private final Survey survey;
+  private final long asker;
+  private final Configuration configuration;
+  private final Handovers handovers;
+
+  StatusReport(Survey survey, long asker) {
+    this.survey = survey;
+    this.asker = asker;
+    configuration = survey.knowledge().held().get();
+    handovers = new Handovers(configuration, survey);
+  }
+
+  GroupStatus make(boolean settled) {
+    Map<Long, Seat> latest = new LinkedHashMap<>();
+    configuration.getSeatsList().forEach(seat -> latest.put(seat.getClusterId(), seat));
+    var clusters = new ArrayList<GroupStatus.Cluster>();
+    var safe = new ArrayList<String>();
+    for (Seat seat : latest.values()) {
+      boolean done = handovers.safeToSwitchOff(seat.getClusterId());
+      if (done && replaced(seat)) {
+        continue;
+      }
+      clusters.add(cluster(seat.getCluster(), seat.getClusterId(), state(seat)));
+      if (done) {
+        safe.add(seat.getCluster());
+      }
+    }
+    for (ClusterCard card : survey.knowledge().cards().all()) {
+      if (!latest.containsKey(card.getId()) && survey.answers(card.getId())) {
+        clusters.add(cluster(card.getName(), card.getId(), "unjoined"));
+      }
+    }
+    clusters.sort(Comparator.comparing(GroupStatus.Cluster::name));
+    List<GroupStatus.Handover> unfinished =
+        handovers.unfinished().stream().map(this::handover).toList();
+    return new GroupStatus(
+        configuration.getVersion(),
+        settled,
+        clusters,
+        settled ? List.of() : survey.lagging(),
+        unfinished,
+        unfinished.stream().filter(each -> !each.waitsFor().isEmpty()).toList(),
+        handovers.unprotected(),
+        safe);
+  }
+
+  /** Calling the name safe to switch off would point the operator at the rebuilt cluster. */
+  private boolean replaced(Seat seat) {
+    return configuration.getSeatsList().stream()
+        .anyMatch(other -> other.getId() > seat.getId() && other.getCluster().equals(seat.getCluster()));
+  }
+
+  private static String state(Seat seat) {
+    if (seat.getRemovedVersion() == 0) {
+      return "joined";
+    }
+    return seat.getAbandonedVersion() == 0 ? "retired" : "abandoned";
+  }
+
+  private GroupStatus.Cluster cluster(String name, long id, String state) {
+    SurveyReply reply = survey.replies().getOrDefault(id, SurveyReply.getDefaultInstance());
+    boolean answers = survey.answers(id);
+    var notes = new ArrayList<String>();
+    if (reply.getHoldsVote()) {
+      notes.add("has voted on version " + (reply.getVersion() + 1) + " and awaits the outcome");
+    }
+    if (reply.getAbstains()) {
+      notes.add("was recovered, and abstains until enough other clusters answer it");
+    }
+    if (answers && Seats.of(configuration, id) != null && !reply.getHasStanding()) {
+      notes.add("has no standing, so it grants nothing");
+    }
+    if (answers && configuration.hasLeases() && !reply.getLeases().equals(configuration.getLeases())) {
+      notes.add(Terms.mismatch("its leader", reply.getLeases(), configuration.getLeases()));
+    }
+    OptionalLong micros = survey.knowledge().cards().measured(asker, id);
+    return new GroupStatus.Cluster(
+        name,
+        state,
+        !answers,
+        reply.getVersion(),
+        reply.getHosts(),
+        reply.getHostsUpToDate(),
+        micros.isPresent() ? Long.valueOf(micros.getAsLong() / 1_000) : null,
+        notes);
+  }
+
+  private GroupStatus.Handover handover(Handovers.Unfinished handover) {
+    ListChain chain = handover.chain();
+    boolean directory = chain.getTable() == 0;
+    List<Seat> current =
+        chain.getListsList().getLast().getMembersList().stream()
+            .map(id -> Seats.byId(configuration, id))
+            .toList();
+    return new GroupStatus.Handover(
+        directory ? "directory slot " + chain.getSubject() : objectsOf(chain),
+        directory ? null : handovers.className(chain),
+        chain.getSubject(),
+        Seats.names(handover.members()),
+        Seats.names(current),
+        Seats.names(handover.waitsFor()));
+  }
+
+  private String objectsOf(ListChain chain) {
+    Seat seat = Seats.byId(configuration, chain.getSubject());
+    return "%s objects of %s (joined at version %d)"
+        .formatted(handovers.className(chain), seat.getCluster(), seat.getJoinedVersion());
+  }
+}

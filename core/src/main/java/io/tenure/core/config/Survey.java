@@ -1,0 +1,96 @@
+package io.tenure.core.config;
+
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.config.change.Surroundings;
+import io.tenure.core.gossip.Knowledge;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterCard;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.SurveyReply;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The group as one host found it just now.
+ *
+ * @param replies by cluster id; a dark cluster has none
+ */
+record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies) implements Surroundings {
+  @Override
+  public long identify(String cluster) {
+    List<Long> known =
+        knowledge.cards().all().stream()
+            .filter(card -> card.getName().equals(cluster))
+            .map(ClusterCard::getId)
+            .toList();
+    List<Long> live = known.stream().filter(this::answers).toList();
+    if (known.isEmpty()) {
+      // A group that is starting up finds its clusters in a moment; in an old one it is a slip.
+      throw new Refusal(
+          knowledge.held().version() == 0 ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID,
+          ("no cluster named %s is known here, only %s; run 'tenure cluster init' in it, and give"
+                  + " one of its hosts a --join address in this group")
+              .formatted(cluster, knownNames()));
+    }
+    if (live.isEmpty()) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE, cluster + " does not answer, and must consent to join", 1_000);
+    }
+    if (live.size() > 1) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          "%d clusters answer to the name %s; switch off all but one".formatted(live.size(), cluster));
+    }
+    return live.getFirst();
+  }
+
+  @Override
+  public boolean answers(long cluster) {
+    return replies.containsKey(cluster);
+  }
+
+  @Override
+  public long roundTripMicros(long one, long other) {
+    return knowledge.cards().roundTripMicros(one, other);
+  }
+
+  @Override
+  public boolean finished(ListChain chain, KeeperList list) {
+    return knowledge.facts().finished(chain, list);
+  }
+
+  @Override
+  public long heldForNanos(long version) {
+    return knowledge.held().heldForNanos(version);
+  }
+
+  /** Who may still be active with a version before this host's: hosts, or else whole clusters. */
+  List<String> lagging() {
+    Configuration configuration = knowledge.held().get();
+    var lagging = new ArrayList<String>();
+    for (Seat seat : Seats.joinedIn(configuration, configuration.getVersion() - 1)) {
+      String cluster = seat.getCluster();
+      SurveyReply reply = replies.get(seat.getClusterId());
+      if (reply == null) {
+        lagging.add(cluster + " (does not answer)");
+      } else if (reply.getVersion() < configuration.getVersion()) {
+        lagging.add("%s (at version %d)".formatted(cluster, reply.getVersion()));
+      } else {
+        reply.getLaggingList().forEach(host -> lagging.add(cluster + "/" + host));
+        if (reply.getNewLeader()) {
+          lagging.add(cluster + " (its new leader outwaits the last one's leases)");
+        }
+      }
+    }
+    return lagging;
+  }
+
+  private List<String> knownNames() {
+    return knowledge.cards().all().stream().map(ClusterCard::getName).distinct().sorted().toList();
+  }
+}

@@ -1,0 +1,109 @@
+package io.tenure.core.config;
+
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.gossip.Contacts;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.ClusterCard;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.SurveyReply;
+import io.tenure.core.wire.SurveyRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Asks the clusters how they stand, for an operator, and answers the same for this one. */
+final class Surveyor {
+  private static final int NAMED_HOSTS = 20;
+
+  private final Parts parts;
+  private final Roster roster;
+  private final Contacts contacts;
+  private final Acceptor acceptor;
+  private final LeaseGrantor grantor;
+  private final SeatLease standing;
+
+  Surveyor(
+      Parts parts,
+      Roster roster,
+      Contacts contacts,
+      Acceptor acceptor,
+      LeaseGrantor grantor,
+      SeatLease standing) {
+    this.parts = parts;
+    this.roster = roster;
+    this.contacts = contacts;
+    this.acceptor = acceptor;
+    this.grantor = grantor;
+    this.standing = standing;
+    parts
+        .calls()
+        .serveAtLeader(SurveyRequest.class, SurveyReply.class, SurveyRequest::getTo, this::answer);
+  }
+
+  /**
+   * Never refused. A cluster that is neither joined nor named is not waited for if it seems dark,
+   * since that is how every cluster ends.
+   */
+  Async<Survey> survey(List<String> named) {
+    var asked = new TreeSet<Long>();
+    Seats.joined(parts.held().get()).stream().map(Seat::getClusterId).forEach(asked::add);
+    for (ClusterCard card : parts.knowledge().cards().all()) {
+      if (named.contains(card.getName()) || !contacts.seemsDark(card.getId())) {
+        asked.add(card.getId());
+      }
+    }
+    Map<Long, SurveyReply> replies = new TreeMap<>();
+    return Async.all(asked.stream().map(cluster -> ask(cluster, replies)).toList())
+        .then(all -> catchUp(replies))
+        .map(done -> new Survey(parts.knowledge(), replies));
+  }
+
+  private Async<Done> ask(long cluster, Map<Long, SurveyReply> replies) {
+    return parts
+        .calls()
+        .call(cluster, SurveyRequest.newBuilder().setTo(cluster).build(), SurveyReply.class)
+        .handle(
+            reply -> {
+              replies.put(cluster, reply);
+              parts.gossip().absorb(reply.getNews());
+              return Async.DONE;
+            },
+            dark -> Async.DONE);
+  }
+
+  private Async<Done> catchUp(Map<Long, SurveyReply> replies) {
+    long latest = replies.values().stream().mapToLong(SurveyReply::getVersion).max().orElse(0);
+    return acceptor.catchUp(latest).recover(behind -> Async.DONE);
+  }
+
+  private Async<SurveyReply> answer(SurveyRequest request) {
+    Configuration configuration = acceptor.configuration();
+    long version = configuration.getVersion();
+    List<String> lagging = grantor.lagging(version);
+    List<Roster.Host> hosts = roster.hosts();
+    var news = parts.knowledge().news().setSettled(parts.knowledge().settled());
+    ClusterCard card = parts.knowledge().cards().get(parts.clusterId());
+    if (card != null) {
+      news.addCards(card);
+    }
+    Seat seat = Seats.of(configuration, parts.clusterId());
+    return Async.of(
+        SurveyReply.newBuilder()
+            .setVersion(version)
+            .setNews(news)
+            .setLeases(Terms.of(parts.settings()))
+            .setHosts(hosts.size())
+            .setHostsUpToDate(
+                (int) hosts.stream().filter(host -> grantor.upToDate(host.peer(), version)).count())
+            .addAllLagging(lagging.subList(0, Math.min(NAMED_HOSTS, lagging.size())))
+            .setNewLeader(grantor.isNew())
+            .setHoldsVote(acceptor.state().hasVote())
+            .setAbstains(acceptor.abstains())
+            .setHasStanding(seat != null && standing.leftNanos(seat.getId(), parts.nowNanos()) > 0)
+            .build());
+  }
+}

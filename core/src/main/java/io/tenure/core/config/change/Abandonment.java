@@ -1,0 +1,92 @@
+package io.tenure.core.config.change;
+
+import static io.tenure.core.config.change.NextConfiguration.invalid;
+
+import io.tenure.core.Settings;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.LeaseTerms;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.Seat;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+
+/** Giving up a retired cluster, the only change that loses data. */
+final class Abandonment {
+  private Abandonment() {}
+
+  /** The next configuration's chains have been pruned, so every superseded list is unfinished. */
+  static void apply(Configuration.Builder next, String name, Surroundings world) {
+    List<Seat> seats = retiredSeats(next, name);
+    requireOutwaited(next.getLeases(), seats.getLast(), world);
+    requireNothingToSave(next.build(), seats, world);
+    List<Integer> ids = seats.stream().map(Seat::getId).toList();
+    ids.forEach(id -> next.getSeatsBuilder(id - 1).setAbandonedVersion(next.getVersion()));
+    next.setEra(next.getEra() + 1);
+    for (ListChain.Builder chain : next.getChainsBuilderList()) {
+      boolean lost = false;
+      for (KeeperList.Builder list : chain.getListsBuilderList()) {
+        list.setAfterLoss(list.getAfterLoss() || lost);
+        if (chain.getTable() != 0 && ids.contains(list.getMembers(0))) {
+          list.setAbandoned(true);
+          lost = true;
+        }
+      }
+    }
+  }
+
+  /** A rebuilt cluster may be joined under the name, and is not what is meant. */
+  private static List<Seat> retiredSeats(Configuration.Builder next, String name) {
+    List<Seat> named =
+        next.getSeatsList().stream().filter(seat -> seat.getCluster().equals(name)).toList();
+    List<Seat> seats =
+        named.stream()
+            .filter(seat -> seat.getAbandonedVersion() == 0)
+            .filter(seat -> Seats.of(next, seat.getClusterId()) == null)
+            .toList();
+    if (!seats.isEmpty()) {
+      return seats;
+    }
+    if (named.isEmpty()) {
+      throw invalid("no cluster named %s has ever been joined", name);
+    }
+    throw named.getLast().getRemovedVersion() == 0
+        ? invalid("%s is joined; only a retired cluster can be abandoned", name)
+        : invalid("%s is already abandoned", name);
+  }
+
+  /** Until then the cluster may be cut off, yet running and acknowledging writes. */
+  private static void requireOutwaited(LeaseTerms leases, Seat latest, Surroundings world) {
+    var limit = Duration.ofMillis(leases.getStandingMs() + leases.getIsolationLimitMs());
+    var left =
+        Duration.ofNanos(
+            Settings.outwaitNanos(limit) - world.heldForNanos(latest.getRemovedVersion()));
+    if (left.isPositive()) {
+      throw new Refusal(
+          ErrorCode.CHANGE_PENDING,
+          ("%s may be cut off and still saving its owners' writes; it can be abandoned in %d s,"
+                  + " or sooner at a host that has run for longer since it was retired")
+              .formatted(latest.getCluster(), left.toSeconds() + 1),
+          (int) Math.min(left.toMillis() + 1, Integer.MAX_VALUE));
+    }
+  }
+
+  private static void requireNothingToSave(
+      Configuration configuration, List<Seat> seats, Surroundings world) {
+    var handovers = new Handovers(configuration, world);
+    for (Handovers.Unfinished handover : handovers.unfinished()) {
+      if (handover.chain().getTable() != 0
+          && seats.contains(handover.members().getFirst())
+          && handover.waitsFor().isEmpty()) {
+        throw new Refusal(
+            ErrorCode.CHANGE_PENDING,
+            ("the %s objects of %s are within reach and still being handed over, and abandoning"
+                    + " would lose them; wait until 'tenure status' shows that handover is done")
+                .formatted(handovers.className(handover.chain()), seats.getFirst().getCluster()),
+            5_000);
+      }
+    }
+  }
+}

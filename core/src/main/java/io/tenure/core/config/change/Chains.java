@@ -1,0 +1,116 @@
+package io.tenure.core.config.change;
+
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.Seat;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Brings the chains into line with the seats and classes, changing only the lists that must. */
+final class Chains {
+  static final int STANDBYS = 2;
+
+  private final Configuration next;
+  private final Surroundings world;
+  private final List<Seat> joined;
+
+  /** The next configuration has its new seats and classes, and still the old chains. */
+  Chains(Configuration next, Surroundings world) {
+    this.next = next;
+    this.world = world;
+    joined = Seats.joined(next);
+  }
+
+  List<ListChain> reconciled() {
+    var chains = new ArrayList<ListChain>();
+    List<ListChain> slots = new ArrayList<>();
+    for (int slot = 0; slot < DirectorySlots.COUNT; slot++) {
+      slots.add(chain(0, slot));
+    }
+    List<List<Integer>> keepers =
+        new DirectorySlots(joined, world).fill(slots.stream().map(Chains::members).toList());
+    for (int slot = 0; slot < DirectorySlots.COUNT; slot++) {
+      chains.add(extended(slots.get(slot), keepers.get(slot)));
+    }
+    for (ObjectClass type : next.getClassesList()) {
+      for (Seat seat : next.getSeatsList()) {
+        ListChain chain = chain(type.getTable(), seat.getId());
+        chains.add(extended(chain, wanted(type, Seats.holder(next, seat), members(chain))));
+      }
+    }
+    return chains;
+  }
+
+  /** The chain without its finished lists, nor the abandoned ones that have none before them. */
+  static ListChain pruned(ListChain chain, Surroundings world) {
+    ListChain.Builder kept = chain.toBuilder().clearLists();
+    for (KeeperList list : superseded(chain)) {
+      if (!world.finished(chain, list) && !(list.getAbandoned() && kept.getListsCount() == 0)) {
+        kept.addLists(list);
+      }
+    }
+    return kept.addLists(chain.getListsList().getLast()).build();
+  }
+
+  static List<KeeperList> superseded(ListChain chain) {
+    return chain.getListsList().subList(0, chain.getListsCount() - 1);
+  }
+
+  private static List<Integer> members(ListChain chain) {
+    return chain.getListsCount() == 0 ? List.of() : chain.getListsList().getLast().getMembersList();
+  }
+
+  private ListChain chain(int table, int subject) {
+    return next.getChainsList().stream()
+        .filter(chain -> chain.getTable() == table && chain.getSubject() == subject)
+        .findFirst()
+        .orElseGet(() -> ListChain.newBuilder().setTable(table).setSubject(subject).build());
+  }
+
+  /** The holder, then the standbys: those named, else those it has, else the nearest. */
+  private List<Integer> wanted(ObjectClass type, Seat holder, List<Integer> present) {
+    boolean sameHolder = !present.isEmpty() && present.getFirst() == holder.getId();
+    List<String> named =
+        type.getStandbysList().stream()
+            .filter(choice -> choice.getHolder().equals(holder.getCluster()))
+            .flatMap(choice -> choice.getStandbysList().stream())
+            .toList();
+    Stream<Seat> standbys =
+        joined.stream()
+            .filter(seat -> !seat.equals(holder))
+            .sorted(
+                Comparator.<Seat, Boolean>comparing(seat -> !named.contains(seat.getCluster()))
+                    .thenComparing(seat -> !(sameHolder && present.contains(seat.getId())))
+                    .thenComparing(nearestTo(holder, world)))
+            .limit(type.getSurvivesCluster() ? STANDBYS : 0);
+    return Stream.concat(Stream.of(holder), standbys).map(Seat::getId).toList();
+  }
+
+  /** Clusters that answer come before those that do not. */
+  static Comparator<Seat> nearestTo(Seat origin, Surroundings world) {
+    return Comparator.<Seat, Boolean>comparing(seat -> !world.answers(seat.getClusterId()))
+        .thenComparingLong(
+            seat -> world.roundTripMicros(origin.getClusterId(), seat.getClusterId()))
+        .thenComparingInt(Seat::getId);
+  }
+
+  private static ListChain extended(ListChain chain, List<Integer> members) {
+    KeeperList.Builder list = KeeperList.newBuilder().addAllMembers(members);
+    if (chain.getListsCount() > 0) {
+      KeeperList last = chain.getListsList().getLast();
+      boolean sameHolder = chain.getTable() == 0 || last.getMembers(0) == members.getFirst();
+      if (sameHolder && new HashSet<>(members).equals(new HashSet<>(last.getMembersList()))) {
+        return chain;
+      }
+      list.setIndex(last.getIndex() + 1)
+          .setHolderSince(sameHolder ? last.getHolderSince() : last.getIndex() + 1)
+          .setAfterLoss(last.getAfterLoss());
+    }
+    return chain.toBuilder().addLists(list).build();
+  }
+}

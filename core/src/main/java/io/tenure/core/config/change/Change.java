@@ -1,0 +1,39 @@
+package io.tenure.core.config.change;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator may ask of the configuration. Clusters are given by name. */
+public sealed interface Change {
+  /** The clusters that must be known for the change to make sense, apart from the joined ones. */
+  default List<String> clusters() {
+    return List.of();
+  }
+
+  /** Whether to go on even if objects are out of reach until a dark cluster returns. */
+  default boolean strand() {
+    return false;
+  }
+
+  /** Makes the first configuration. */
+  record Found(List<String> clusters, List<ClassSpec> classes) implements Change {}
+
+  /** Gives the whole new list, which may add clusters or remove them, but not both. */
+  record Inject(List<String> clusters, boolean strand, @Nullable String heir)
+      implements Change {}
+
+  record Add(List<String> clusters) implements Change {}
+
+  /**
+   * Removes clusters.
+   *
+   * @param heir who takes over; null for the nearest to each
+   */
+  record Retire(List<String> leaving, boolean strand, @Nullable String heir) implements Change {}
+
+  /** Gives every class, old and new. */
+  record ApplyClasses(List<ClassSpec> classes) implements Change {}
+
+  /** Gives up what a retired cluster never handed over. */
+  record Abandon(String cluster) implements Change {}
+}

@@ -1,0 +1,90 @@
+package io.tenure.core.config.change;
+
+import static io.tenure.core.config.change.NextConfiguration.invalid;
+
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.NamedStandbys;
+import io.tenure.core.wire.ObjectClass;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Applies an operator's classes to a configuration. */
+final class Classes {
+  private static final int MAX_CLASSES = 64;
+
+  private Classes() {}
+
+  /** Returns what changed, in words. */
+  static String apply(Configuration.Builder next, List<ClassSpec> specs) {
+    if (specs.size() > MAX_CLASSES) {
+      throw invalid("a group has at most %d classes, not %d", MAX_CLASSES, specs.size());
+    }
+    List<String> names = specs.stream().map(ClassSpec::name).toList();
+    NextConfiguration.requireDistinct("class", names);
+    List<String> present = next.getClassesList().stream().map(ObjectClass::getName).toList();
+    for (String name : present) {
+      if (!names.contains(name)) {
+        throw invalid(
+            "class %s is left out, but a class cannot be removed, since its objects would be lost;"
+                + " list every class ('tenure class list --yaml' prints them)",
+            name);
+      }
+    }
+    var changes = new ArrayList<String>();
+    for (ClassSpec spec : specs.stream().sorted(Comparator.comparing(ClassSpec::name)).toList()) {
+      int at = present.indexOf(spec.name());
+      ObjectClass type = build(spec, at < 0 ? next.getClassesCount() + 1 : at + 1, next);
+      if (at < 0) {
+        next.addClasses(type);
+        changes.add("add class " + spec.name());
+      } else if (!type.equals(next.getClasses(at))) {
+        requireAsSafe(next.getClasses(at), type);
+        next.setClasses(at, type);
+        changes.add("change class " + spec.name());
+      }
+    }
+    return changes.isEmpty() ? NextConfiguration.NO_CHANGE : String.join(", ", changes);
+  }
+
+  private static void requireAsSafe(ObjectClass old, ObjectClass type) {
+    if (old.getSurvivesCluster() && !type.getSurvivesCluster()) {
+      throw invalid(
+          "class %s cannot go back from 'survive: cluster' to 'survive: rack'; export its objects"
+              + " and import them into a new class",
+          old.getName());
+    }
+  }
+
+  private static ObjectClass build(ClassSpec spec, int table, Configuration.Builder next) {
+    try {
+      spec.check();
+    } catch (IllegalArgumentException bad) {
+      throw invalid("class %s: %s", spec.name(), String.valueOf(bad.getMessage()));
+    }
+    var type =
+        ObjectClass.newBuilder()
+            .setTable(table)
+            .setName(spec.name())
+            .setReplicas(spec.replicas())
+            .setSurvivesCluster(spec.survivesCluster())
+            .addAllRules(spec.rules());
+    List<String> known = Seats.names(next.getSeatsList());
+    new TreeMap<>(spec.standbys())
+        .forEach(
+            (holder, standbys) -> {
+              for (String name : Stream.concat(Stream.of(holder), standbys.stream()).toList()) {
+                if (!known.contains(name)) {
+                  throw invalid(
+                      "class %s: its standbys name %s, which has never been joined",
+                      spec.name(), name);
+                }
+              }
+              type.addStandbys(
+                  NamedStandbys.newBuilder().setHolder(holder).addAllStandbys(standbys));
+            });
+    return type.build();
+  }
+}

@@ -1,0 +1,68 @@
+package io.tenure.core.config.change;
+
+import io.tenure.core.wire.Seat;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Chooses the clusters that keep each directory slot: all regions near a copy, the load shared. */
+public final class DirectorySlots {
+  public static final int COUNT = 16;
+  private static final int KEEPERS = 5;
+
+  private final List<Seat> joined;
+  private final Surroundings world;
+  private final List<List<Seat>> slots = new ArrayList<>();
+
+  DirectorySlots(List<Seat> joined, Surroundings world) {
+    this.joined = joined;
+    this.world = world;
+  }
+
+  /** Each slot keeps its keepers that are still joined, and gains what it lacks. */
+  List<List<Integer>> fill(List<List<Integer>> present) {
+    for (List<Integer> keepers : present) {
+      slots.add(
+          new ArrayList<>(joined.stream().filter(seat -> keepers.contains(seat.getId())).toList()));
+    }
+    // A round at a time, so that the last slots are not left with what the first did not want.
+    for (int size = 1; size <= Math.min(KEEPERS, joined.size()); size++) {
+      for (List<Seat> slot : slots) {
+        if (slot.size() < size) {
+          slot.add(best(slot));
+        }
+      }
+    }
+    return slots.stream().map(slot -> slot.stream().map(Seat::getId).toList()).toList();
+  }
+
+  private Seat best(List<Seat> slot) {
+    long share = Math.ceilDiv(COUNT * KEEPERS * 5L, joined.size() * 4L);
+    return joined.stream()
+        .filter(seat -> !slot.contains(seat))
+        .min(
+            Comparator.<Seat, Boolean>comparing(seat -> !world.answers(seat.getClusterId()))
+                .thenComparing(seat -> load(seat) >= share)
+                .thenComparingDouble(seat -> slot.isEmpty() ? 0 : remoteness(slot, seat))
+                .thenComparingLong(this::load))
+        .orElseThrow();
+  }
+
+  private long load(Seat seat) {
+    return slots.stream().filter(slot -> slot.contains(seat)).count();
+  }
+
+  /** Squared, so that one region far from every copy counts for more than several a little off. */
+  private double remoteness(List<Seat> slot, Seat candidate) {
+    double sum = 0;
+    for (Seat region : joined) {
+      double nearest = world.roundTripMicros(region.getClusterId(), candidate.getClusterId());
+      for (Seat keeper : slot) {
+        long micros = world.roundTripMicros(region.getClusterId(), keeper.getClusterId());
+        nearest = Math.min(nearest, (double) micros);
+      }
+      sum += nearest * nearest;
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,220 @@
+package io.tenure.core.config.change;
+
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.PastChange;
+import io.tenure.core.wire.Seat;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes version n + 1 from version n, or refuses the change and says why. */
+public final class NextConfiguration {
+  /** The summary of a version that differs from the last only in its comment. */
+  public static final String NO_CHANGE = "no change";
+
+  public static final int MAX_JOINED = 64;
+  static final int HISTORY = 64;
+
+  private final Configuration current;
+  private final Surroundings world;
+  private final Configuration.Builder next;
+
+  private NextConfiguration(Configuration current, Surroundings world) {
+    this.current = current;
+    this.world = world;
+    next = current.toBuilder().setVersion(current.getVersion() + 1).clearChains();
+    current.getChainsList().forEach(chain -> next.addChains(Chains.pruned(chain, world)));
+  }
+
+  /**
+   * The next configuration.
+   *
+   * @param current before the first configuration, one that has only the leases
+   * @param entry the change's author, comment, id and time
+   */
+  public static Configuration of(
+      Configuration current, Change change, Surroundings world, PastChange entry) {
+    var maker = new NextConfiguration(current, world);
+    String summary = maker.apply(change);
+    Configuration made = maker.finish(entry.toBuilder().setSummary(summary));
+    if (!change.strand()) {
+      requireNothingStranded(made, world);
+    }
+    return made;
+  }
+
+  /** The classes with objects that the configuration's removals put out of reach, in words. */
+  public static List<String> newlyStranded(Configuration next, Surroundings world) {
+    var handovers = new Handovers(next, world);
+    return handovers.unfinished().stream()
+        .filter(handover -> handover.chain().getTable() != 0 && !handover.waitsFor().isEmpty())
+        .filter(handover -> handover.members().getFirst().getRemovedVersion() == next.getVersion())
+        .map(
+            handover ->
+                "the %s objects held by %s, until %s returns"
+                    .formatted(
+                        handovers.className(handover.chain()),
+                        handover.members().getFirst().getCluster(),
+                        String.join(" or ", Seats.names(handover.waitsFor()))))
+        .distinct()
+        .toList();
+  }
+
+  private String apply(Change change) {
+    requireDistinct("cluster", change.clusters());
+    boolean first = current.getVersion() == 0;
+    return switch (change) {
+      case Change.Found(var clusters, var classes) when first -> found(clusters, classes);
+      case Change.Found _ ->
+          throw new Refusal(
+              ErrorCode.CONFLICT,
+              "the group is already founded, and at version " + current.getVersion());
+      case Change.Inject(var clusters, var _, var _) when first -> found(clusters, List.of());
+      case Change _ when first ->
+          throw invalid(
+              "this host has no configuration; check its --join, or found a new group with"
+                  + " 'tenure config inject LIST --after 0'");
+      case Change.Inject(var clusters, var _, var heir) -> inject(clusters, heir);
+      case Change.Add(var clusters) -> add(clusters);
+      case Change.Retire(var leaving, var _, var heir) -> retire(leaving, heir);
+      case Change.ApplyClasses(var classes) -> Classes.apply(next, classes);
+      case Change.Abandon(var cluster) -> {
+        Abandonment.apply(next, cluster, world);
+        yield "abandon " + cluster;
+      }
+    };
+  }
+
+  /** The founder is the first by name, so that operators who race meet at the same controller. */
+  private String found(List<String> clusters, List<ClassSpec> classes) {
+    add(clusters);
+    next.setGroup(
+        next.getSeatsList().stream()
+            .min(Comparator.comparing(Seat::getCluster))
+            .orElseThrow()
+            .getClusterId());
+    Classes.apply(next, classes);
+    return "found the group with " + String.join(", ", clusters);
+  }
+
+  private String inject(List<String> clusters, @Nullable String heir) {
+    List<String> joined = Seats.names(Seats.joined(current));
+    List<String> added = clusters.stream().filter(name -> !joined.contains(name)).toList();
+    List<String> removed = joined.stream().filter(name -> !clusters.contains(name)).toList();
+    if (!added.isEmpty() && !removed.isEmpty()) {
+      throw new Refusal(
+          ErrorCode.MIXED_CHANGE,
+          "a change either adds or removes clusters, and this one adds %s and removes %s; make two"
+              .formatted(String.join(", ", added), String.join(", ", removed)));
+    }
+    if (!removed.isEmpty()) {
+      return retire(removed, heir);
+    }
+    if (heir != null) {
+      throw invalid("an heir is named, but no cluster is removed");
+    }
+    return added.isEmpty() ? NO_CHANGE : add(added);
+  }
+
+  private String add(List<String> clusters) {
+    List<String> joined = Seats.names(Seats.joined(current));
+    if (clusters.isEmpty() || joined.size() + clusters.size() > MAX_JOINED) {
+      throw invalid("name at least one cluster, and join at most %d in all", MAX_JOINED);
+    }
+    for (String name : clusters) {
+      if (joined.contains(name)) {
+        throw invalid("%s is already joined; if it was rebuilt, retire the old one first", name);
+      }
+      next.addSeats(
+          Seat.newBuilder()
+              .setId(next.getSeatsCount() + 1)
+              .setCluster(name)
+              .setClusterId(world.identify(name))
+              .setJoinedVersion(next.getVersion()));
+    }
+    return "add " + String.join(", ", clusters);
+  }
+
+  private String retire(List<String> leaving, @Nullable String heirName) {
+    requireDistinct("cluster", leaving);
+    List<Seat> joined = Seats.joined(current);
+    if (leaving.isEmpty() || !Seats.names(joined).containsAll(leaving)) {
+      throw invalid(
+          "cannot retire [%s]: the joined clusters are %s",
+          String.join(", ", leaving), Seats.listed(joined));
+    }
+    List<Seat> staying = joined.stream().filter(s -> !leaving.contains(s.getCluster())).toList();
+    if (staying.isEmpty()) {
+      throw invalid("at least one cluster must stay joined");
+    }
+    var parts = new ArrayList<String>();
+    for (Seat seat : joined) {
+      if (!staying.contains(seat)) {
+        Seat heir = heir(seat, staying, heirName);
+        next.getSeatsBuilder(seat.getId() - 1)
+            .setRemovedVersion(next.getVersion())
+            .setHeir(heir.getId());
+        parts.add("%s (heir %s)".formatted(seat.getCluster(), heir.getCluster()));
+      }
+    }
+    return "retire " + String.join(", ", parts);
+  }
+
+  private Seat heir(Seat leaving, List<Seat> staying, @Nullable String name) {
+    Seat heir =
+        staying.stream()
+            .filter(seat -> name == null || seat.getCluster().equals(name))
+            .min(Chains.nearestTo(leaving, world))
+            .orElseThrow(
+                () -> invalid("the heir must be one that stays: %s", Seats.listed(staying)));
+    if (!world.answers(heir.getClusterId())) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE,
+          "%s does not answer, so it cannot be the heir".formatted(heir.getCluster()));
+    }
+    return heir;
+  }
+
+  private Configuration finish(PastChange.Builder entry) {
+    Configuration seated = next.build();
+    // A clock that was wrong before, or is wrong now, must not make history run backwards.
+    long timestamp = Math.max(entry.getTimestampMs(), current.getTimestampMs() + 1);
+    if (next.getHistoryCount() == HISTORY) {
+      next.removeHistory(0);
+    }
+    return next.clearChains()
+        .addAllChains(new Chains(seated, world).reconciled())
+        .setTimestampMs(timestamp)
+        .setAuthor(entry.getAuthor())
+        .setComment(entry.getComment())
+        .addHistory(entry.setVersion(next.getVersion()).setTimestampMs(timestamp))
+        .build();
+  }
+
+  private static void requireNothingStranded(Configuration next, Surroundings world) {
+    List<String> stranded = newlyStranded(next, world);
+    if (!stranded.isEmpty()) {
+      throw new Refusal(
+          ErrorCode.STRANDED,
+          "this would strand %s. They would be refused, not lost; to go on, say --strand"
+              .formatted(String.join("; ", stranded)));
+    }
+  }
+
+  static void requireDistinct(String kind, List<String> names) {
+    var seen = new HashSet<String>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw invalid("%s %s is named twice", kind, name);
+      }
+    }
+  }
+
+  static Refusal invalid(String format, Object... parts) {
+    return new Refusal(ErrorCode.INVALID, format.formatted(parts));
+  }
+}

@@ -1,0 +1,57 @@
+package io.tenure.core.config.change;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tenure.core.wire.ConfigurationOrBuilder;
+import io.tenure.core.wire.Seat;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Questions about a configuration's seats. */
+public final class Seats {
+  private Seats() {}
+
+  public static List<Seat> joined(ConfigurationOrBuilder configuration) {
+    return joinedIn(configuration, configuration.getVersion());
+  }
+
+  /** The seats that were joined in this version or an earlier one. */
+  public static List<Seat> joinedIn(ConfigurationOrBuilder configuration, long version) {
+    return configuration.getSeatsList().stream()
+        .filter(seat -> seat.getJoinedVersion() <= version)
+        .filter(seat -> seat.getRemovedVersion() == 0 || seat.getRemovedVersion() > version)
+        .toList();
+  }
+
+  /** The cluster's seat, if it is joined. */
+  public static @Nullable Seat of(ConfigurationOrBuilder configuration, long cluster) {
+    for (Seat seat : configuration.getSeatsList()) {
+      if (seat.getClusterId() == cluster && seat.getRemovedVersion() == 0) {
+        return seat;
+      }
+    }
+    return null;
+  }
+
+  public static Seat byId(ConfigurationOrBuilder configuration, int id) {
+    return configuration.getSeats(id - 1);
+  }
+
+  /** The joined seat that holds a seat's records: itself, or the last in its line of heirs. */
+  static Seat holder(ConfigurationOrBuilder configuration, Seat seat) {
+    Seat holder = seat;
+    while (holder.getRemovedVersion() != 0) {
+      holder = byId(configuration, holder.getHeir());
+    }
+    return holder;
+  }
+
+  public static List<String> names(Collection<Seat> seats) {
+    return seats.stream().map(Seat::getCluster).distinct().toList();
+  }
+
+  public static String listed(Collection<Seat> seats) {
+    return names(seats).stream().collect(joining(", "));
+  }
+}

@@ -1,0 +1,20 @@
+package io.tenure.core.config.change;
+
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+
+/** What the injecting host knows beyond the configuration. Clusters are given by id. */
+public interface Surroundings {
+  /** The id of the cluster that now goes by a name, or a refusal that says why there is none. */
+  long identify(String cluster);
+
+  /** Whether the cluster answered just now. */
+  boolean answers(long cluster);
+
+  long roundTripMicros(long one, long other);
+
+  boolean finished(ListChain chain, KeeperList list);
+
+  /** For how long this host has known of the version. */
+  long heldForNanos(long version);
+}

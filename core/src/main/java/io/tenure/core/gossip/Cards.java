@@ -1,0 +1,89 @@
+package io.tenure.core.gossip;
+
+import io.tenure.core.wire.ClusterCard;
+import io.tenure.core.wire.Configuration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The latest card of each cluster that this host has heard of, by the cluster's id. */
+public final class Cards {
+  /** Joined clusters are kept before the others, so a group may have nearly this many. */
+  private static final int MAX_CARDS = 128;
+
+  private static final long GUESSED_ROUND_TRIP_MICROS = 350_000;
+  private static final Comparator<ClusterCard> LATER =
+      Comparator.comparingLong(ClusterCard::getRevision).thenComparingLong(Fingerprints::of);
+
+  private final Map<Long, ClusterCard> cards = new TreeMap<>();
+  private Configuration configuration = Configuration.getDefaultInstance();
+  private @Nullable Long hash;
+
+  public @Nullable ClusterCard get(long id) {
+    return cards.get(id);
+  }
+
+  public Collection<ClusterCard> all() {
+    return cards.values();
+  }
+
+  /** The lesser of what the two ends measured, or a cautious guess if neither has yet. */
+  public long roundTripMicros(long one, long other) {
+    return measured(one, other).orElse(GUESSED_ROUND_TRIP_MICROS);
+  }
+
+  public OptionalLong measured(long one, long other) {
+    return one == other
+        ? OptionalLong.of(1_000)
+        : LongStream.concat(reported(one, other), reported(other, one)).min();
+  }
+
+  /** Returns whether it was news. */
+  boolean add(ClusterCard card) {
+    ClusterCard known = cards.get(card.getId());
+    if (foreign(card) || card.equals(known) || (known != null && LATER.compare(card, known) < 0)) {
+      return false;
+    }
+    cards.put(card.getId(), card);
+    hash = null;
+    if (cards.size() > MAX_CARDS) {
+      cards.values().stream()
+          .min(Comparator.comparing(this::joined).thenComparingLong(ClusterCard::getPublishedMs))
+          .ifPresent(oldest -> cards.remove(oldest.getId()));
+    }
+    return cards.containsKey(card.getId());
+  }
+
+  void follow(Configuration next) {
+    configuration = next;
+    cards.values().removeIf(this::foreign);
+    hash = null;
+  }
+
+  long hash() {
+    if (hash == null) {
+      hash = Fingerprints.of(cards.values());
+    }
+    return hash;
+  }
+
+  private LongStream reported(long by, long to) {
+    return cards.getOrDefault(by, ClusterCard.getDefaultInstance()).getRoundTripsList().stream()
+        .filter(trip -> trip.getTo() == to)
+        .mapToLong(ClusterCard.RoundTrip::getMicros);
+  }
+
+  private boolean joined(ClusterCard card) {
+    return configuration.getSeatsList().stream()
+        .anyMatch(seat -> seat.getClusterId() == card.getId() && seat.getRemovedVersion() == 0);
+  }
+
+  private boolean foreign(ClusterCard card) {
+    long group = configuration.getGroup();
+    return group != 0 && card.getGroup() != 0 && card.getGroup() != group;
+  }
+}

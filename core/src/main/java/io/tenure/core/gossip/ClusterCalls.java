@@ -1,0 +1,139 @@
+package io.tenure.core.gossip;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.Message;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls to a cluster as a whole, this one included. A call goes in by one door, and by the next as
+ * well if that fails or is slow, so the request must be safe to repeat.
+ */
+public final class ClusterCalls {
+  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(1_500);
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(200);
+  private static final int TRIES = 3;
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Cards cards;
+  private final Contacts contacts;
+
+  public ClusterCalls(
+      Ports ports, Messenger messenger, Controller controller, Cards cards, Contacts contacts) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.controller = controller;
+    this.cards = cards;
+    this.contacts = contacts;
+  }
+
+  public <R extends Message> Async<R> call(long cluster, Message request, Class<R> replyType) {
+    return call(cluster, door -> messenger.call(door, request, replyType, TIMEOUT_NANOS));
+  }
+
+  /** Has this cluster's leader answer a kind of request, once it has made sure that it leads. */
+  public <Q extends Message, R extends Message> void serveAtLeader(
+      Class<Q> type, Class<R> replyType, ToLongFunction<Q> to, Function<Q, Async<R>> handler) {
+    messenger.serve(
+        type,
+        Messenger.Scope.GROUP,
+        (from, request) -> {
+          requireAddressedHere(to.applyAsLong(request));
+          if (controller.leading()) {
+            return controller.confirmLeadership().then(confirmed -> handler.apply(request));
+          }
+          Address leader = controller.leader();
+          if (leader == null || from.cluster().equals(ports.self().cluster())) {
+            throw new Refusal(ErrorCode.UNAVAILABLE, "its controller has no leader");
+          }
+          return messenger.call(leader, request, replyType, TIMEOUT_NANOS);
+        });
+  }
+
+  /** Refuses a request that was meant for whichever cluster had this address before. */
+  public void requireAddressedHere(long to) {
+    if (to == 0 || to != controller.clusterId()) {
+      throw new Refusal(
+          ErrorCode.FORBIDDEN, ports.self().address() + " now belongs to another cluster");
+    }
+  }
+
+  <R> Async<R> call(long cluster, Function<Address, Async<R>> attempt) {
+    Address leader = controller.leader();
+    List<Address> doors =
+        cluster == controller.clusterId()
+            ? List.of(leader == null ? ports.self().address() : leader)
+            : contacts.doors(cluster);
+    if (doors.isEmpty()) {
+      return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "none of its hosts is known"));
+    }
+    var call = new Call<>(cluster, doors, attempt);
+    call.tryNext();
+    return call.result;
+  }
+
+  private final class Call<R> {
+    private final Async<R> result = new Async<>();
+    private final long cluster;
+    private final List<Address> doors;
+    private final Function<Address, Async<R>> attempt;
+    private Scheduler.@Nullable Timer hedge;
+    private int tried;
+    private int failed;
+
+    Call(long cluster, List<Address> doors, Function<Address, Async<R>> attempt) {
+      this.cluster = cluster;
+      this.doors = doors;
+      this.attempt = attempt;
+    }
+
+    void tryNext() {
+      cancelHedge();
+      if (result.isDone() || tried == TRIES) {
+        return;
+      }
+      Address door = doors.get(tried++ % doors.size());
+      long roundTrip = MICROSECONDS.toNanos(cards.roundTripMicros(controller.clusterId(), cluster));
+      hedge = ports.scheduler().after(roundTrip + SLOW_NANOS, this::tryNext);
+      attempt.apply(door).whenDone(reply -> answered(door, reply), why -> refused(door, why));
+    }
+
+    private void answered(Address door, R reply) {
+      cancelHedge();
+      contacts.contacted(cluster, door, true);
+      result.complete(reply);
+    }
+
+    private void refused(Address door, Refusal why) {
+      if (why.code() == ErrorCode.UNKNOWN || why.code() == ErrorCode.FORBIDDEN) {
+        contacts.contacted(cluster, door, false);
+      }
+      if (++failed == TRIES) {
+        result.refuse(why);
+      } else if (tried < doors.size()) {
+        tryNext();
+      }
+    }
+
+    private void cancelHedge() {
+      if (hedge != null) {
+        hedge.cancel();
+        hedge = null;
+      }
+    }
+  }
+}

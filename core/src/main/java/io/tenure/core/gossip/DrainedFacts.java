@@ -1,0 +1,109 @@
+package io.tenure.core.gossip;
+
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Drained;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Which members have drained which lists, for as long as the configuration has those lists. */
+public final class DrainedFacts {
+  private record Chain(int table, int subject) {}
+
+  private final Map<Chain, List<Drained>> facts = new LinkedHashMap<>();
+  private Configuration configuration = Configuration.getDefaultInstance();
+  private @Nullable Long hash;
+
+  /** Whether a superseded list is known to be finished. One that was pruned is. */
+  public boolean finished(ListChain chain, KeeperList list) {
+    var key = new Chain(chain.getTable(), chain.getSubject());
+    int index = list.getIndex();
+    if (any(key, fact -> fact.getCoversEarlier() && fact.getIndex() > index)) {
+      return true;
+    }
+    if (list.getAbandoned()) {
+      return false;
+    }
+    List<Integer> members = list.getMembersList();
+    List<Integer> drained =
+        members.stream()
+            .filter(seat -> any(key, fact -> fact.getIndex() == index && fact.getMember() == seat))
+            .toList();
+    boolean enough =
+        chain.getTable() == 0
+            ? drained.size() > members.size() / 2
+            : drained.contains(members.getFirst())
+                || (members.size() > 1 && drained.size() == members.size() - 1);
+    return enough || pruned(key, index);
+  }
+
+  /** Returns whether it was news. */
+  public boolean add(Drained fact) {
+    var key = new Chain(fact.getTable(), fact.getSubject());
+    if (facts.getOrDefault(key, List.of()).contains(fact) || spent(key, fact)) {
+      return false;
+    }
+    facts.computeIfAbsent(key, unseen -> new ArrayList<>()).add(fact);
+    hash = null;
+    return true;
+  }
+
+  /** Moves on to a later configuration, and forgets the facts that it makes needless. */
+  public void follow(Configuration next) {
+    configuration = next;
+    facts.forEach((key, known) -> known.removeIf(fact -> spent(key, fact)));
+    facts.values().removeIf(List::isEmpty);
+    hash = null;
+  }
+
+  List<Drained> all() {
+    return facts.values().stream().flatMap(List::stream).toList();
+  }
+
+  long hash() {
+    if (hash == null) {
+      hash = Fingerprints.of(all());
+    }
+    return hash;
+  }
+
+  private boolean any(Chain key, Predicate<Drained> test) {
+    for (Drained fact : facts.getOrDefault(key, List.of())) {
+      if (fact.getVersion() <= configuration.getVersion() && test.test(fact)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A fact that covers earlier lists outlives its own, or they would become unfinished again. */
+  private boolean spent(Chain key, Drained fact) {
+    return fact.getVersion() <= configuration.getVersion()
+        && lists(key).stream()
+            .noneMatch(
+                list ->
+                    list.getIndex() == fact.getIndex()
+                        || (fact.getCoversEarlier() && list.getIndex() < fact.getIndex()));
+  }
+
+  private boolean pruned(Chain key, int index) {
+    List<KeeperList> lists = lists(key);
+    return !lists.isEmpty()
+        && index < lists.getLast().getIndex()
+        && lists.stream().noneMatch(list -> list.getIndex() == index);
+  }
+
+  private List<KeeperList> lists(Chain key) {
+    for (ListChain chain : configuration.getChainsList()) {
+      if (chain.getTable() == key.table() && chain.getSubject() == key.subject()) {
+        return chain.getListsList();
+      }
+    }
+    return List.of();
+  }
+}

@@ -1,0 +1,132 @@
+package io.tenure.core.gossip;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tenure.core.port.Disk;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.GossipDigest;
+import io.tenure.core.wire.GossipNews;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * All that gossip has brought this host. Each part only grows, so news may come late, twice or in
+ * any order. Nothing but the configuration waits for the disk: the rest stays true if it is lost.
+ */
+public final class Knowledge {
+  private static final String FILE = "gossip";
+  private static final long SAVE_DELAY_NANOS = MILLISECONDS.toNanos(300);
+
+  private final Disk disk;
+  private final HeldConfiguration held;
+  private final DrainedFacts facts = new DrainedFacts();
+  private final Cards cards = new Cards();
+  private final Coalesced save;
+  private final List<Consumer<GossipNews>> listeners = new ArrayList<>();
+  private long settled;
+
+  public Knowledge(Ports ports, Messenger messenger) {
+    disk = ports.disk();
+    held = new HeldConfiguration(ports, messenger);
+    save = new Coalesced(ports.scheduler(), SAVE_DELAY_NANOS, this::save);
+    held.onChange(this::follow);
+    follow();
+    merge(GossipFiles.load(disk, FILE));
+  }
+
+  public HeldConfiguration held() {
+    return held;
+  }
+
+  public DrainedFacts facts() {
+    return facts;
+  }
+
+  public Cards cards() {
+    return cards;
+  }
+
+  /** The latest version known to be settled. */
+  public long settled() {
+    return settled;
+  }
+
+  /** Told of whatever is new, apart from a configuration. */
+  public void onNews(Consumer<GossipNews> listener) {
+    listeners.add(listener);
+  }
+
+  /** The start of any news from this host. */
+  public GossipNews.Builder news() {
+    return GossipNews.newBuilder().setGroup(held.get().getGroup());
+  }
+
+  /** Takes in all but the configuration, and tells the listeners of what was new. */
+  void absorb(GossipNews news) {
+    GossipNews fresh = merge(news);
+    if (!isEmpty(fresh)) {
+      save.request();
+      listeners.forEach(listener -> listener.accept(fresh));
+    }
+  }
+
+  GossipDigest.Builder digest() {
+    return GossipDigest.newBuilder()
+        .setGroup(held.get().getGroup())
+        .setVersion(held.version())
+        .setSettled(settled)
+        .setFactsHash(facts.hash())
+        .setCardsHash(cards.hash());
+  }
+
+  /** What a host with that digest may lack. */
+  GossipNews.Builder newsFor(GossipDigest theirs) {
+    GossipNews.Builder news = news();
+    if (held.version() > theirs.getVersion()) {
+      news.setConfiguration(held.get());
+    }
+    if (settled > theirs.getSettled()) {
+      news.setSettled(settled);
+    }
+    if (facts.hash() != theirs.getFactsHash()) {
+      news.addAllFacts(facts.all());
+    }
+    if (cards.hash() != theirs.getCardsHash()) {
+      news.addAllCards(cards.all());
+    }
+    return news;
+  }
+
+  static boolean isEmpty(GossipNews news) {
+    return !news.hasConfiguration()
+        && news.getSettled() == 0
+        && news.getFactsCount() == 0
+        && news.getCardsCount() == 0;
+  }
+
+  private GossipNews merge(GossipNews news) {
+    var fresh = GossipNews.newBuilder();
+    news.getCardsList().stream().filter(cards::add).forEach(fresh::addCards);
+    // A host with no configuration cannot yet tell its own group's facts from another's.
+    if (news.getGroup() == held.get().getGroup()) {
+      news.getFactsList().stream().filter(facts::add).forEach(fresh::addFacts);
+      if (news.getSettled() > settled) {
+        settled = news.getSettled();
+        fresh.setSettled(settled);
+      }
+    }
+    return fresh.build();
+  }
+
+  private void follow() {
+    facts.follow(held.get());
+    cards.follow(held.get());
+  }
+
+  private void save() {
+    var contents = news().setSettled(settled).addAllFacts(facts.all()).addAllCards(cards.all());
+    GossipFiles.save(disk, FILE, contents, () -> {});
+  }
+}
