@@ -116,7 +116,8 @@ public final class Operator {
     requireLiveMajority("that would be joined", Seats.joined(next), survey);
     requireSameTerms(next, survey);
     var outcome =
-        new ChangeOutcome(next, NextConfiguration.newlyStranded(next, survey), appended(base, next));
+        new ChangeOutcome(
+            next, NextConfiguration.newlyStranded(next, survey), appended(base, next));
     Configuration grouped = base.toBuilder().setGroup(next.getGroup()).build();
     return settled(base, survey)
         .then(settled -> request.dryRun() ? Async.DONE : decide(grouped, next))
@@ -184,7 +185,8 @@ public final class Operator {
               if (ready.getAsBoolean()) {
                 return waited;
               }
-              long left = Settings.outwaitNanos(Terms.standing(base)) - survey.heldForNanos(version);
+              long left =
+                  Settings.outwaitNanos(Terms.standing(base)) - survey.heldForNanos(version);
               throw new Refusal(
                   ErrorCode.CHANGE_PENDING,
                   ("configuration %d has not yet reached every active host; waiting for %s. That"

@@ -47,7 +47,8 @@ final class Proposer {
         .map(
             answer -> {
               if (answer.getOutcome() != VoteAnswer.Outcome.AGREED) {
-                throw new Refusal(ErrorCode.UNAVAILABLE, seat.getCluster() + " is in another group");
+                throw new Refusal(
+                    ErrorCode.UNAVAILABLE, seat.getCluster() + " is in another group");
               }
               return answer;
             });
@@ -88,7 +89,9 @@ final class Proposer {
         parts.count("configuration_ballot_outbid");
         var next = new Async<Configuration>();
         long backoff = parts.ports().random().nextLong(BACKOFF_NANOS * rounds);
-        parts.scheduler().after(backoff, () -> run(round.outbidBy() + 1, rounds + 1).forwardTo(next));
+        parts
+            .scheduler()
+            .after(backoff, () -> run(round.outbidBy() + 1, rounds + 1).forwardTo(next));
         return next;
       }
       if (mayBeChosen) {

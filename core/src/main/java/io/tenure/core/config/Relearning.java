@@ -2,12 +2,12 @@ package io.tenure.core.config;
 
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ConfigBallot;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import org.slf4j.Logger;

@@ -45,7 +45,8 @@ final class Round {
     electors.forEach(seat -> answers.put(seat.getId(), prepare(seat)));
     List<Seat> staying = fresh ? Seats.joined(value) : List.of();
     for (Seat seat : staying) {
-      answers.computeIfAbsent(seat.getId(), id -> ask(seat, VoteCommand.newBuilder().setLearn(base)));
+      answers.computeIfAbsent(
+          seat.getId(), id -> ask(seat, VoteCommand.newBuilder().setLearn(base)));
     }
     Function<Seat, Async<VoteAnswer>> answer = seat -> answers.get(seat.getId());
     majority(electors, answer)

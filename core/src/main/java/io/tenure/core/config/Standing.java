@@ -103,7 +103,9 @@ final class Standing {
               if (version == request.getVersion() && state.hasVote()) {
                 return reply.setAccepted(state.getVote().getValue()).build();
               }
-              return reply.setGranted(version == request.getVersion() && !acceptor.abstains()).build();
+              return reply
+                  .setGranted(version == request.getVersion() && !acceptor.abstains())
+                  .build();
             });
   }
 }

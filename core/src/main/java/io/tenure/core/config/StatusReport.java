@@ -65,7 +65,8 @@ final class StatusReport {
   /** Calling the name safe to switch off would point the operator at the rebuilt cluster. */
   private boolean replaced(Seat seat) {
     return configuration.getSeatsList().stream()
-        .anyMatch(other -> other.getId() > seat.getId() && other.getCluster().equals(seat.getCluster()));
+        .anyMatch(
+            other -> other.getId() > seat.getId() && other.getCluster().equals(seat.getCluster()));
   }
 
   private static String state(Seat seat) {
@@ -88,7 +89,9 @@ final class StatusReport {
     if (answers && Seats.of(configuration, id) != null && !reply.getHasStanding()) {
       notes.add("has no standing, so it grants nothing");
     }
-    if (answers && configuration.hasLeases() && !reply.getLeases().equals(configuration.getLeases())) {
+    if (answers
+        && configuration.hasLeases()
+        && !reply.getLeases().equals(configuration.getLeases())) {
       notes.add(Terms.mismatch("its leader", reply.getLeases(), configuration.getLeases()));
     }
     OptionalLong micros = survey.knowledge().cards().measured(asker, id);

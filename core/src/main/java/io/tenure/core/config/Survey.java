@@ -44,7 +44,8 @@ record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies) implements Su
     if (live.size() > 1) {
       throw new Refusal(
           ErrorCode.CONFLICT,
-          "%d clusters answer to the name %s; switch off all but one".formatted(live.size(), cluster));
+          "%d clusters answer to the name %s; switch off all but one"
+              .formatted(live.size(), cluster));
     }
     return live.getFirst();
   }

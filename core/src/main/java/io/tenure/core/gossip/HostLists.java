@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** This cluster's hosts as the other clusters' leaders get them, and how a leader deals them out. */
+/**
+ * This cluster's hosts as the other clusters' leaders get them, and how a leader deals them out.
+ */
 final class HostLists {
   private static final int CONTACTS = 3;
 

@@ -19,8 +19,7 @@ public sealed interface Change {
   record Found(List<String> clusters, List<ClassSpec> classes) implements Change {}
 
   /** Gives the whole new list, which may add clusters or remove them, but not both. */
-  record Inject(List<String> clusters, boolean strand, @Nullable String heir)
-      implements Change {}
+  record Inject(List<String> clusters, boolean strand, @Nullable String heir) implements Change {}
 
   record Add(List<String> clusters) implements Change {}
 

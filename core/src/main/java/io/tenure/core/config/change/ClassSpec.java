@@ -4,6 +4,7 @@ import io.tenure.placement.Policy;
 import io.tenure.placement.Rule;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
@@ -43,8 +44,9 @@ public record ClassSpec(
     if (!survivesCluster && !standbys.isEmpty()) {
       throw new IllegalArgumentException("only a class with 'survive: cluster' has standbys");
     }
-    for (String holder : standbys.keySet().stream().sorted().toList()) {
-      List<String> named = standbys.get(holder);
+    for (Map.Entry<String, List<String>> choice : new TreeMap<>(standbys).entrySet()) {
+      String holder = choice.getKey();
+      List<String> named = choice.getValue();
       if (named.contains(holder)
           || named.size() > Chains.STANDBYS
           || named.stream().distinct().count() < named.size()) {

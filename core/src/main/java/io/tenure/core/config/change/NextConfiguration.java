@@ -214,6 +214,7 @@ public final class NextConfiguration {
     }
   }
 
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not worth a dependency.
   static Refusal invalid(String format, Object... parts) {
     return new Refusal(ErrorCode.INVALID, format.formatted(parts));
   }
