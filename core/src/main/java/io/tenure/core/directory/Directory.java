@@ -1,0 +1,48 @@
+package io.tenure.core.directory;
+
+import io.tenure.core.port.Ports;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Courier;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.DirectoryEntry;
+
+/** The directory as its users see it, from any host. */
+public final class Directory {
+  private final Ports ports;
+  private final Atlas atlas;
+  private final Courier courier;
+
+  public Directory(Ports ports, Atlas atlas, Courier courier) {
+    this.ports = ports;
+    this.atlas = atlas;
+    this.courier = courier;
+  }
+
+  /** An object's name in the directory, which serves all classes. */
+  public static String name(int table, String id) {
+    return table + "/" + id;
+  }
+
+  /**
+   * The decided entry, or one with no first home if the name was never created.
+   *
+   * @param proposal the seat to make the first home of a new name, or 0 to create nothing
+   */
+  public Async<DirectoryEntry> resolve(String name, int proposal) {
+    return Async.attempt(() -> new Proposer(ports, slot(name), proposal).resolve());
+  }
+
+  /** What the nearest copy has, which may be old or nothing. */
+  public Async<DirectoryEntry> hint(String name) {
+    return Async.attempt(() -> slot(name).askNearest());
+  }
+
+  /** Tells the copies where the object lives now. They may miss it; a hint only saves hops. */
+  public void raiseHint(String name, int seat, long generation) {
+    slot(name).tell(DirectoryEntry.newBuilder().setHintSeat(seat).setHintGeneration(generation));
+  }
+
+  private Slot slot(String name) {
+    return new Slot(atlas, courier, name);
+  }
+}

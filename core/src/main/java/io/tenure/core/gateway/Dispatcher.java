@@ -1,0 +1,128 @@
+package io.tenure.core.gateway;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Desk;
+import io.tenure.core.record.Desks;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.session.Sessions;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ForwardedCall;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Lease;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Tenancy;
+import java.util.concurrent.TimeUnit;
+
+/** Sorts clients' calls: to the sessions, to a shard here, or on to the host that serves it. */
+final class Dispatcher implements Gateway {
+  private static final int MAX_OPEN_CALLS = 100_000;
+
+  /** Enough for a call that crosses several clusters, on top of any wait that it asked for. */
+  private static final int FORWARD_MS = 10_000;
+
+  private final Messenger messenger;
+  private final Atlas atlas;
+  private final Desks desks;
+  private final Sessions sessions;
+  private final RouteTable routes;
+  private final ObjectCalls objectCalls;
+  private int openCalls;
+
+  /** A client behind another host hears that an object is wanted when it renews its session. */
+  private record Forwarded(String principal) implements Caller {
+    @Override
+    public boolean tellWanted(Tenancy tenancy) {
+      return false;
+    }
+  }
+
+  Dispatcher(
+      Messenger messenger,
+      Atlas atlas,
+      Desks desks,
+      Sessions sessions,
+      RouteTable routes,
+      ObjectCalls objectCalls) {
+    this.messenger = messenger;
+    this.atlas = atlas;
+    this.desks = desks;
+    this.sessions = sessions;
+    this.routes = routes;
+    this.objectCalls = objectCalls;
+    messenger.serve(
+        ForwardedCall.class,
+        Messenger.Scope.CLUSTER,
+        (from, call) -> handle(new Forwarded(call.getPrincipal()), call.getRequest()));
+  }
+
+  @Override
+  public Async<Response> handle(Caller caller, Request request) {
+    var response = new Async<Response>();
+    openCalls++;
+    Async.attempt(() -> dispatch(caller, request))
+        .whenDone(
+            answer -> respond(response, request, answer),
+            refusal ->
+                respond(response, request, Response.newBuilder().setFailure(refusal.failure())));
+    return response;
+  }
+
+  private void respond(Async<Response> response, Request request, Response.Builder answer) {
+    openCalls--;
+    response.complete(answer.setId(request.getId()).build());
+  }
+
+  private Async<Response.Builder> dispatch(Caller caller, Request request) {
+    String principal = caller.principal();
+    return switch (request.getCallCase()) {
+      case OPEN_SESSION ->
+          sessions.open(request.getOpenSession().getLabel(), principal).map(Dispatcher::leased);
+      case RENEW ->
+          sessions.renew(request.getRenew().getSession(), principal).map(Dispatcher::leased);
+      case CLOSE_SESSION ->
+          sessions.close(request.getCloseSession().getSession(), principal).map(ObjectCalls::done);
+      case ROUTES -> Async.of(Response.newBuilder().setRoutes(routes.current()));
+      case PING -> Async.of(ObjectCalls.done(Done.DONE));
+      case ACTIVATE, MINT, WRITE, READ, RELEASE, DELETE, CALL_NOT_SET -> route(caller, request);
+    };
+  }
+
+  private Async<Response.Builder> route(Caller caller, Request request) {
+    Target target = Target.of(request);
+    if (request.hasActivate() || request.hasMint()) {
+      atlas.ownSeat();
+    }
+    if (openCalls > MAX_OPEN_CALLS) {
+      throw new Refusal(ErrorCode.OVERLOADED, "this host has too many calls open", 200);
+    }
+    ObjectClass objectClass = atlas.objectClass(target.className());
+    ShardId shard = desks.shardOf(objectClass.getTable(), target.id());
+    Desk desk = desks.at(shard);
+    if (desk == null) {
+      return forward(desks.elsewhere(shard, caller instanceof Forwarded), caller, request);
+    }
+    return Refusals.harmless(sessions.catchUp(target.session()))
+        .then(caughtUp -> objectCalls.perform(caller, request, target, objectClass, desk));
+  }
+
+  private Async<Response.Builder> forward(Address primary, Caller caller, Request request) {
+    var call = ForwardedCall.newBuilder().setRequest(request).setPrincipal(caller.principal());
+    long timeoutMs = FORWARD_MS + Target.waitMs(request.getActivate());
+    return messenger
+        .call(primary, call.build(), Response.class, TimeUnit.MILLISECONDS.toNanos(timeoutMs))
+        .map(Response::toBuilder)
+        .recover(refusal -> Async.of(Response.newBuilder().setFailure(refusal.failure())))
+        .map(response -> response.setMisrouted(true));
+  }
+
+  private static Response.Builder leased(Lease lease) {
+    return Response.newBuilder().setLease(lease);
+  }
+}

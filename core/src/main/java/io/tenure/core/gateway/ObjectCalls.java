@@ -1,0 +1,75 @@
+package io.tenure.core.gateway;
+
+import io.tenure.core.move.Activations;
+import io.tenure.core.ownership.Grants;
+import io.tenure.core.ownership.OwnerCalls;
+import io.tenure.core.ownership.Owners;
+import io.tenure.core.record.Desk;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.session.Sessions;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+
+/** A call about an object, at the host that serves it: checks the session and starts the work. */
+record ObjectCalls(
+    Sessions sessions,
+    Owners owners,
+    Grants grants,
+    Activations activations,
+    OwnerCalls ownerCalls) {
+
+  Async<Response.Builder> perform(
+      Caller caller, Request request, Target target, ObjectClass objectClass, Desk desk) {
+    Sessions.Session session = sessions.live(target.session());
+    if (session == null) {
+      throw OwnerCalls.sessionExpired();
+    }
+    if (!session.principal().equals(caller.principal())) {
+      throw new Refusal(ErrorCode.FORBIDDEN, "the session was opened by someone else");
+    }
+    return switch (request.getCallCase()) {
+      case ACTIVATE -> granted(activate(desk, request.getActivate()), caller, target, objectClass);
+      case MINT -> granted(mint(desk, request, target), caller, target, objectClass);
+      case WRITE ->
+          ownerCalls.write(desk, request.getWrite()).map(w -> Response.newBuilder().setWritten(w));
+      case READ ->
+          ownerCalls.read(desk, request.getRead()).map(c -> Response.newBuilder().setContents(c));
+      case RELEASE -> ownerCalls.release(desk, request.getRelease()).map(ObjectCalls::done);
+      case DELETE -> ownerCalls.delete(desk, request.getDelete()).map(ObjectCalls::done);
+      default -> throw new IllegalStateException("not about an object: " + request.getCallCase());
+    };
+  }
+
+  static Response.Builder done(Done unused) {
+    return Response.newBuilder().setDone(Empty.getDefaultInstance());
+  }
+
+  private Async<Grant.Builder> activate(Desk desk, Activate call) {
+    int waitMs = Target.waitMs(call);
+    return activations.activate(
+        desk, waitMs == call.getWaitMs() ? call : call.toBuilder().setWaitMs(waitMs).build());
+  }
+
+  private Async<Grant.Builder> mint(Desk desk, Request request, Target target) {
+    var claim =
+        Activate.newBuilder()
+            .setId(target.id())
+            .setSession(target.session())
+            .setRequest(request.getMint().getRequest());
+    return grants.mint(desk, claim.build()).map(grant -> grant.setId(target.id()));
+  }
+
+  private Async<Response.Builder> granted(
+      Async<Grant.Builder> grant, Caller caller, Target target, ObjectClass objectClass) {
+    owners.reachable(target.session(), caller::tellWanted);
+    return grant.map(
+        g -> Response.newBuilder().setGrant(g.setNeedsStanding(objectClass.getSurvivesCluster())));
+  }
+}

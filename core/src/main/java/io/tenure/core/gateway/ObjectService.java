@@ -1,0 +1,109 @@
+package io.tenure.core.gateway;
+
+import io.tenure.core.Settings;
+import io.tenure.core.config.Group;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.directory.Acceptor;
+import io.tenure.core.directory.Directory;
+import io.tenure.core.handover.Chores;
+import io.tenure.core.handover.DrainTally;
+import io.tenure.core.handover.Drainer;
+import io.tenure.core.handover.Heir;
+import io.tenure.core.handover.Housekeeper;
+import io.tenure.core.handover.LooseEnds;
+import io.tenure.core.handover.Predecessor;
+import io.tenure.core.move.Activations;
+import io.tenure.core.move.Arrivals;
+import io.tenure.core.move.Departures;
+import io.tenure.core.move.Salvage;
+import io.tenure.core.move.Survey;
+import io.tenure.core.ownership.Grants;
+import io.tenure.core.ownership.OwnerCalls;
+import io.tenure.core.ownership.Owners;
+import io.tenure.core.ownership.Waiters;
+import io.tenure.core.port.Ports;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Courier;
+import io.tenure.core.record.Desks;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.Standby;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.session.Sessions;
+import io.tenure.core.shard.Shards;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import java.util.List;
+
+/** Everything above the shards, wired together from the bottom up. */
+public final class ObjectService implements Gateway {
+  private final Dispatcher dispatcher;
+  private final DrainTally tally;
+  private final Drainer drainer;
+  private final Housekeeper housekeeper;
+
+  public ObjectService(
+      Ports ports,
+      Settings settings,
+      Messenger messenger,
+      Controller controller,
+      Roster roster,
+      Group group,
+      Sessions sessions,
+      Shards shards) {
+    var atlas = new Atlas(group, controller, ports.self().cluster());
+    var desks = new Desks(ports, controller, group, shards);
+    var courier = new Courier(messenger, atlas, desks);
+    var records =
+        new SeatRecords(atlas, courier, new Heir(ports.probe(), settings, atlas, courier));
+    new Standby(atlas).serve(courier);
+
+    var owners = new Owners(ports, atlas, sessions);
+    var waiters = new Waiters(ports.scheduler());
+    var grants = new Grants(atlas, sessions, records, owners);
+    var ownerCalls = new OwnerCalls(atlas, sessions, records, waiters);
+
+    var directory = new Directory(ports, atlas, courier);
+    new Acceptor(atlas).serve(courier);
+
+    var arrivals = new Arrivals(ports.probe(), courier, records, directory);
+    var survey = new Survey(atlas, courier, records, owners);
+    var salvage = new Salvage(ports.probe(), atlas, records, directory, survey);
+    new Departures(atlas, records, owners, waiters, arrivals, salvage).serve(courier);
+    var activations =
+        new Activations(
+            ports, atlas, courier, records, waiters, grants, directory, arrivals, survey);
+
+    new Predecessor(atlas, records, owners).serve(courier);
+    var looseEnds = new LooseEnds(ports, atlas, courier, sessions, records, arrivals);
+    var chores = new Chores(atlas, courier, sessions, records, directory, looseEnds);
+    tally = new DrainTally(messenger, controller, atlas);
+    drainer = new Drainer(ports, settings, atlas, shards, desks, chores, tally);
+    housekeeper = new Housekeeper(ports.scheduler(), atlas, shards, desks, chores);
+
+    dispatcher =
+        new Dispatcher(
+            messenger,
+            atlas,
+            desks,
+            sessions,
+            new RouteTable(controller, roster, group, shards),
+            new ObjectCalls(sessions, owners, grants, activations, ownerCalls));
+  }
+
+  public void start() {
+    drainer.start();
+    housekeeper.start();
+  }
+
+  @Override
+  public Async<Response> handle(Caller caller, Request request) {
+    return dispatcher.handle(caller, request);
+  }
+
+  /** This cluster's part in the handovers under way. Known to the controller's leader only. */
+  public List<DrainTally.Progress> handoverProgress() {
+    return tally.progress();
+  }
+}

@@ -1,0 +1,58 @@
+package io.tenure.core.gateway;
+
+import io.tenure.core.config.Group;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Address;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Shards;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.protocol.wire.Routes;
+import java.util.HashMap;
+
+/** Tells clients where each shard's primary is, so that they can skip the forwarding hop. */
+final class RouteTable {
+  private final Controller controller;
+  private final Roster roster;
+  private final Group group;
+  private final Shards shards;
+  private Routes routes = Routes.getDefaultInstance();
+  private long position = -1;
+  private long version;
+
+  RouteTable(Controller controller, Roster roster, Group group, Shards shards) {
+    this.controller = controller;
+    this.roster = roster;
+    this.group = group;
+    this.shards = shards;
+  }
+
+  /** Built once for each change, since every client asks after one. */
+  Routes current() {
+    if (position != controller.position() || version != group.configuration().getVersion()) {
+      position = controller.position();
+      version = group.configuration().getVersion();
+      routes = build();
+    }
+    return routes;
+  }
+
+  private Routes build() {
+    var table = Routes.newBuilder();
+    var numbers = new HashMap<Address, Integer>();
+    for (Roster.Host host : roster.hosts()) {
+      if (host.up()) {
+        numbers.put(host.peer().address(), table.getHostsCount());
+        table.addHosts(host.peer().address().text());
+      }
+    }
+    for (ObjectClass objectClass : group.configuration().getClassesList()) {
+      var primaries = table.addClassesBuilder().setClassName(objectClass.getName());
+      for (int index = 0; index < controller.shardCount(); index++) {
+        Address primary = shards.primaryAddress(new ShardId(objectClass.getTable(), index));
+        primaries.addPrimaries(primary == null ? -1 : numbers.getOrDefault(primary, -1));
+      }
+    }
+    return table.build();
+  }
+}

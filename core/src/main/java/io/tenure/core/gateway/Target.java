@@ -1,0 +1,68 @@
+package io.tenure.core.gateway;
+
+import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.IfOwned;
+import io.tenure.protocol.wire.Mint;
+import io.tenure.protocol.wire.Request;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The object and session that a call is about, once the call has been found to be within limits.
+ */
+record Target(String className, String id, long session) {
+  Target {
+    if (id.isEmpty()) {
+      throw new Refusal(ErrorCode.INVALID, "an object's id may not be empty");
+    }
+    if (id.length() * 3 > Limits.ID_BYTES
+        && id.getBytes(StandardCharsets.UTF_8).length > Limits.ID_BYTES) {
+      throw new Refusal(
+          ErrorCode.TOO_LARGE, "an object's id is at most " + Limits.ID_BYTES + " bytes of UTF-8");
+    }
+  }
+
+  static Target of(Request request) {
+    return switch (request.getCallCase()) {
+      case ACTIVATE -> {
+        Activate call = request.getActivate();
+        if (call.getIfOwned() == IfOwned.UNRECOGNIZED) {
+          throw new Refusal(ErrorCode.INVALID, "ifOwned is one of fail, wait and take");
+        }
+        yield new Target(call.getClassName(), call.getId(), call.getSession());
+      }
+      case MINT -> {
+        Mint call = request.getMint();
+        String id = Ids.mint(call.getSession(), call.getRequest());
+        yield new Target(call.getClassName(), id, call.getSession());
+      }
+      case WRITE -> {
+        if (request.getWrite().getState().size() > Limits.STATE_BYTES) {
+          throw new Refusal(
+              ErrorCode.TOO_LARGE, "a state is at most " + Limits.STATE_BYTES + " bytes");
+        }
+        yield of(request.getWrite().getHold());
+      }
+      case READ -> of(request.getRead());
+      case RELEASE -> of(request.getRelease());
+      case DELETE -> of(request.getDelete());
+      default -> throw new Refusal(ErrorCode.INVALID, "the request names no call that is known");
+    };
+  }
+
+  /** How long the call may wait for an owner. */
+  static int waitMs(Activate call) {
+    if (call.getIfOwned() == IfOwned.FAIL) {
+      return 0;
+    }
+    return call.getWaitMs() <= 0 ? Limits.WAIT_MS : Math.min(call.getWaitMs(), Limits.WAIT_MS);
+  }
+
+  private static Target of(Hold hold) {
+    return new Target(hold.getClassName(), hold.getId(), hold.getSession());
+  }
+}

@@ -1,0 +1,106 @@
+package io.tenure.core.handover;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Address;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.Drained;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.ShardsDrained;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Counts drained shards on the controller's leader, and announces a list once all are. Hosts repeat
+ * their reports, so a new leader needs nothing from the last.
+ */
+public final class DrainTally {
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Atlas atlas;
+  private final Map<Membership, Count> counts = new LinkedHashMap<>();
+
+  /**
+   * How far this cluster is with one superseded list.
+   *
+   * @param keeps what the list keeps, for people
+   */
+  public record Progress(String keeps, int shardsDone, int shards) {}
+
+  private record Membership(int table, int subject, int index, int member) {}
+
+  private static final class Count {
+    final BitSet shards = new BitSet();
+    boolean coversEarlier;
+    boolean announced;
+  }
+
+  public DrainTally(Messenger messenger, Controller controller, Atlas atlas) {
+    this.messenger = messenger;
+    this.controller = controller;
+    this.atlas = atlas;
+    messenger.on(ShardsDrained.class, Messenger.Scope.CLUSTER, (from, report) -> count(report));
+    atlas.group().onChange(() -> counts.keySet().removeIf(list -> !isUnfinished(list)));
+    controller.onLeadership(counts::clear);
+  }
+
+  /** Known to the controller's leader only. */
+  public List<Progress> progress() {
+    return counts.entrySet().stream()
+        .map(
+            entry ->
+                new Progress(
+                    describe(entry.getKey()),
+                    entry.getValue().shards.cardinality(),
+                    controller.shardCount()))
+        .toList();
+  }
+
+  void report(ShardsDrained report) {
+    Address leader = controller.leader();
+    if (leader != null) {
+      messenger.send(leader, report);
+    }
+  }
+
+  private void count(ShardsDrained report) {
+    Drained fact = report.getFact();
+    var list =
+        new Membership(fact.getTable(), fact.getSubject(), fact.getIndex(), fact.getMember());
+    if (fact.getVersion() > atlas.version() || !isUnfinished(list)) {
+      return;
+    }
+    Count count = counts.computeIfAbsent(list, unused -> new Count());
+    report.getShardsList().forEach(count.shards::set);
+    count.coversEarlier |= fact.getCoversEarlier();
+    if (!count.announced && count.shards.cardinality() == controller.shardCount()) {
+      count.announced = true;
+      atlas
+          .group()
+          .announce(
+              fact.toBuilder()
+                  .setCoversEarlier(count.coversEarlier)
+                  .setVersion(atlas.version())
+                  .build());
+    }
+  }
+
+  private boolean isUnfinished(Membership membership) {
+    ListChain chain = atlas.findChain(membership.table(), membership.subject());
+    return chain != null
+        && atlas.unfinished(chain).stream()
+            .map(KeeperList::getIndex)
+            .anyMatch(index -> index == membership.index());
+  }
+
+  private String describe(Membership list) {
+    return list.table() == 0
+        ? "directory slot " + list.subject()
+        : atlas.objectClass(list.table()).getName()
+            + " of "
+            + atlas.seat(list.subject()).getCluster();
+  }
+}

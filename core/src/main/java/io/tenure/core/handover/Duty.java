@@ -1,0 +1,69 @@
+package io.tenure.core.handover;
+
+import io.tenure.core.Settings;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.Seat;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A superseded list whose records this cluster must pass on.
+ *
+ * @param member the seat as which this cluster is on the list
+ */
+record Duty(Role role, int table, int subject, int index, int holderSince, int member) {
+  enum Role {
+    /** The holder stays, and commits its records again with the new standbys. */
+    RECOMMIT,
+    /** The holder was retired, and has its heir adopt each record. */
+    BEQUEATH,
+    /** A standby does the same for a retired holder that has not done it. */
+    STAND_IN,
+    /** A directory member has each entry decided again in the current list. */
+    REDECIDE
+  }
+
+  static List<Duty> all(Atlas atlas, Settings settings) {
+    var duties = new ArrayList<Duty>();
+    for (ListChain chain : atlas.group().configuration().getChainsList()) {
+      for (KeeperList list : atlas.unfinished(chain)) {
+        for (int member : list.getMembersList()) {
+          if (list.getAbandoned() || !atlas.isOurs(member)) {
+            continue;
+          }
+          Role role = role(chain, list, member);
+          if (role != Role.STAND_IN || isOutwaited(atlas, settings, list)) {
+            duties.add(
+                new Duty(
+                    role,
+                    chain.getTable(),
+                    chain.getSubject(),
+                    list.getIndex(),
+                    list.getHolderSince(),
+                    member));
+          }
+        }
+      }
+    }
+    return duties;
+  }
+
+  private static Role role(ListChain chain, KeeperList list, int member) {
+    if (chain.getTable() == ShardId.DIRECTORY) {
+      return Role.REDECIDE;
+    }
+    if (member != Atlas.holder(list)) {
+      return Role.STAND_IN;
+    }
+    boolean stays = list.getHolderSince() == Atlas.current(chain).getHolderSince();
+    return stays ? Role.RECOMMIT : Role.BEQUEATH;
+  }
+
+  private static boolean isOutwaited(Atlas atlas, Settings settings, KeeperList list) {
+    Seat holder = atlas.seat(Atlas.holder(list));
+    return holder.getRemovedVersion() != 0 && Heir.standingLeftNanos(atlas, settings, holder) == 0;
+  }
+}

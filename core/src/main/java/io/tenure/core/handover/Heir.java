@@ -1,0 +1,195 @@
+package io.tenure.core.handover;
+
+import io.tenure.core.Settings;
+import io.tenure.core.port.Probe;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Courier;
+import io.tenure.core.record.Desk;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.Recall;
+import io.tenure.core.wire.Seat;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.IfOwned;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A new holder taking one name over. It reads the earlier lists, newest first, until one has a
+ * record. A list is read from its holder alone, who has everything, or else from all its standbys,
+ * one of whom has every change that was shown. Either read stops the list from changing the name.
+ */
+public final class Heir implements SeatRecords.Inheritance {
+  private final Probe probe;
+  private final Settings settings;
+  private final Atlas atlas;
+  private final Courier courier;
+
+  public Heir(Probe probe, Settings settings, Atlas atlas, Courier courier) {
+    this.probe = probe;
+    this.settings = settings;
+    this.atlas = atlas;
+    this.courier = courier;
+  }
+
+  /** How much longer a retired holder's standing, and so its owners, may last; 0 once outwaited. */
+  static long standingLeftNanos(Atlas atlas, Settings settings, Seat retired) {
+    long waited = atlas.group().heldForNanos(retired.getRemovedVersion());
+    return Math.max(0, Settings.outwaitNanos(settings.standing()) - waited);
+  }
+
+  @Override
+  public Async<Done> inherit(SeatRecord missing, IfOwned ifOwned) {
+    return new Reading(missing, ifOwned).next();
+  }
+
+  private final class Reading {
+    private final SeatRecord record;
+    private final IfOwned ifOwned;
+    private final KeeperList current;
+    private final Iterator<KeeperList> earlier;
+
+    /** Holders, by their first lists, that have said that they have no record. */
+    private final Set<Integer> without = new HashSet<>();
+
+    private int finishedBelow;
+    private boolean skippedAbandoned;
+
+    Reading(SeatRecord record, IfOwned ifOwned) {
+      this.record = record;
+      this.ifOwned = ifOwned;
+      current = record.list();
+      earlier = atlas.unfinished(record.chain()).iterator();
+      without.add(current.getHolderSince());
+      finishedBelow = record.desk().mark(Desk.seatMark(record.seat())).getFinishedBelow();
+    }
+
+    Async<Done> next() {
+      while (earlier.hasNext()) {
+        KeeperList list = earlier.next();
+        if (list.getIndex() < finishedBelow) {
+          break;
+        }
+        if (list.getAbandoned()) {
+          // Standbys keep no note of who read them, so what lies further back may be outdated.
+          if (atlas.objectClass(record.desk().table()).getSurvivesCluster()) {
+            break;
+          }
+          skippedAbandoned = true;
+        } else if (!without.contains(list.getHolderSince())) {
+          return read(list).then(this::take);
+        }
+      }
+      return Async.DONE;
+    }
+
+    private Async<ErrandAnswer> read(KeeperList list) {
+      Seat holder = atlas.seat(Atlas.holder(list));
+      // Only a seat's first holder grants, so a later one has no owners to outwait.
+      long leftNanos = list.getHolderSince() > 0 ? 0 : standingLeftNanos(atlas, settings, holder);
+      var recall =
+          Recall.newBuilder()
+              .setIndex(list.getIndex())
+              .setIfOwned(ifOwned)
+              .setOutwaited(leftNanos == 0);
+      return courier
+          .ask(holder.getId(), errand().setRecall(recall))
+          .handle(
+              answer -> {
+                without.add(list.getHolderSince());
+                return Async.of(answer);
+              },
+              refusal -> {
+                if (refusal.code() == ErrorCode.OWNED) {
+                  throw refusal;
+                }
+                if (list.getMembersCount() == 1) {
+                  throw courier.seemsDark(holder.getId()) ? stranded(holder) : refusal;
+                }
+                if (leftNanos > 0) {
+                  throw courier.seemsDark(holder.getId()) ? outwaiting(holder, leftNanos) : refusal;
+                }
+                return readStandbys(list, recall.build());
+              });
+    }
+
+    private Async<ErrandAnswer> readStandbys(KeeperList list, Recall recall) {
+      probe.count("handover_from_standbys");
+      List<Async<ErrandAnswer>> copies =
+          Atlas.standbys(list).stream()
+              .map(standby -> courier.ask(standby, errand().setRecallCopy(recall)))
+              .toList();
+      return Async.all(copies)
+          .handle(
+              answers -> {
+                answers.forEach(a -> finishedBelow = Math.max(finishedBelow, a.getFinishedBelow()));
+                return Async.of(
+                    Collections.max(
+                        answers, Comparator.comparingLong(a -> a.getHead().getSequence())));
+              },
+              refusal -> {
+                throw new Refusal(
+                    ErrorCode.UNAVAILABLE,
+                    "the object waits for its retired home, or for all of its standbys: "
+                        + refusal.reason(),
+                    500);
+              });
+    }
+
+    private Async<Done> take(ErrandAnswer answer) {
+      finishedBelow = Math.max(finishedBelow, answer.getFinishedBelow());
+      Head found = answer.getHead();
+      if (found.getKind() == Head.Kind.NONE) {
+        return next();
+      }
+      if (skippedAbandoned && !without.containsAll(found.getReadByList())) {
+        probe.count("handover_outdated_by_abandoned_list");
+        return Async.DONE;
+      }
+      probe.count("handover_inherited");
+      Head.Builder inherited = found.toBuilder().clearOwned().clearSession().clearRequest();
+      if (found.getKind() == Head.Kind.HELD) {
+        inherited.setGeneration(found.getGeneration() + 1).clearGrant().clearCreated();
+      }
+      return record.change(inherited, answer.getBody());
+    }
+
+    private Errand.Builder errand() {
+      return Courier.errand(record.desk().table(), record.seat(), record.id())
+          .setList(current.getIndex());
+    }
+  }
+
+  private Refusal stranded(Seat holder) {
+    probe.count("object_stranded");
+    return new Refusal(
+        ErrorCode.STRANDED,
+        "the object is stranded in cluster "
+            + holder.getCluster()
+            + ", which was retired while dark; it comes back when that cluster does");
+  }
+
+  private static Refusal outwaiting(Seat holder, long leftNanos) {
+    long leftMs = TimeUnit.NANOSECONDS.toMillis(leftNanos) + 1;
+    return new Refusal(
+        ErrorCode.UNAVAILABLE,
+        "the object waits "
+            + leftMs
+            + " ms more for the standing of retired cluster "
+            + holder.getCluster()
+            + " to end",
+        (int) Math.min(leftMs, 2_000));
+  }
+}

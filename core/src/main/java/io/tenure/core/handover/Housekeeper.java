@@ -1,0 +1,94 @@
+package io.tenure.core.handover;
+
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Desk;
+import io.tenure.core.record.Desks;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.Shards;
+import io.tenure.core.wire.ListChain;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/**
+ * Sweeps one shard at a time for records of finished lists, and for loose ends that an earlier
+ * primary left: a while after the shard came here, when a list of this cluster finishes, and
+ * hourly.
+ */
+public final class Housekeeper {
+  private static final long TICK_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long ROUND_NANOS = Duration.ofHours(1).toNanos();
+
+  private final Scheduler scheduler;
+  private final Atlas atlas;
+  private final Shards shards;
+  private final Desks desks;
+  private final Chores chores;
+  private final LinkedHashSet<Primary> due = new LinkedHashSet<>();
+  private List<List<Integer>> unfinished = List.of();
+  private boolean sweeping;
+
+  public Housekeeper(Scheduler scheduler, Atlas atlas, Shards shards, Desks desks, Chores chores) {
+    this.scheduler = scheduler;
+    this.atlas = atlas;
+    this.shards = shards;
+    this.desks = desks;
+    this.chores = chores;
+    shards.onServe(
+        primary -> {
+          due.add(primary);
+          primary.onEnd(() -> due.remove(primary));
+        });
+    atlas.group().onChange(this::noticeFinishedLists);
+  }
+
+  public void start() {
+    scheduler.every(ROUND_NANOS, () -> due.addAll(shards.primaries()));
+    scheduler.every(TICK_NANOS, this::sweepNext);
+  }
+
+  private void noticeFinishedLists() {
+    List<List<Integer>> now =
+        atlas.group().configuration().getChainsList().stream()
+            .filter(this::involvesUs)
+            .flatMap(
+                chain ->
+                    atlas.unfinished(chain).stream()
+                        .map(
+                            list -> List.of(chain.getTable(), chain.getSubject(), list.getIndex())))
+            .toList();
+    if (!now.containsAll(unfinished)) {
+      due.addAll(shards.primaries());
+    }
+    unfinished = now;
+  }
+
+  private boolean involvesUs(ListChain chain) {
+    return chain.getListsCount() > 1
+        && chain.getListsList().stream()
+            .anyMatch(list -> list.getMembersList().stream().anyMatch(atlas::isOurs));
+  }
+
+  private void sweepNext() {
+    if (sweeping || due.isEmpty()) {
+      return;
+    }
+    sweeping = true;
+    Primary primary = due.removeFirst();
+    Async.attempt(() -> sweep(primary))
+        .always(
+            () -> {
+              sweeping = false;
+              scheduler.after(0, this::sweepNext);
+            });
+  }
+
+  private Async<Boolean> sweep(Primary primary) {
+    Desk desk = desks.at(primary.shard());
+    return desk == null
+        ? Async.of(false)
+        : new Pass(scheduler, primary, key -> chores.tidy(desk, key), () -> true).run();
+  }
+}

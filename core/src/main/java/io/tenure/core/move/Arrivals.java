@@ -1,0 +1,102 @@
+package io.tenure.core.move;
+
+import io.tenure.core.directory.Directory;
+import io.tenure.core.port.Probe;
+import io.tenure.core.record.Courier;
+import io.tenure.core.record.Desk;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.Fetch;
+import io.tenure.core.wire.Head;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.IfOwned;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * The receiver's side of a move. An object only ever arrives as the answer to a call made from
+ * here. So no late message can bring back a deleted one, and its tombstone need not be kept.
+ */
+public final class Arrivals {
+  private final Probe probe;
+  private final Courier courier;
+  private final SeatRecords records;
+  private final Directory directory;
+  private final Map<Name, Integer> expected = new HashMap<>();
+
+  private record Name(int table, String id) {}
+
+  public Arrivals(Probe probe, Courier courier, SeatRecords records, Directory directory) {
+    this.probe = probe;
+    this.courier = courier;
+    this.records = records;
+    this.directory = directory;
+    courier.serve(
+        Errand.KindCase.COLLECT_FROM,
+        (desk, errand) ->
+            collect(desk, errand.getSubject(), errand.getId(), errand.getCollectFrom())
+                .map(done -> Courier.DONE));
+  }
+
+  /** Whether a call that could bring the object here is open, so that its tombstone must stay. */
+  public boolean isExpected(Desk desk, String id) {
+    return expected.containsKey(new Name(desk.table(), id));
+  }
+
+  <T> Async<T> expecting(Desk desk, String id, Supplier<Async<T>> calls) {
+    var name = new Name(desk.table(), id);
+    expected.merge(name, 1, Integer::sum);
+    Async<T> result = Async.attempt(calls);
+    result.always(() -> expected.computeIfPresent(name, (same, n) -> n == 1 ? null : n - 1));
+    return result;
+  }
+
+  /** Finishes a move whose claimant gave up: fetches what a seat is carrying for {@code seat}. */
+  Async<Done> collect(Desk desk, int seat, String id, int carrier) {
+    var errand =
+        Courier.errand(desk.table(), carrier, id).setFetch(Fetch.newBuilder().setForSeat(seat));
+    return expecting(
+        desk,
+        id,
+        () ->
+            courier
+                .askHolder(errand)
+                .then(
+                    answer -> {
+                      Parcel parcel = Parcel.in(answer, carrier, seat);
+                      return parcel == null
+                          ? Async.DONE
+                          : records.current(
+                              desk, seat, id, IfOwned.FAIL, record -> install(record, parcel));
+                    }));
+  }
+
+  /** Lets the carrier drop the state, and points the directory here. */
+  void announce(SeatRecord record, int carrier) {
+    int table = record.desk().table();
+    Head head = record.head();
+    courier.askHolder(
+        Courier.errand(table, carrier, record.id()).setReceived(head.getGeneration()));
+    if (Ids.minted(record.id()).isEmpty()) {
+      directory.raiseHint(Directory.name(table, record.id()), record.seat(), head.getGeneration());
+    }
+  }
+
+  private Async<Done> install(SeatRecord record, Parcel parcel) {
+    if (Salvage.mayBeLost(record)) {
+      throw Refusals.unavailable("an abandoned cluster may have had a later state");
+    }
+    Async<Done> installed = Async.DONE;
+    if (parcel.isNewerThan(record.head())) {
+      probe.count("move_collected_late");
+      installed = record.change(parcel.head().toBuilder(), parcel.state());
+    }
+    installed.whenDone(done -> announce(record, parcel.from()), refused -> {});
+    return installed;
+  }
+}

@@ -1,0 +1,34 @@
+package io.tenure.core.move;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.Head;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object on its way between two seats.
+ *
+ * @param head the record that the receiver installs
+ */
+record Parcel(int from, Head head, ByteString state) {
+  /** Null unless the answer from a seat carries the object to {@code receiver}. */
+  static @Nullable Parcel in(ErrandAnswer answer, int from, int receiver) {
+    Head moved = answer.getHead();
+    if (moved.getMovedTo() != receiver || moved.getCarrying() == Head.Kind.NONE) {
+      return null;
+    }
+    Head head =
+        Head.newBuilder()
+            .setKind(moved.getCarrying())
+            .setGeneration(moved.getGeneration())
+            .setVersion(moved.getVersion())
+            .setLost(moved.getLost())
+            .addAllTrail(moved.getTrailList())
+            .build();
+    return new Parcel(from, head, answer.getBody());
+  }
+
+  boolean isNewerThan(Head record) {
+    return head.getGeneration() > record.getGeneration();
+  }
+}

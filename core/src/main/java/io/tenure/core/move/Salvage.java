@@ -1,0 +1,116 @@
+package io.tenure.core.move;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.directory.Directory;
+import io.tenure.core.port.Probe;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Courier;
+import io.tenure.core.record.Desk;
+import io.tenure.core.record.Epochs;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.Head;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.IfOwned;
+
+/**
+ * A name that is missing from an abandoned seat. The object may have moved out in time and be alive
+ * elsewhere, so it is declared lost only once every seat has answered under one configuration.
+ */
+public final class Salvage {
+  private final Probe probe;
+  private final Atlas atlas;
+  private final SeatRecords records;
+  private final Directory directory;
+  private final Survey survey;
+
+  public Salvage(
+      Probe probe, Atlas atlas, SeatRecords records, Directory directory, Survey survey) {
+    this.probe = probe;
+    this.atlas = atlas;
+    this.records = records;
+    this.directory = directory;
+    this.survey = survey;
+  }
+
+  /** Whether the record's absence proves nothing. */
+  static boolean mayBeLost(SeatRecord record) {
+    return record.head().getKind() == Head.Kind.NONE && record.list().getAfterLoss();
+  }
+
+  boolean applies(Desk desk, Errand errand) {
+    return Atlas.current(atlas.chain(desk.table(), errand.getSubject())).getAfterLoss();
+  }
+
+  /** A pointer to follow, or no head once this seat has marked the name as lost. */
+  Async<ErrandAnswer> locate(Desk desk, Errand errand) {
+    long version = atlas.version();
+    return survey
+        .ask(desk.table(), errand.getId())
+        .then(
+            sightings -> {
+              for (Survey.Sighting sighting : sightings.all()) {
+                if (sighting.refusal() != null) {
+                  throw sighting.refusal();
+                }
+                if (sighting.answer().getVersion() != version) {
+                  throw Refusals.superseded();
+                }
+              }
+              return sightings.latest().isPresent()
+                  ? Async.of(sightings.lead())
+                  : firstHome(desk.table(), errand.getId()).map(Lead::firstHome);
+            })
+        .then(
+            lead ->
+                lead.seat() == errand.getSubject()
+                    ? markLost(desk, errand, lead, version)
+                    : Async.of(pointer(lead)));
+  }
+
+  private Async<Integer> firstHome(int table, String id) {
+    return Ids.minted(id)
+        .map(minted -> Async.of(Ids.seatOf(minted.session())))
+        .orElseGet(
+            () ->
+                directory.resolve(Directory.name(table, id), 0).map(DirectoryEntry::getFirstHome));
+  }
+
+  private Async<ErrandAnswer> markLost(Desk desk, Errand errand, Lead lead, long version) {
+    return records.current(
+        desk,
+        errand.getSubject(),
+        errand.getId(),
+        IfOwned.FAIL,
+        record -> {
+          if (atlas.version() != version) {
+            throw Refusals.superseded();
+          }
+          // Another claimant may have got here first.
+          if (record.head().getGeneration() >= Math.max(1, lead.generation())) {
+            return Async.of(Courier.DONE);
+          }
+          probe.count("object_marked_lost");
+          var tombstone =
+              Head.newBuilder()
+                  .setKind(Head.Kind.DELETED)
+                  .setLost(true)
+                  .setGeneration(Epochs.generationOfEra(atlas.group().configuration().getEra()));
+          return record.change(tombstone, ByteString.EMPTY).map(done -> Courier.DONE);
+        });
+  }
+
+  private static ErrandAnswer pointer(Lead lead) {
+    var moved =
+        Head.newBuilder()
+            .setKind(Head.Kind.MOVED)
+            .setMovedTo(lead.seat())
+            .setGeneration(lead.generation());
+    return ErrandAnswer.newBuilder().setHead(moved).setCarrier(lead.carrier()).build();
+  }
+}

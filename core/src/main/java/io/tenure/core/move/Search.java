@@ -1,0 +1,230 @@
+package io.tenure.core.move;
+
+import io.tenure.core.directory.Directory;
+import io.tenure.core.ownership.Grants;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Courier;
+import io.tenure.core.record.Desk;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.Fetch;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.IfOwned;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One activation. It looks at this cluster's own seat, where it usually ends. Otherwise it follows
+ * the directory and the pointers to the holder, which sends the object here.
+ */
+final class Search {
+  private static final int MAX_HOPS = 32;
+
+  private final Activations parts;
+  private final Desk desk;
+  private final Activate claim;
+  private final int seat;
+  private final long beganNanos;
+  private Lead hint = Lead.firstHome(0);
+  private int hops;
+  private boolean surveyed;
+  private boolean contended;
+
+  /** What the own seat had: the object, now granted, or only this record. */
+  private record Visit(Grant.@Nullable Builder grant, Head head) {
+    static Visit granted(Grant.Builder grant) {
+      return new Visit(grant, Head.getDefaultInstance());
+    }
+  }
+
+  Search(Activations parts, Desk desk, Activate claim, int seat) {
+    this.parts = parts;
+    this.desk = desk;
+    this.claim = claim;
+    this.seat = seat;
+    beganNanos = parts.ports().scheduler().nowNanos();
+  }
+
+  Async<Grant.Builder> start() {
+    return visitHome(false, null)
+        .then(
+            visit ->
+                visit.grant() != null
+                    ? Async.of(visit.grant())
+                    : parts.arrivals().expecting(desk, claim.getId(), () -> leave(visit.head())));
+  }
+
+  private Async<Grant.Builder> leave(Head own) {
+    var minted = Ids.minted(claim.getId());
+    Lead known = own.getKind() == Head.Kind.MOVED ? Lead.from(seat, own) : inherited();
+    if (minted.isPresent()) {
+      int first = Ids.seatOf(minted.get().session());
+      if (parts.atlas().findChain(desk.table(), first) == null) {
+        throw parts.atlas().seatCount() < first ? Refusals.superseded() : Grants.notFound();
+      }
+      return follow(Lead.firstHome(first).orLater(known));
+    }
+    String name = Directory.name(desk.table(), claim.getId());
+    if (known.seat() != 0) {
+      // The pointer is usually right. If not, the hint is here by the time that is known.
+      parts.directory().hint(name).whenDone(entry -> hint = Lead.from(entry), unreachable -> {});
+      return follow(known);
+    }
+    return parts
+        .directory()
+        .resolve(name, claim.getCreate() ? seat : 0)
+        .handle(
+            entry ->
+                entry.getFirstHome() == 0
+                    ? Async.refused(Grants.notFound())
+                    : follow(Lead.from(entry)),
+            refusal -> detour(hint, refusal));
+  }
+
+  /** The latest that the seats inherited by this cluster have on the name; saves the directory. */
+  private Lead inherited() {
+    Lead best = Lead.firstHome(0);
+    for (ListChain chain : parts.atlas().chains(desk.table())) {
+      KeeperList list = Atlas.current(chain);
+      if (Atlas.holder(list) == seat && chain.getSubject() != seat) {
+        var key = new Key(Key.Kind.HOME, chain.getSubject(), list.getHolderSince(), claim.getId());
+        Head head = desk.read(key.bytes(), Head.getDefaultInstance());
+        if (!head.getUnconfirmed()) {
+          best = best.orLater(Lead.from(chain.getSubject(), head));
+        }
+      }
+    }
+    return best;
+  }
+
+  private Async<Grant.Builder> follow(Lead lead) {
+    if (++hops > MAX_HOPS) {
+      throw Refusals.unavailable("the object keeps moving between clusters");
+    }
+    if (lead.seat() == seat) {
+      return visitHome(lead.generation() == 0, null).then(visit -> goOn(visit, lead));
+    }
+    var fetch =
+        Fetch.newBuilder()
+            .setForSeat(seat)
+            .setGeneration(lead.generation())
+            .setCarrier(lead.carrier())
+            .setClaim(claimNow());
+    return parts
+        .courier()
+        .askHolder(Courier.errand(desk.table(), lead.seat(), claim.getId()).setFetch(fetch))
+        .handle(answer -> receive(lead, answer), refusal -> detour(lead, refusal));
+  }
+
+  private Async<Grant.Builder> receive(Lead asked, ErrandAnswer answer) {
+    contended |= answer.getContended();
+    Lead next = Lead.from(asked.seat(), answer.getHead());
+    Parcel parcel = Parcel.in(answer, asked.seat(), seat);
+    if (parcel == null) {
+      int carrier = answer.getCarrier() != 0 ? answer.getCarrier() : next.carrier();
+      return follow(new Lead(next.seat(), next.generation(), carrier).orLater(hint));
+    }
+    return visitHome(false, parcel)
+        .then(visit -> goOn(visit, next))
+        .map(grant -> grant.setRoamed(true).setTakenOver(answer.getTakenOver()));
+  }
+
+  private Async<Grant.Builder> goOn(Visit visit, Lead lead) {
+    if (visit.grant() != null) {
+      return Async.of(visit.grant());
+    }
+    if (visit.head().getGeneration() >= lead.generation()) {
+      return follow(Lead.from(seat, visit.head()).orLater(hint));
+    }
+    return lead.carrier() != 0
+        ? follow(new Lead(lead.carrier(), lead.generation(), 0))
+        : desk.refuse(Departures.nothingArrived(claim.getId()));
+  }
+
+  /** A seat on the way cannot be reached, but the object may have left it since. */
+  private Async<Grant.Builder> detour(Lead blocked, Refusal refusal) {
+    boolean unreachable =
+        refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.STRANDED;
+    if (!unreachable || surveyed) {
+      throw refusal;
+    }
+    if (hint.generation() > blocked.generation()) {
+      return follow(hint);
+    }
+    surveyed = true;
+    parts.ports().probe().count("search_surveyed_seats");
+    return parts
+        .survey()
+        .ask(desk.table(), claim.getId())
+        .then(
+            sightings -> {
+              Lead best = sightings.lead().orLater(hint);
+              if (best.generation() <= blocked.generation()) {
+                throw refusal;
+              }
+              return follow(best);
+            });
+  }
+
+  private Async<Visit> visitHome(boolean firstHome, @Nullable Parcel parcel) {
+    return parts
+        .waiters()
+        .claim(
+            desk,
+            seat,
+            claimNow(),
+            (ifOwned, waited) -> {
+              contended |= waited;
+              return parts
+                  .records()
+                  .current(
+                      desk,
+                      seat,
+                      claim.getId(),
+                      ifOwned,
+                      record -> atHome(record, ifOwned, firstHome, parcel));
+            });
+  }
+
+  private Async<Visit> atHome(
+      SeatRecord record, IfOwned ifOwned, boolean firstHome, @Nullable Parcel parcel) {
+    Grants grants = parts.grants();
+    grants.admit(claim.getSession());
+    Head head = record.head();
+    Async<Grant.Builder> grant;
+    if (parcel != null && parcel.isNewerThan(head)) {
+      grant =
+          parcel.head().getKind() == Head.Kind.HELD
+              ? grants.install(record, parcel.head(), parcel.state(), claim)
+              : grants.create(record, parcel.head(), claim);
+      grant.whenDone(granted -> parts.arrivals().announce(record, parcel.from()), refused -> {});
+    } else if (head.getKind() == Head.Kind.HELD) {
+      grant = grants.grant(record, claim, ifOwned);
+    } else if (head.getKind() == Head.Kind.DELETED
+        || (head.getKind() == Head.Kind.NONE && firstHome)) {
+      grant = grants.create(record, head, claim);
+    } else {
+      return Async.of(new Visit(null, head));
+    }
+    return grant.map(granted -> Visit.granted(granted.setContended(contended)));
+  }
+
+  /** The claim with what is left of its wait. */
+  private Activate claimNow() {
+    if (hops == 0 || claim.getIfOwned() == IfOwned.FAIL) {
+      return claim;
+    }
+    long spentMs = TimeUnit.NANOSECONDS.toMillis(parts.ports().scheduler().nowNanos() - beganNanos);
+    return claim.toBuilder().setWaitMs((int) Math.max(1, claim.getWaitMs() - spentMs)).build();
+  }
+}

@@ -1,0 +1,173 @@
+package io.tenure.core.ownership;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Desk;
+import io.tenure.core.record.Epochs;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.session.Sessions;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.ShardMark;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.IfOwned;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a session the owner of an object at this cluster's own seat. */
+public final class Grants {
+  private final Atlas atlas;
+  private final Sessions sessions;
+  private final SeatRecords records;
+  private final Owners owners;
+
+  public Grants(Atlas atlas, Sessions sessions, SeatRecords records, Owners owners) {
+    this.atlas = atlas;
+    this.sessions = sessions;
+    this.records = records;
+    this.owners = owners;
+  }
+
+  /** Why a claim may not start an object afresh at this tombstone or blank, or null if it may. */
+  public static @Nullable Refusal barToCreating(Head tombstone, Activate claim) {
+    if (tombstone.getLost()) {
+      return claim.getAcceptLoss()
+          ? null
+          : new Refusal(
+              ErrorCode.LOST,
+              "the object was lost with an abandoned cluster; acceptLoss starts it again, empty");
+    }
+    return claim.getCreate() && Ids.minted(claim.getId()).isEmpty() ? null : notFound();
+  }
+
+  public static Refusal notFound() {
+    return new Refusal(ErrorCode.NOT_FOUND, "there is no such object");
+  }
+
+  /** Checks a claim against the configuration, and returns the seat under which it is made. */
+  public int admit(long session) {
+    int seat = atlas.ownSeat();
+    if (Ids.seatOf(session) != seat || sessions.live(session) == null) {
+      throw OwnerCalls.sessionExpired();
+    }
+    if (!atlas.group().active()) {
+      throw Refusals.unavailable(
+          "this host may not grant: it has lost touch with its controller, or its cluster with the"
+              + " other clusters");
+    }
+    return seat;
+  }
+
+  /** Grants a held object, unless it has an owner. */
+  public Async<Grant.Builder> grant(SeatRecord record, Activate claim, IfOwned ifOwned) {
+    Head head = record.head();
+    if (isRepeat(head, claim)) {
+      return repeat(record);
+    }
+    Refusal owned = owners.obstacle(record, ifOwned);
+    if (owned != null) {
+      return ifOwned == IfOwned.FAIL ? record.desk().refuse(owned) : Async.refused(owned);
+    }
+    ByteString state = record.body();
+    Head.Builder next = ownedBy(head.toBuilder(), claim).clearCreated();
+    Async<Done> commit =
+        head.getGrant() < Epochs.LAST_GRANT
+            ? record.changeAtHome(next.build())
+            : record.changeHead(next.setGeneration(head.getGeneration() + 1).setGrant(1));
+    return commit.map(done -> describe(record.head(), state).setTakenOver(head.getOwned()));
+  }
+
+  /** Installs an object that has just arrived and grants it, in one commit. */
+  public Async<Grant.Builder> install(
+      SeatRecord record, Head arrived, ByteString state, Activate claim) {
+    return record
+        .change(ownedBy(arrived.toBuilder(), claim), state)
+        .map(done -> describe(record.head(), state));
+  }
+
+  /** Starts an object afresh, at a tombstone or at its first home, if the claim allows. */
+  public Async<Grant.Builder> create(SeatRecord record, Head tombstone, Activate claim) {
+    if (isRepeat(tombstone, claim)) {
+      return record.desk().refuse(ended());
+    }
+    Refusal bar = barToCreating(tombstone, claim);
+    return bar == null
+        ? start(record, tombstone, claim)
+        : record.confirm().then(confirmed -> Async.refused(bar));
+  }
+
+  /** Creates the object whose id derives from the claim's session and request. */
+  public Async<Grant.Builder> mint(Desk desk, Activate claim) {
+    return records.current(
+        desk,
+        admit(claim.getSession()),
+        claim.getId(),
+        IfOwned.FAIL,
+        record -> {
+          admit(claim.getSession());
+          Head head = record.head();
+          if (head.getKind() != Head.Kind.NONE) {
+            return isRepeat(head, claim) ? repeat(record) : desk.refuse(ended());
+          }
+          ShardMark mark = desk.mark(Desk.sessionMark(claim.getSession()));
+          if (mark.hasForgottenRequest()
+              && Long.compareUnsigned(claim.getRequest(), mark.getForgottenRequest()) <= 0) {
+            throw new Refusal(
+                ErrorCode.INVALID,
+                "this session has already minted and deleted an object under this request number"
+                    + " or a higher one; request numbers must rise");
+          }
+          return start(record, head, claim);
+        });
+  }
+
+  private Async<Grant.Builder> start(SeatRecord record, Head before, Activate claim) {
+    Head fresh =
+        Head.newBuilder()
+            .setKind(Head.Kind.HELD)
+            .setGeneration(before.getGeneration() + 1)
+            .addAllTrail(before.getTrailList())
+            .setCreated(true)
+            .build();
+    return install(record, fresh, ByteString.EMPTY, claim);
+  }
+
+  private Async<Grant.Builder> repeat(SeatRecord record) {
+    if (owners.of(record) == null) {
+      return record.desk().refuse(ended());
+    }
+    Grant.Builder same = describe(record.head(), record.body());
+    return record.desk().confirm().map(confirmed -> same);
+  }
+
+  private static boolean isRepeat(Head head, Activate claim) {
+    return head.getSession() == claim.getSession() && head.getRequest() == claim.getRequest();
+  }
+
+  private static Refusal ended() {
+    return new Refusal(
+        ErrorCode.STALE_EPOCH,
+        "the activation with this request number has ended; use a new number to activate again");
+  }
+
+  private static Head.Builder ownedBy(Head.Builder head, Activate claim) {
+    return head.setGrant(head.getGrant() + 1)
+        .setOwned(true)
+        .setSession(claim.getSession())
+        .setRequest(claim.getRequest());
+  }
+
+  private static Grant.Builder describe(Head head, ByteString state) {
+    return Grant.newBuilder()
+        .setEpoch(Epochs.of(head))
+        .setVersion(head.getVersion())
+        .setState(state)
+        .setCreated(head.getCreated());
+  }
+}

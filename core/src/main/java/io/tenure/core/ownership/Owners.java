@@ -1,0 +1,144 @@
+package io.tenure.core.ownership;
+
+import io.tenure.core.port.Ports;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Epochs;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.session.Sessions;
+import io.tenure.core.wire.Head;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.IfOwned;
+import io.tenure.protocol.wire.Tenancy;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Knows whether a record's owner still counts, asks it to let go, and evicts it for a taker. */
+public final class Owners {
+  private static final long TIME_TO_SAVE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long REMINDER_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A dispute outlives the longest wait, and is simply begun again if it is forgotten. */
+  private static final long DISPUTE_NANOS = Duration.ofMinutes(2).toNanos();
+
+  private static final int MAX_DISPUTES = 100_000;
+
+  private final Ports ports;
+  private final Atlas atlas;
+  private final Sessions sessions;
+  private final Map<Long, Predicate<Tenancy>> connections = new HashMap<>();
+  private final LinkedHashMap<Tenancy, Dispute> disputes = new LinkedHashMap<>();
+
+  /** What has been done so far to make one owner give up one grant. */
+  private static final class Dispute {
+    final long beganNanos;
+    long toldNanos;
+    long takingSinceNanos;
+    boolean taking;
+    boolean revoking;
+    boolean revoked;
+
+    Dispute(long nowNanos) {
+      beganNanos = nowNanos;
+      toldNanos = nowNanos - REMINDER_NANOS;
+    }
+  }
+
+  public Owners(Ports ports, Atlas atlas, Sessions sessions) {
+    this.ports = ports;
+    this.atlas = atlas;
+    this.sessions = sessions;
+    sessions.onDeath(() -> connections.keySet().removeIf(id -> sessions.live(id) == null));
+  }
+
+  /** Remembers how a live session can be told at once that an object is wanted. */
+  public void reachable(long session, Predicate<Tenancy> connection) {
+    connections.put(session, connection);
+  }
+
+  /** Null if the object is free: released, or its owner's session is dead, or the grant revoked. */
+  public Sessions.@Nullable Session of(SeatRecord record) {
+    Head head = record.head();
+    if (!head.getOwned()) {
+      return null;
+    }
+    Sessions.Session session = sessions.live(head.getSession());
+    if (session == null) {
+      Async<Done> deadForGood = sessions.catchUp(head.getSession());
+      if (!deadForGood.isDone()) {
+        throw Refusals.unavailable("this host is catching up with the sessions");
+      }
+      deadForGood.now();
+      return null;
+    }
+    Dispute dispute = disputes.get(tenancy(record));
+    return dispute != null && dispute.revoked ? null : session;
+  }
+
+  /**
+   * Null if the object is free. Otherwise does what the claimant asks about the owner, a step
+   * further at each call, and returns the {@code OWNED} refusal.
+   */
+  public @Nullable Refusal obstacle(SeatRecord record, IfOwned ifOwned) {
+    Sessions.Session owner = of(record);
+    if (owner == null) {
+      return null;
+    }
+    if (ifOwned != IfOwned.FAIL) {
+      press(tenancy(record), ifOwned == IfOwned.TAKE);
+    }
+    String cluster = ports.self().cluster();
+    return new Refusal(
+        Failure.newBuilder()
+            .setCode(ErrorCode.OWNED)
+            .setMessage("the object is owned by \"" + owner.label() + "\" in " + cluster)
+            .setOwnerLabel(owner.label())
+            .setOwnerCluster(cluster)
+            .build());
+  }
+
+  private void press(Tenancy tenancy, boolean take) {
+    long now = ports.scheduler().nowNanos();
+    while (!disputes.isEmpty()
+        && (disputes.size() > MAX_DISPUTES
+            || now - disputes.firstEntry().getValue().beganNanos > DISPUTE_NANOS)) {
+      disputes.pollFirstEntry();
+    }
+    Dispute dispute = disputes.computeIfAbsent(tenancy, unused -> new Dispute(now));
+    if (now - dispute.toldNanos >= REMINDER_NANOS) {
+      dispute.toldNanos = now;
+      Predicate<Tenancy> connection = connections.get(tenancy.getSession());
+      if (connection == null || !connection.test(tenancy)) {
+        sessions.tellWanted(tenancy);
+      }
+    }
+    if (take && !dispute.taking) {
+      dispute.taking = true;
+      dispute.takingSinceNanos = now;
+    }
+    if (take && !dispute.revoking && now - dispute.takingSinceNanos >= TIME_TO_SAVE_NANOS) {
+      ports.probe().count("grant_revoked");
+      dispute.revoking = true;
+      sessions
+          .revoke(tenancy)
+          .whenDone(done -> dispute.revoked = true, failed -> dispute.revoking = false);
+    }
+  }
+
+  private Tenancy tenancy(SeatRecord record) {
+    return Tenancy.newBuilder()
+        .setClassName(atlas.objectClass(record.desk().table()).getName())
+        .setId(record.id())
+        .setEpoch(Epochs.of(record.head()))
+        .setSession(record.head().getSession())
+        .build();
+  }
+}

@@ -1,0 +1,126 @@
+package io.tenure.core.record;
+
+import io.tenure.core.config.Group;
+import io.tenure.core.port.Address;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.Seat;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes an errand to the host that serves its name in a seat's cluster: through a contact there,
+ * which passes it on. Errands are safe to repeat and grant nothing, so none fails as {@code
+ * UNKNOWN}.
+ */
+public final class Courier {
+  public static final ErrandAnswer DONE = ErrandAnswer.getDefaultInstance();
+
+  /** Time for the far cluster's own work, which may be a commit on a distant standby. */
+  private static final int WORK_MS = 2_000;
+
+  private final Messenger messenger;
+  private final Atlas atlas;
+  private final Group group;
+  private final Desks desks;
+  private final Map<Errand.KindCase, BiFunction<Desk, Errand, Async<ErrandAnswer>>> handlers =
+      new EnumMap<>(Errand.KindCase.class);
+
+  public Courier(Messenger messenger, Atlas atlas, Desks desks) {
+    this.messenger = messenger;
+    this.atlas = atlas;
+    this.group = atlas.group();
+    this.desks = desks;
+    messenger.serve(Errand.class, Messenger.Scope.GROUP, (from, errand) -> receive(errand));
+  }
+
+  public static Errand.Builder errand(int table, int subject, String id) {
+    return Errand.newBuilder().setTable(table).setSubject(subject).setId(id);
+  }
+
+  /** The handler runs under the sender's configuration or a later one. */
+  public void serve(Errand.KindCase kind, BiFunction<Desk, Errand, Async<ErrandAnswer>> handler) {
+    handlers.put(kind, handler);
+  }
+
+  /** Asks the cluster that holds the errand's seat now. */
+  public Async<ErrandAnswer> askHolder(Errand.Builder errand) {
+    return Async.attempt(
+        () ->
+            ask(
+                Atlas.holder(Atlas.current(atlas.chain(errand.getTable(), errand.getSubject()))),
+                errand));
+  }
+
+  public Async<ErrandAnswer> ask(int seatId, Errand.Builder draft) {
+    return Async.attempt(
+        () -> {
+          Seat seat = atlas.seat(seatId);
+          long roundTripMs = TimeUnit.NANOSECONDS.toMillis(group.roundTripNanos(seat));
+          int waitMs = draft.getFetch().getClaim().getWaitMs();
+          Errand errand =
+              draft
+                  .setToSeat(seatId)
+                  .setVersion(atlas.version())
+                  .setTimeoutMs((int) (WORK_MS + 2 * roundTripMs) + waitMs)
+                  .build();
+          return atlas.isOurs(seatId) ? receive(errand) : send(seat, errand, null);
+        });
+  }
+
+  public boolean seemsDark(int seat) {
+    return !atlas.isOurs(seat) && group.seemsDark(atlas.seat(seat));
+  }
+
+  private Async<ErrandAnswer> send(Seat seat, Errand errand, @Nullable Address failed) {
+    Address contact = group.contact(seat);
+    if (contact == null || contact.equals(failed) || group.seemsDark(seat)) {
+      throw Refusals.unavailable("cluster " + seat.getCluster() + " cannot be reached");
+    }
+    // The contact's own call gives up first, so that silence here means the contact is silent.
+    return call(contact, errand, errand.getTimeoutMs() + WORK_MS / 4)
+        .handle(
+            answer -> {
+              group.contacted(seat, contact, true);
+              return Async.of(answer);
+            },
+            refusal -> {
+              boolean silent = refusal.code() == ErrorCode.UNKNOWN;
+              group.contacted(seat, contact, !silent);
+              return silent && failed == null
+                  ? send(seat, errand, contact)
+                  : Refusals.harmless(Async.refused(refusal));
+            });
+  }
+
+  private Async<ErrandAnswer> receive(Errand errand) {
+    return Refusals.harmless(group.catchUp(errand.getVersion()).then(caughtUp -> deliver(errand)));
+  }
+
+  private Async<ErrandAnswer> deliver(Errand errand) {
+    var handler = handlers.get(errand.getKindCase());
+    if (handler == null || !atlas.isOurs(errand.getToSeat())) {
+      throw Refusals.unavailable("the request reached a host that it was not meant for");
+    }
+    ShardId shard = desks.shardOf(errand.getTable(), errand.getId());
+    Desk desk = desks.at(shard);
+    if (desk != null) {
+      return handler.apply(desk, errand);
+    }
+    return call(
+        desks.elsewhere(shard, errand.getForwarded()),
+        errand.toBuilder().setForwarded(true).build(),
+        errand.getTimeoutMs());
+  }
+
+  private Async<ErrandAnswer> call(Address to, Errand errand, int timeoutMs) {
+    return messenger.call(to, errand, ErrandAnswer.class, TimeUnit.MILLISECONDS.toNanos(timeoutMs));
+  }
+}

@@ -1,0 +1,154 @@
+package io.tenure.core.record;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Primary;
+import io.tenure.core.wire.SendStamp;
+import io.tenure.core.wire.ShardMark;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** One shard while this host serves it. Work on one key takes turns; other keys go on meanwhile. */
+public final class Desk {
+  private static final int MAX_TURNS_WAITING = 1024;
+  private static final Key SHARD_MARK = seatMark(0);
+
+  private final Primary primary;
+  private final Scheduler scheduler;
+  private final Map<ByteString, ArrayDeque<Runnable>> turns = new HashMap<>();
+  private final long leastVersion;
+  private long stamps;
+
+  Desk(Primary primary, Scheduler scheduler) {
+    this.primary = primary;
+    this.scheduler = scheduler;
+    leastVersion = mark(SHARD_MARK).getVersion();
+  }
+
+  public static Key seatMark(int seat) {
+    return new Key(Key.Kind.MARK, seat, 0, "");
+  }
+
+  public static Key sessionMark(long session) {
+    return new Key(Key.Kind.MARK, 0, 0, Long.toString(session));
+  }
+
+  /** Refuses once the spell is over, so that work which was waiting does not go on. */
+  public Primary primary() {
+    if (!primary.serving()) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE, "shard " + primary.shard() + " is changing its primary");
+    }
+    return primary;
+  }
+
+  public boolean serving() {
+    return primary.serving();
+  }
+
+  public int table() {
+    return primary.shard().table();
+  }
+
+  public int index() {
+    return primary.shard().index();
+  }
+
+  /** The head under a key, or {@code absent}, which also gives its type. */
+  @SuppressWarnings("unchecked") // A message's parser yields its own type.
+  public <M extends Message> M read(ByteString key, M absent) {
+    ByteString head = primary().head(key);
+    try {
+      return head == null ? absent : (M) absent.getParserForType().parseFrom(head);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a record passed its checksum but does not parse", e);
+    }
+  }
+
+  /** Runs the work when the key is free, and keeps the key until its result is in. */
+  public <T> Async<T> inTurn(ByteString key, Supplier<Async<T>> work) {
+    var line = turns.get(key);
+    if (line == null) {
+      turns.put(key, new ArrayDeque<>(0));
+      return run(key, work);
+    }
+    if (line.size() >= MAX_TURNS_WAITING) {
+      return Async.refused(
+          new Refusal(ErrorCode.OVERLOADED, "too many calls are queued for this object", 100));
+    }
+    var result = new Async<T>();
+    line.add(() -> run(key, work).forwardTo(result));
+    return result;
+  }
+
+  public ShardMark mark(Key key) {
+    return read(key.bytes(), ShardMark.getDefaultInstance());
+  }
+
+  /** Commits a change to a mark, unless it changes nothing. */
+  public Async<Done> raise(Key key, UnaryOperator<ShardMark.Builder> change) {
+    if (change.apply(mark(key).toBuilder()).build().equals(mark(key))) {
+      return Async.DONE;
+    }
+    return inTurn(
+        key.bytes(),
+        () -> {
+          ShardMark before = mark(key);
+          ShardMark after = change.apply(before.toBuilder()).build();
+          return after.equals(before)
+              ? Async.DONE
+              : primary().note(key.bytes(), after.toByteString());
+        });
+  }
+
+  /** Makes sure that no later primary of the shard acts under an earlier configuration. */
+  public Async<Done> pin(long version) {
+    return raise(SHARD_MARK, mark -> mark.setVersion(Math.max(mark.getVersion(), version)));
+  }
+
+  /**
+   * Fails with the refusal, but only once it is certain that this host still speaks for the shard.
+   */
+  public <T> Async<T> refuse(Refusal refusal) {
+    return confirm().then(confirmed -> Async.refused(refusal));
+  }
+
+  public Async<Done> confirm() {
+    return Refusals.harmless(primary().confirm());
+  }
+
+  public SendStamp nextStamp() {
+    return SendStamp.newBuilder()
+        .setShard(index())
+        .setTerm(primary.firstTerm())
+        .setCount(++stamps)
+        .build();
+  }
+
+  long leastVersion() {
+    return leastVersion;
+  }
+
+  private <T> Async<T> run(ByteString key, Supplier<Async<T>> work) {
+    Async<T> result = Async.attempt(work);
+    result.always(() -> passOn(key));
+    return result;
+  }
+
+  private void passOn(ByteString key) {
+    var line = turns.remove(key);
+    if (line != null && !line.isEmpty()) {
+      turns.put(key, line);
+      scheduler.soon(line.remove());
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.tenure.core.record;
+
+import io.tenure.core.config.Group;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Shards;
+import io.tenure.protocol.Ids;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the shard of a name: its desk if this host serves it, else the host that does. */
+public final class Desks {
+  private final Ports ports;
+  private final Controller controller;
+  private final Group group;
+  private final Shards shards;
+  private final Map<Primary, Desk> desks = new IdentityHashMap<>();
+
+  public Desks(Ports ports, Controller controller, Group group, Shards shards) {
+    this.ports = ports;
+    this.controller = controller;
+    this.group = group;
+    this.shards = shards;
+  }
+
+  public ShardId shardOf(int table, String id) {
+    return new ShardId(table, Ids.shard(Ids.hash(id), controller.shardCount()));
+  }
+
+  /** Null unless this host serves the shard. */
+  public @Nullable Desk at(ShardId shard) {
+    Primary primary = shards.primary(shard);
+    if (primary == null) {
+      return null;
+    }
+    Desk desk = desks.get(primary);
+    if (desk == null) {
+      desk = new Desk(primary, ports.scheduler());
+      desks.put(primary, desk);
+      primary.onEnd(() -> desks.remove(primary));
+    }
+    if (desk.leastVersion() > group.configuration().getVersion()) {
+      group.catchUp(desk.leastVersion());
+      throw Refusals.unavailable("this host is catching up with the configuration");
+    }
+    return desk;
+  }
+
+  /**
+   * Where to pass a request for a shard that this host does not serve.
+   *
+   * @param forwarded whether it was passed on already, in which case it is refused
+   */
+  public Address elsewhere(ShardId shard, boolean forwarded) {
+    Address address = shards.primaryAddress(shard);
+    if (address == null) {
+      throw Refusals.unavailable(shards.whyUnavailable(shard));
+    }
+    if (forwarded || address.equals(ports.self().address())) {
+      throw Refusals.unavailable("shard " + shard + " is changing its primary");
+    }
+    return address;
+  }
+}

@@ -1,0 +1,25 @@
+package io.tenure.core.record;
+
+import io.tenure.core.wire.Head;
+
+/**
+ * An epoch is 9 bits of era, 30 of generation count and 24 of grant, below a clear sign bit. Era
+ * and count together are the generation.
+ */
+public final class Epochs {
+  private static final int GRANT_BITS = 24;
+  private static final int COUNT_BITS = 30;
+
+  public static final int LAST_GRANT = (1 << GRANT_BITS) - 1;
+
+  private Epochs() {}
+
+  public static long of(Head head) {
+    return head.getGeneration() << GRANT_BITS | head.getGrant();
+  }
+
+  /** Above every generation of an earlier era. */
+  public static long generationOfEra(int era) {
+    return (long) era << COUNT_BITS;
+  }
+}

@@ -1,0 +1,211 @@
+package io.tenure.core.record;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.StandbyCopy;
+import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+
+/**
+ * One seat's record of one name at its holder, for the length of one turn.
+ *
+ * <p>A change commits here first and then on a standby. So the holder alone always has the latest
+ * record, and a sequence number never stands for two different ones.
+ */
+public final class SeatRecord {
+  private final Atlas atlas;
+  private final Courier courier;
+  private final Desk desk;
+  private final Key key;
+  private final ByteString keyBytes;
+  private final boolean forOwner;
+  private Head head;
+  private boolean changed;
+  private boolean confirmationUnsaved;
+
+  SeatRecord(
+      Atlas atlas, Courier courier, Desk desk, Key key, ByteString keyBytes, boolean forOwner) {
+    this.atlas = atlas;
+    this.courier = courier;
+    this.desk = desk;
+    this.key = key;
+    this.keyBytes = keyBytes;
+    this.forOwner = forOwner;
+    head = desk.read(keyBytes, Head.getDefaultInstance());
+  }
+
+  public Desk desk() {
+    return desk;
+  }
+
+  public int seat() {
+    return key.subject();
+  }
+
+  public String id() {
+    return key.id();
+  }
+
+  /** Of kind {@code NONE} if there is no record. */
+  public Head head() {
+    return head;
+  }
+
+  public ByteString body() {
+    return desk.primary().body(keyBytes);
+  }
+
+  public ListChain chain() {
+    return atlas.chain(desk.table(), seat());
+  }
+
+  /**
+   * The list that a change would be made in. A retired holder still has one for its owners' last
+   * writes, and for nothing else.
+   */
+  public KeeperList list() {
+    ListChain chain = chain();
+    KeeperList list = Atlas.lastOfHolder(chain, key.list());
+    if (list == null
+        || list.getIndex() < head.getList()
+        || !(forOwner || list.getIndex() == Atlas.current(chain).getIndex())) {
+      throw Refusals.superseded();
+    }
+    return list;
+  }
+
+  /**
+   * Commits a grant or a release, which standbys need not know: their heir raises the generation.
+   */
+  public Async<Done> changeAtHome(Head next) {
+    return desk.primary().amend(keyBytes, next.toByteString()).map(done -> committed(next));
+  }
+
+  /** Commits a new head and state. */
+  public Async<Done> change(Head.Builder draft, ByteString body) {
+    Head next = number(draft);
+    boolean placed = next.getKind() == Head.Kind.HELD || !body.isEmpty();
+    return replicate(
+        placed
+            ? desk.primary().save(keyBytes, next.toByteString(), body)
+            : desk.primary().note(keyBytes, next.toByteString()),
+        next,
+        body);
+  }
+
+  /** Commits a new head over the state that is there. */
+  public Async<Done> changeHead(Head.Builder draft) {
+    if (head.getKind() == Head.Kind.NONE) {
+      return change(draft, ByteString.EMPTY);
+    }
+    Head next = number(draft);
+    ByteString body = next.getUnconfirmed() ? body() : ByteString.EMPTY;
+    return replicate(desk.primary().amend(keyBytes, next.toByteString()), next, body);
+  }
+
+  /** Completes if no other primary, and no heir, can have changed the record by now. */
+  public Async<Done> confirm() {
+    List<Async<ErrandAnswer>> standbys =
+        askStandbys(errand().setCheckOpen(Empty.getDefaultInstance()), list().getIndex());
+    return desk.confirm()
+        .then(here -> Async.first(Math.min(1, standbys.size()), standbys))
+        .map(there -> Done.DONE);
+  }
+
+  /**
+   * Removes every trace of the record. Each standby learns of the tombstone before any drops it.
+   */
+  public Async<Done> purge() {
+    int index = list().getIndex();
+    return Async.all(askStandbys(copy(head, ByteString.EMPTY), index))
+        .then(told -> Async.all(askStandbys(errand().setPurge(desk.nextStamp()), index)))
+        .then(
+            dropped ->
+                desk.raise(
+                    Desk.seatMark(seat()),
+                    mark -> mark.setFinishedBelow(Math.max(mark.getFinishedBelow(), index))))
+        .then(marked -> desk.primary().remove(keyBytes));
+  }
+
+  /** Finishes a change that was cut short before a standby had it. */
+  Async<Done> settle() {
+    return head.getUnconfirmed() ? Refusals.harmless(changeHead(head.toBuilder())) : Async.DONE;
+  }
+
+  boolean wasChanged() {
+    return changed;
+  }
+
+  /** Notes that a standby has the last change. If this is lost, the change is only sent again. */
+  Async<Done> close() {
+    return confirmationUnsaved ? Async.attempt(() -> changeAtHome(head)) : Async.DONE;
+  }
+
+  private Head number(Head.Builder draft) {
+    KeeperList list = list();
+    boolean hasStandbys = list.getMembersCount() > 1;
+    if (hasStandbys && Atlas.standbys(list).stream().allMatch(courier::seemsDark)) {
+      throw Refusals.unavailable("no standby cluster of this object can be reached");
+    }
+    return draft
+        .setList(list.getIndex())
+        .setSequence(head.getSequence() + 1)
+        .setUnconfirmed(hasStandbys)
+        .clearReadBy()
+        .build();
+  }
+
+  private Async<Done> replicate(Async<Done> atHome, Head next, ByteString body) {
+    changed = true;
+    if (!next.getUnconfirmed()) {
+      return atHome.map(done -> committed(next));
+    }
+    return atHome.then(
+        done -> {
+          committed(next);
+          return Async.attempt(() -> Async.first(1, askStandbys(copy(next, body), next.getList())))
+              .handle(
+                  first -> {
+                    head = next.toBuilder().clearUnconfirmed().build();
+                    confirmationUnsaved = true;
+                    return Async.DONE;
+                  },
+                  refusal -> {
+                    throw new Refusal(
+                        ErrorCode.UNKNOWN, "no standby confirmed the change: " + refusal.reason());
+                  });
+        });
+  }
+
+  private Done committed(Head next) {
+    head = next;
+    confirmationUnsaved = false;
+    return Done.DONE;
+  }
+
+  private Errand.Builder copy(Head copied, ByteString body) {
+    return errand()
+        .setCopy(StandbyCopy.newBuilder().setHead(copied).setBody(body).setStamp(desk.nextStamp()));
+  }
+
+  private Errand.Builder errand() {
+    return Courier.errand(desk.table(), seat(), id());
+  }
+
+  private List<Async<ErrandAnswer>> askStandbys(Errand.Builder errand, int index) {
+    KeeperList list = Atlas.list(chain(), index);
+    if (list == null) {
+      throw Refusals.superseded();
+    }
+    errand.setList(index);
+    return Atlas.standbys(list).stream().map(standby -> courier.ask(standby, errand)).toList();
+  }
+}

@@ -1,0 +1,103 @@
+package io.tenure.core.record;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.protocol.wire.IfOwned;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Gives work its turn on a {@link SeatRecord}. */
+public final class SeatRecords {
+  /** Fills a missing record from the seat's earlier lists. */
+  public interface Inheritance {
+    Async<Done> inherit(SeatRecord missing, IfOwned ifOwned);
+  }
+
+  private final Atlas atlas;
+  private final Courier courier;
+  private final Inheritance inheritance;
+  private Consumer<SeatRecord> changeListener = record -> {};
+
+  public SeatRecords(Atlas atlas, Courier courier, Inheritance inheritance) {
+    this.atlas = atlas;
+    this.courier = courier;
+    this.inheritance = inheritance;
+  }
+
+  /** Told of each record after a turn that changed more than its owner. */
+  public void onChange(Consumer<SeatRecord> listener) {
+    changeListener = listener;
+  }
+
+  /**
+   * For the seat's present holder. The record is the true one: inherited if need be, and committed
+   * on a majority of its list.
+   *
+   * @param ifOwned what to do about an owner that a retired holder still has
+   */
+  public <T> Async<T> current(
+      Desk desk, int seat, String id, IfOwned ifOwned, Function<SeatRecord, Async<T>> work) {
+    KeeperList list = Atlas.current(atlas.chain(desk.table(), seat));
+    if (!atlas.isOurs(Atlas.holder(list))) {
+      throw Refusals.superseded();
+    }
+    return inTurn(
+        desk,
+        new Key(Key.Kind.HOME, seat, list.getHolderSince(), id),
+        false,
+        record -> {
+          boolean missing = record.head().getKind() == Head.Kind.NONE;
+          Async<Done> ready =
+              missing && list.getHolderSince() > 0
+                  ? Refusals.harmless(inheritance.inherit(record, ifOwned))
+                  : record.settle();
+          return ready.then(
+              done -> {
+                record.list();
+                return work.apply(record);
+              });
+        });
+  }
+
+  /** For an owner's calls. Objects are granted only by a seat's first holder, retired or not. */
+  public <T> Async<T> granted(Desk desk, int seat, String id, Function<SeatRecord, Async<T>> work) {
+    return inTurn(
+        desk,
+        new Key(Key.Kind.HOME, seat, 0, id),
+        true,
+        record -> record.settle().then(done -> work.apply(record)));
+  }
+
+  /** For a holder that has been superseded: the record just as it lies here. */
+  public <T> Async<T> left(Desk desk, Key key, Function<SeatRecord, Async<T>> work) {
+    return inTurn(desk, key, false, work);
+  }
+
+  /** The result is handed out as soon as it is known, though the turn may last a little longer. */
+  private <T> Async<T> inTurn(
+      Desk desk, Key key, boolean forOwner, Function<SeatRecord, Async<T>> work) {
+    ByteString bytes = key.bytes();
+    var result = new Async<T>();
+    desk.inTurn(
+            bytes,
+            () -> {
+              var record = new SeatRecord(atlas, courier, desk, key, bytes, forOwner);
+              Async<T> outcome = Async.attempt(() -> work.apply(record));
+              var turn = new Async<Done>();
+              outcome.always(
+                  () -> {
+                    record.close().always(() -> turn.complete(Done.DONE));
+                    if (record.wasChanged()) {
+                      changeListener.accept(record);
+                    }
+                    outcome.forwardTo(result);
+                  });
+              return turn;
+            })
+        .whenDone(done -> {}, result::refuse);
+    return result;
+  }
+}
