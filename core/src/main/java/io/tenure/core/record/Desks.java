@@ -9,7 +9,6 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
 import io.tenure.protocol.Ids;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the shard of a name: its desk if this host serves it, else the host that does. */
@@ -18,7 +17,7 @@ public final class Desks {
   private final Controller controller;
   private final Group group;
   private final Shards shards;
-  private final Map<Primary, Desk> desks = new IdentityHashMap<>();
+  private final IdentityHashMap<Primary, Desk> desks = new IdentityHashMap<>();
 
   public Desks(Ports ports, Controller controller, Group group, Shards shards) {
     this.ports = ports;
