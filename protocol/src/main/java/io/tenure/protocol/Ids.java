@@ -9,7 +9,8 @@ import java.util.zip.CRC32;
 /** The arithmetic on object and session ids that clients and hosts must agree on. */
 public final class Ids {
   private static final int POSITION_BITS = 40;
-  private static final Pattern MINTED = Pattern.compile("~([1-9][0-9]{0,18})-(0|[1-9][0-9]{0,19})");
+  private static final Pattern MINTED =
+      Pattern.compile("~([0-9a-z]{1,7})-([1-9][0-9]{0,18})-(0|[1-9][0-9]{0,19})");
 
   /** The activation that a minted id derives from. */
   public record Minted(long session, long request) {}
@@ -44,19 +45,32 @@ public final class Ids {
     return "~" + session + "-" + Long.toUnsignedString(request);
   }
 
-  /** Empty for an id that a user chose. */
-  public static Optional<Minted> minted(String id) {
+  /** How every id that a session mints begins. It names the group, so backups restore elsewhere. */
+  public static String mintPrefix(long group, long session) {
+    return "~" + groupTag(group) + "-" + session + "-";
+  }
+
+  public static String mint(String mintPrefix, long request) {
+    return mintPrefix + Long.toUnsignedString(request);
+  }
+
+  /** Empty for an id that a user chose, or that another group minted. */
+  public static Optional<Minted> minted(long group, String id) {
     if (!id.startsWith("~")) {
       return Optional.empty();
     }
     Matcher parts = MINTED.matcher(id);
     try {
-      return parts.matches()
+      return parts.matches() && parts.group(1).equals(groupTag(group))
           ? Optional.of(
-              new Minted(Long.parseLong(parts.group(1)), Long.parseUnsignedLong(parts.group(2))))
+              new Minted(Long.parseLong(parts.group(2)), Long.parseUnsignedLong(parts.group(3))))
           : Optional.empty();
     } catch (NumberFormatException pastSixtyFourBits) {
       return Optional.empty();
     }
+  }
+
+  private static String groupTag(long group) {
+    return Integer.toUnsignedString((int) group, Character.MAX_RADIX);
   }
 }

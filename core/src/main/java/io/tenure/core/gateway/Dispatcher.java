@@ -83,9 +83,8 @@ final class Dispatcher implements Gateway {
     String principal = caller.principal();
     return switch (request.getCallCase()) {
       case OPEN_SESSION ->
-          sessions.open(request.getOpenSession().getLabel(), principal).map(Dispatcher::leased);
-      case RENEW ->
-          sessions.renew(request.getRenew().getSession(), principal).map(Dispatcher::leased);
+          sessions.open(request.getOpenSession().getLabel(), principal).map(this::leased);
+      case RENEW -> sessions.renew(request.getRenew().getSession(), principal).map(this::leased);
       case CLOSE_SESSION ->
           sessions.close(request.getCloseSession().getSession(), principal).map(ObjectCalls::done);
       case ROUTES -> Async.of(Response.newBuilder().setRoutes(routes.current()));
@@ -95,7 +94,7 @@ final class Dispatcher implements Gateway {
   }
 
   private Async<Response.Builder> route(Caller caller, Request request) {
-    Target target = Target.of(request);
+    Target target = Target.of(request, atlas);
     if (request.hasActivate() || request.hasMint()) {
       atlas.ownSeat();
     }
@@ -114,7 +113,7 @@ final class Dispatcher implements Gateway {
 
   private Async<Response.Builder> forward(Address primary, Caller caller, Request request) {
     var call = ForwardedCall.newBuilder().setRequest(request).setPrincipal(caller.principal());
-    long timeoutMs = FORWARD_MS + Target.waitMs(request.getActivate());
+    int timeoutMs = FORWARD_MS + Target.waitMs(request.getActivate());
     return messenger
         .call(primary, call.build(), Response.class, TimeUnit.MILLISECONDS.toNanos(timeoutMs))
         .map(Response::toBuilder)
@@ -122,7 +121,8 @@ final class Dispatcher implements Gateway {
         .map(response -> response.setMisrouted(true));
   }
 
-  private static Response.Builder leased(Lease lease) {
-    return Response.newBuilder().setLease(lease);
+  private Response.Builder leased(Lease lease) {
+    return Response.newBuilder()
+        .setLease(lease.toBuilder().setMintPrefix(atlas.mintPrefix(lease.getSession())));
   }
 }

@@ -67,10 +67,10 @@ public final class ObjectService implements Gateway {
     var directory = new Directory(ports, atlas, courier);
     new Acceptor(atlas).serve(courier);
 
-    var arrivals = new Arrivals(ports.probe(), courier, records, directory);
+    var arrivals = new Arrivals(ports.probe(), atlas, courier, records, directory);
     var survey = new Survey(atlas, courier, records, owners);
     var salvage = new Salvage(ports.probe(), atlas, records, directory, survey);
-    new Departures(atlas, records, owners, waiters, arrivals, salvage).serve(courier);
+    new Departures(atlas, records, grants, owners, waiters, arrivals, salvage).serve(courier);
     var activations =
         new Activations(
             ports, atlas, courier, records, waiters, grants, directory, arrivals, survey);

@@ -1,5 +1,6 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.record.Atlas;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
@@ -26,7 +27,7 @@ record Target(String className, String id, long session) {
     }
   }
 
-  static Target of(Request request) {
+  static Target of(Request request, Atlas atlas) {
     return switch (request.getCallCase()) {
       case ACTIVATE -> {
         Activate call = request.getActivate();
@@ -37,7 +38,7 @@ record Target(String className, String id, long session) {
       }
       case MINT -> {
         Mint call = request.getMint();
-        String id = Ids.mint(call.getSession(), call.getRequest());
+        String id = Ids.mint(atlas.mintPrefix(call.getSession()), call.getRequest());
         yield new Target(call.getClassName(), id, call.getSession());
       }
       case WRITE -> {

@@ -69,8 +69,8 @@ public final class LooseEnds {
     }
   }
 
-  private static boolean isForgettable(String id, Head head) {
-    return head.getKind() == Head.Kind.DELETED && !head.getLost() && Ids.minted(id).isPresent();
+  private boolean isForgettable(String id, Head head) {
+    return head.getKind() == Head.Kind.DELETED && !head.getLost() && atlas.minted(id).isPresent();
   }
 
   private void enqueue(Desk desk, int seat, String id, int tries) {
@@ -173,7 +173,7 @@ public final class LooseEnds {
    * A late repeat of the mint would find no tombstone, so its session's mark refuses it instead.
    */
   private Async<Done> barMintingAgain(SeatRecord record) {
-    Ids.Minted minted = Ids.minted(record.id()).orElseThrow();
+    Ids.Minted minted = atlas.minted(record.id()).orElseThrow();
     if (Ids.seatOf(minted.session()) != record.seat() || sessions.live(minted.session()) == null) {
       return Async.DONE;
     }

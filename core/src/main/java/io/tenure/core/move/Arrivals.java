@@ -2,6 +2,7 @@ package io.tenure.core.move;
 
 import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
+import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Courier;
 import io.tenure.core.record.Desk;
 import io.tenure.core.record.Refusals;
@@ -12,7 +13,6 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
-import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,6 +24,7 @@ import java.util.function.Supplier;
  */
 public final class Arrivals {
   private final Probe probe;
+  private final Atlas atlas;
   private final Courier courier;
   private final SeatRecords records;
   private final Directory directory;
@@ -31,8 +32,10 @@ public final class Arrivals {
 
   private record Name(int table, String id) {}
 
-  public Arrivals(Probe probe, Courier courier, SeatRecords records, Directory directory) {
+  public Arrivals(
+      Probe probe, Atlas atlas, Courier courier, SeatRecords records, Directory directory) {
     this.probe = probe;
+    this.atlas = atlas;
     this.courier = courier;
     this.records = records;
     this.directory = directory;
@@ -82,7 +85,7 @@ public final class Arrivals {
     Head head = record.head();
     courier.askHolder(
         Courier.errand(table, carrier, record.id()).setReceived(head.getGeneration()));
-    if (Ids.minted(record.id()).isEmpty()) {
+    if (atlas.minted(record.id()).isEmpty()) {
       directory.raiseHint(Directory.name(table, record.id()), record.seat(), head.getGeneration());
     }
   }

@@ -16,7 +16,6 @@ import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
-import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.IfOwned;
 
 /**
@@ -26,6 +25,7 @@ import io.tenure.protocol.wire.IfOwned;
 public final class Departures {
   private final Atlas atlas;
   private final SeatRecords records;
+  private final Grants grants;
   private final Owners owners;
   private final Waiters waiters;
   private final Arrivals arrivals;
@@ -34,12 +34,14 @@ public final class Departures {
   public Departures(
       Atlas atlas,
       SeatRecords records,
+      Grants grants,
       Owners owners,
       Waiters waiters,
       Arrivals arrivals,
       Salvage salvage) {
     this.atlas = atlas;
     this.records = records;
+    this.grants = grants;
     this.owners = owners;
     this.waiters = waiters;
     this.arrivals = arrivals;
@@ -54,8 +56,8 @@ public final class Departures {
   /**
    * A pointer led to a seat with no such generation. Only a deleted minted id is ever forgotten.
    */
-  static Refusal nothingArrived(String id) {
-    return Ids.minted(id).isPresent()
+  static Refusal nothingArrived(Atlas atlas, String id) {
+    return atlas.minted(id).isPresent()
         ? Grants.notFound()
         : Refusals.unavailable("the object is on its way between clusters");
   }
@@ -72,7 +74,7 @@ public final class Departures {
                 return salvage.locate(desk, errand).then(found -> orAgain(found, desk, errand));
               }
               if (fetch.getCarrier() == 0) {
-                return desk.refuse(nothingArrived(errand.getId()));
+                return desk.refuse(nothingArrived(atlas, errand.getId()));
               }
               return arrivals
                   .collect(desk, errand.getSubject(), errand.getId(), fetch.getCarrier())
@@ -88,7 +90,7 @@ public final class Departures {
                 answer ->
                     answer.hasHead()
                         ? Async.of(answer)
-                        : desk.refuse(nothingArrived(errand.getId())));
+                        : desk.refuse(nothingArrived(atlas, errand.getId())));
   }
 
   /** The answer has no head if this seat lacks the generation that the claimant was promised. */
@@ -120,7 +122,7 @@ public final class Departures {
       return Async.of(ErrandAnswer.newBuilder());
     }
     if (head.getKind() != Head.Kind.HELD) {
-      Refusal bar = Grants.barToCreating(head, fetch.getClaim());
+      Refusal bar = grants.barToCreating(head, fetch.getClaim());
       return bar == null
           ? depart(record, fetch)
           : record.confirm().then(confirmed -> Async.refused(bar));
@@ -145,7 +147,7 @@ public final class Departures {
             .setCarrying(head.getKind() == Head.Kind.HELD ? Head.Kind.HELD : Head.Kind.DELETED)
             .setVersion(head.getVersion())
             .setLost(head.getLost());
-    if (Ids.minted(record.id()).isPresent()) {
+    if (atlas.minted(record.id()).isPresent()) {
       head.getTrailList().stream().filter(s -> s != fetch.getForSeat()).forEach(moved::addTrail);
       moved.addTrail(record.seat());
     }

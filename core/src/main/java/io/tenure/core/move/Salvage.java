@@ -74,7 +74,8 @@ public final class Salvage {
   }
 
   private Async<Integer> firstHome(int table, String id) {
-    return Ids.minted(id)
+    return atlas
+        .minted(id)
         .map(minted -> Async.of(Ids.seatOf(minted.session())))
         .orElseGet(
             () ->

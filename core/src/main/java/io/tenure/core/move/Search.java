@@ -65,7 +65,7 @@ final class Search {
   }
 
   private Async<Grant.Builder> leave(Head own) {
-    var minted = Ids.minted(claim.getId());
+    var minted = parts.atlas().minted(claim.getId());
     Lead known = own.getKind() == Head.Kind.MOVED ? Lead.from(seat, own) : inherited();
     if (minted.isPresent()) {
       int first = Ids.seatOf(minted.get().session());
@@ -148,7 +148,7 @@ final class Search {
     }
     return lead.carrier() != 0
         ? follow(new Lead(lead.carrier(), lead.generation(), 0))
-        : desk.refuse(Departures.nothingArrived(claim.getId()));
+        : desk.refuse(Departures.nothingArrived(parts.atlas(), claim.getId()));
   }
 
   /** A seat on the way cannot be reached, but the object may have left it since. */

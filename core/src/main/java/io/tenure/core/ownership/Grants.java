@@ -35,7 +35,7 @@ public final class Grants {
   }
 
   /** Why a claim may not start an object afresh at this tombstone or blank, or null if it may. */
-  public static @Nullable Refusal barToCreating(Head tombstone, Activate claim) {
+  public @Nullable Refusal barToCreating(Head tombstone, Activate claim) {
     if (tombstone.getLost()) {
       return claim.getAcceptLoss()
           ? null
@@ -43,7 +43,7 @@ public final class Grants {
               ErrorCode.LOST,
               "the object was lost with an abandoned cluster; acceptLoss starts it again, empty");
     }
-    return claim.getCreate() && Ids.minted(claim.getId()).isEmpty() ? null : notFound();
+    return claim.getCreate() && atlas.minted(claim.getId()).isEmpty() ? null : notFound();
   }
 
   public static Refusal notFound() {

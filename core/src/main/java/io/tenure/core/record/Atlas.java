@@ -8,9 +8,11 @@ import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Look-ups in this host's configuration: who keeps which records, and who kept them before. */
@@ -79,6 +81,15 @@ public final class Atlas {
         .filter(candidate -> candidate.getTable() == table)
         .findAny()
         .orElseThrow(Refusals::superseded);
+  }
+
+  public String mintPrefix(long session) {
+    return Ids.mintPrefix(group.configuration().getGroup(), session);
+  }
+
+  /** Empty for a name, which is any id that this group did not mint. */
+  public Optional<Ids.Minted> minted(String id) {
+    return Ids.minted(group.configuration().getGroup(), id);
   }
 
   public int seatCount() {

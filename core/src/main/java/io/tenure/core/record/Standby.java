@@ -9,7 +9,6 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.SendStamp;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.core.wire.StandbyCopy;
-import io.tenure.protocol.Ids;
 import java.util.Comparator;
 import java.util.List;
 
@@ -66,9 +65,9 @@ public final class Standby {
   /**
    * With no tombstone left to outrank it, a late copy is told by having been sent before a purge.
    */
-  private static boolean mayBePurged(Desk desk, Errand errand) {
+  private boolean mayBePurged(Desk desk, Errand errand) {
     ShardMark mark = desk.mark(Desk.seatMark(errand.getSubject()));
-    return Ids.minted(errand.getId()).isPresent()
+    return atlas.minted(errand.getId()).isPresent()
         && mark.getFinishedBelow() == errand.getList()
         && precedesPurge(mark.getPurgesList(), errand.getCopy().getStamp());
   }
