@@ -73,7 +73,7 @@ public final class DrainTally {
     if (fact.getVersion() > atlas.version() || !isUnfinished(list)) {
       return;
     }
-    Count count = counts.computeIfAbsent(list, unused -> new Count());
+    Count count = counts.computeIfAbsent(list, _ -> new Count());
     report.getShardsList().forEach(count.shards::set);
     count.coversEarlier |= fact.getCoversEarlier();
     if (!count.announced && count.shards.cardinality() == controller.shardCount()) {

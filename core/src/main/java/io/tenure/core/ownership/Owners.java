@@ -112,7 +112,7 @@ public final class Owners {
             || now - disputes.firstEntry().getValue().beganNanos > DISPUTE_NANOS)) {
       disputes.pollFirstEntry();
     }
-    Dispute dispute = disputes.computeIfAbsent(tenancy, unused -> new Dispute(now));
+    Dispute dispute = disputes.computeIfAbsent(tenancy, _ -> new Dispute(now));
     if (now - dispute.toldNanos >= REMINDER_NANOS) {
       dispute.toldNanos = now;
       Predicate<Tenancy> connection = connections.get(tenancy.getSession());
