@@ -70,7 +70,8 @@ public final class Host {
     try {
       return outcome.join();
     } catch (CompletionException unfit) {
-      throw new IOException(spec.data() + ": " + Objects.requireNonNull(unfit.getCause()).getMessage(), unfit);
+      throw new IOException(
+          spec.data() + ": " + Objects.requireNonNull(unfit.getCause()).getMessage(), unfit);
     }
   }
 
@@ -84,7 +85,8 @@ public final class Host {
 
   private void wire() {
     var entropy = new SecureRandom();
-    var self = new Peer(spec.cluster(), spec.name(), entropy.nextLong(1, Long.MAX_VALUE), address());
+    var self =
+        new Peer(spec.cluster(), spec.name(), entropy.nextLong(1, Long.MAX_VALUE), address());
     var router = new Router();
     var tcp = new TcpNetwork(loop, self, counters);
     Network network = tcp;

@@ -94,7 +94,13 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
       throw CommandFailure.refused(String.valueOf(unusable.getMessage()));
     }
     LoggerFactory.getLogger(Host.class)
-        .info("{}/{} {} {} and {}", spec.cluster(), spec.name(), READY, host.address(), host.httpUrl());
+        .info(
+            "{}/{} {} {} and {}",
+            spec.cluster(),
+            spec.name(),
+            READY,
+            host.address(),
+            host.httpUrl());
     Long owner = spec.lab() == null ? null : spec.lab().owner();
     if (owner == null) {
       new CompletableFuture<Void>().join();
@@ -109,7 +115,8 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
     allTags.putAll(tags);
     String advertised = either(advertise, given.advertise());
     Size limit = either(quota, given.quota());
-    Path dataInFile = file == null || given.data() == null ? null : file.resolveSibling(given.data());
+    Path dataInFile =
+        file == null || given.data() == null ? null : file.resolveSibling(given.data());
     return new HostSpec(
         required("cluster", either(cluster, given.cluster())),
         required("name", either(name, given.name())),

@@ -27,7 +27,17 @@ public record HostFile(
   /** The same host, in other conditions. */
   public HostFile withLab(LabConditions conditions) {
     return new HostFile(
-        cluster, name, data, listen, advertise, http, join, tags, quota, insecure, settings,
+        cluster,
+        name,
+        data,
+        listen,
+        advertise,
+        http,
+        join,
+        tags,
+        quota,
+        insecure,
+        settings,
         conditions);
   }
 }

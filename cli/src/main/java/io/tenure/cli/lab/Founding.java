@@ -2,7 +2,6 @@ package io.tenure.cli.lab;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.protocol.wire.ErrorCode;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +37,12 @@ record Founding(
 
   private Object firstConfiguration() {
     return Map.of(
-        "clusters", topology.joined(), "after", 0, "classes", Objects.requireNonNullElse(topology.classes(), Map.of()));
+        "clusters",
+        topology.joined(),
+        "after",
+        0,
+        "classes",
+        Objects.requireNonNullElse(topology.classes(), Map.of()));
   }
 
   /** A conflict means that it has been done: by an attempt that timed out, or an earlier run. */

@@ -13,7 +13,6 @@ import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.net.StandardSocketOptions;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,7 +91,8 @@ final class HostProcess {
     alive.forEach(host -> find(host).ifPresent(ProcessHandle::destroyForcibly));
     for (LabHost host : alive) {
       patience.await(
-          () -> find(host).isEmpty() && isFree(host.socket()) ? null : host.id() + " has not ended");
+          () ->
+              find(host).isEmpty() && isFree(host.socket()) ? null : host.id() + " has not ended");
     }
   }
 

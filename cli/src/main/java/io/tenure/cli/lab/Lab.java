@@ -56,7 +56,9 @@ public final class Lab implements AutoCloseable {
     var plan = new Plan(topology, machine, earlier);
     if (earlier.stream().anyMatch(host -> HostProcess.find(host).isPresent())) {
       throw CommandFailure.refused(
-          "a lab is running in " + lab.folder + "; end it with `tenure lab down`, or use another --dir");
+          "a lab is running in "
+              + lab.folder
+              + "; end it with `tenure lab down`, or use another --dir");
     }
     var patience = new Patience(timeout);
     try {
@@ -82,7 +84,9 @@ public final class Lab implements AutoCloseable {
         .filter(host -> host.id().equals(id))
         .findAny()
         .orElseThrow(
-            () -> CommandFailure.badInput(id + " is not a cluster/name in " + folder + "/hosts.json"));
+            () ->
+                CommandFailure.badInput(
+                    id + " is not a cluster/name in " + folder + "/hosts.json"));
   }
 
   public void kill(String id) {
@@ -122,7 +126,8 @@ public final class Lab implements AutoCloseable {
     List<String> known = folder.state().hosts();
     for (String name : Stream.concat(a.stream(), b.stream()).toList()) {
       if (known.stream().noneMatch(id -> id.equals(name) || id.startsWith(name + "/"))) {
-        throw CommandFailure.badInput(name + " is neither a cluster nor a cluster/name of this lab");
+        throw CommandFailure.badInput(
+            name + " is neither a cluster nor a cluster/name of this lab");
       }
     }
     List<Cut> added = oneWay ? List.of(new Cut(a, b)) : List.of(new Cut(a, b), new Cut(b, a));
@@ -163,7 +168,9 @@ public final class Lab implements AutoCloseable {
     return hosts;
   }
 
-  /** A few for each core at a time, as a JVM that starts is busy and one that has started is not. */
+  /**
+   * A few for each core at a time, as a JVM that starts is busy and one that has started is not.
+   */
   private List<LabHost> launch(List<LabHost> hosts, Patience patience) {
     Size heap = folder.state().heap();
     int together = 3 * Runtime.getRuntime().availableProcessors();

@@ -14,7 +14,9 @@ import picocli.CommandLine.Parameters;
 
 /** The commands of a {@link Lab}. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-@Command(name = "lab", description = "Run a group of real hosts on this machine, and deal it faults.")
+@Command(
+    name = "lab",
+    description = "Run a group of real hosts on this machine, and deal it faults.")
 public final class LabCommand implements Subcommand {
   private static final String SIDE = "Clusters and hosts (cluster/name), with commas between.";
 

@@ -69,7 +69,8 @@ final class LabFolder {
     locked(
         () -> {
           State old = state();
-          StrictFile.write(stateFile(), new State(old.hosts(), old.heap(), change.apply(old.cuts())));
+          StrictFile.write(
+              stateFile(), new State(old.hosts(), old.heap(), change.apply(old.cuts())));
         });
   }
 

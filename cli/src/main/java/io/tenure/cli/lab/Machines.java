@@ -22,13 +22,16 @@ final class Machines {
   static Map<String, List<Slot>> share(List<Slot> slots, List<String> machines) {
     var racks =
         new ArrayList<>(
-            slots.stream().collect(groupingBy(Slot::rackId, LinkedHashMap::new, toList())).values());
+            slots.stream()
+                .collect(groupingBy(Slot::rackId, LinkedHashMap::new, toList()))
+                .values());
     racks.sort(comparingInt(rack -> -rack.size()));
     var shares = new LinkedHashMap<String, List<Slot>>();
     machines.forEach(machine -> shares.put(machine, new ArrayList<>()));
     var hostsOfMachines = List.copyOf(shares.values());
     if (racks.size() >= machines.size()) {
-      racks.forEach(rack -> Collections.min(hostsOfMachines, comparingInt(List::size)).addAll(rack));
+      racks.forEach(
+          rack -> Collections.min(hostsOfMachines, comparingInt(List::size)).addAll(rack));
       return shares;
     }
     int[] counts = machinesPerRack(racks, machines.size());

@@ -7,11 +7,9 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.file.Size;
 import io.tenure.cli.file.StrictFile;
 import io.tenure.cli.host.HostFile;
-import io.tenure.host.lab.LabConditions;
-import java.io.IOException;
 import io.tenure.core.port.Address;
+import io.tenure.host.lab.LabConditions;
 import io.tenure.host.net.Endpoints;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,7 +62,8 @@ final class Plan {
       local = requireNonNull(shares.get(machine));
       shares.forEach((name, share) -> placeOn(name, share, file));
     } else {
-      throw CommandFailure.badInput("--machine must name one of the machines that " + file + " lists");
+      throw CommandFailure.badInput(
+          "--machine must name one of the machines that " + file + " lists");
     }
   }
 
@@ -118,7 +117,8 @@ final class Plan {
     var delays = new TreeMap<String, Duration>();
     for (String other : topology.clusters().keySet()) {
       if (roundTrips != null && !other.equals(slot.cluster())) {
-        delays.put(other, Duration.ofNanos((long) (roundTrips.millis(other, slot.cluster()) * 5e5)));
+        delays.put(
+            other, Duration.ofNanos((long) (roundTrips.millis(other, slot.cluster()) * 5e5)));
       }
     }
     return delays;

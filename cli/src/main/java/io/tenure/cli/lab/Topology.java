@@ -88,7 +88,8 @@ record Topology(
     if (rtt == null) {
       return null;
     }
-    var table = rtt.equals("azure") ? RoundTrips.azure() : RoundTrips.read(file.resolveSibling(rtt));
+    var table =
+        rtt.equals("azure") ? RoundTrips.azure() : RoundTrips.read(file.resolveSibling(rtt));
     for (String cluster : clusters.keySet()) {
       if (!table.names().contains(cluster)) {
         String cause = rtt + " has no round trips for " + cluster + ", only for " + table.names();

@@ -88,8 +88,8 @@ final class Dispatcher implements Gateway {
       case CLOSE_SESSION ->
           sessions.close(request.getCloseSession().getSession(), principal).map(ObjectCalls::done);
       case ROUTES -> Async.of(Response.newBuilder().setRoutes(routes.current()));
-      case PING -> Async.of(ObjectCalls.done(Done.DONE));
-      case ACTIVATE, MINT, WRITE, READ, RELEASE, DELETE, CALL_NOT_SET -> route(caller, request);
+      case CALL_NOT_SET -> Async.of(ObjectCalls.done(Done.DONE));
+      case ACTIVATE, MINT, WRITE, READ, RELEASE, DELETE -> route(caller, request);
     };
   }
 

@@ -29,7 +29,9 @@ final class Answers {
     Problem problem = Problem.of(refusal.failure());
     var response = response(HttpResponseStatus.valueOf(problem.status()), json(problem));
     if (problem.retryAfterMs() != null) {
-      response.headers().set(HttpHeaderNames.RETRY_AFTER, Math.ceilDiv(problem.retryAfterMs(), 1000));
+      response
+          .headers()
+          .set(HttpHeaderNames.RETRY_AFTER, Math.ceilDiv(problem.retryAfterMs(), 1000));
     }
     return response;
   }

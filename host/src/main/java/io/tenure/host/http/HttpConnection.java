@@ -109,7 +109,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       if (route.method().equals(request.method().name())) {
         String principal = access.admit(request.headers(), route.role());
         var call = new Call(match.parts(), target.parameters(), principal);
-        return route.handler().apply(call, ByteBufUtil.getBytes(request.content())).map(Answers::of);
+        return route
+            .handler()
+            .apply(call, ByteBufUtil.getBytes(request.content()))
+            .map(Answers::of);
       }
     }
     return Async.of(noRoute(request, matches));

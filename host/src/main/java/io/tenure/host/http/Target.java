@@ -27,7 +27,8 @@ record Target(List<String> segments, Map<String, String> parameters) {
   /** Strictly, since replacing bad bytes would give two ids the same object. */
   private static String decode(String segment) {
     String bytes =
-        QueryStringDecoder.decodeComponent(segment.replace("+", "%2B"), StandardCharsets.ISO_8859_1);
+        QueryStringDecoder.decodeComponent(
+            segment.replace("+", "%2B"), StandardCharsets.ISO_8859_1);
     try {
       return StandardCharsets.UTF_8
           .newDecoder()

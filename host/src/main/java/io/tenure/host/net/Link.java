@@ -1,7 +1,7 @@
 package io.tenure.host.net;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Internal;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;

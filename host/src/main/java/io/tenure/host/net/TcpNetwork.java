@@ -72,7 +72,8 @@ public final class TcpNetwork implements Network {
                         loop,
                         new Outbox(outboxes),
                         outbox -> attach(new Link(this, outbox, self, null), connection),
-                        outbox -> new ClientConnection(loop, gateway, outbox, connection).start())));
+                        outbox ->
+                            new ClientConnection(loop, gateway, outbox, connection).start())));
   }
 
   @Override
@@ -98,7 +99,9 @@ public final class TcpNetwork implements Network {
     loop.guard(() -> receiver().receive(from, packet));
   }
 
-  /** A link that a peer dialled becomes the route to it, unless there is one to the same process. */
+  /**
+   * A link that a peer dialled becomes the route to it, unless there is one to the same process.
+   */
   void offer(Link link, Peer peer) {
     Link earlier = routes.get(peer.address());
     if (earlier != null) {
