@@ -3,15 +3,45 @@ package io.tenure.core.layout;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
+import io.tenure.core.layout.LayoutStatus.RepairPace;
+import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.HostPolicy;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
+import io.tenure.core.shard.Shards;
+import io.tenure.core.wire.LayoutCommand;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.ShardState;
+import io.tenure.placement.Site;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Placement as one host offers it: the planner, this host's last word, and operators' tools. */
+/**
+ * Placement as one host offers it: the planner, this host's last word, and operators' tools. The
+ * tools speak of this host's cluster, and are refused as {@code UNAVAILABLE} while it has no
+ * leader.
+ */
 public final class Layout {
+  private static final Logger LOG = LoggerFactory.getLogger(Layout.class);
+  private static final long MIN_BYTES_PER_SECOND = 1024;
+
+  private final String cluster;
+  private final Roster roster;
+  private final Shards shards;
+  private final ShardMap map;
+  private final Orders orders;
+  private final Tables tables;
+  private final Surveyor surveyor;
   private final Gatekeeper gatekeeper;
+  private final Previews previews;
 
   public Layout(
       Ports ports,
@@ -19,17 +49,145 @@ public final class Layout {
       Controller controller,
       Roster roster,
       Group group,
+      Shards shards,
       ShardMap map,
       HostHealth health) {
-    var orders = new Orders(controller);
-    var tables = new Tables(group, roster);
-    var surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
+    this.roster = roster;
+    this.shards = shards;
+    this.map = map;
+    cluster = ports.self().cluster();
+    orders = new Orders(controller);
+    tables = new Tables(group, roster);
+    surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
     gatekeeper = new Gatekeeper(ports, messenger, controller, roster, tables, orders);
-    new Planner(ports, controller, roster, group, map, health, tables, orders, surveyor);
+    previews = new Previews(cluster, messenger, controller, group, this::terrain);
+    new Planner(ports, controller, roster, group, map, tables, orders, surveyor).watch(health);
   }
 
   /** For the shard layer to consult. */
   public HostPolicy hostPolicy() {
     return gatekeeper;
+  }
+
+  /** What this host has set aside for copies under way. */
+  public long reservedBytes() {
+    return gatekeeper.reservedBytes();
+  }
+
+  public Async<LayoutStatus> status() {
+    return terrain()
+        .map(
+            now ->
+                new Census(now, tables.all(), shards)
+                    .status(
+                        cluster,
+                        pace(),
+                        orders.drained().stream().map(target -> progress(now, target)).toList()));
+  }
+
+  public Async<ShardExplanation> explain(ShardId shard) {
+    return terrain()
+        .map(
+            now -> {
+              Table table = tables.find(shard.table());
+              ShardState state = map.state(shard);
+              if (table == null || state == null) {
+                throw new Refusal(
+                    ErrorCode.UNAVAILABLE, "shard " + shard + " is not placed yet", 200);
+              }
+              return new ShardExplainer(now, table, state).explain();
+            });
+  }
+
+  /** What each joined cluster would do under these classes, class by class. */
+  public Async<List<ClassEffect>> preview(List<ObjectClass> classes) {
+    return Async.attempt(() -> previews.effects(classes));
+  }
+
+  /** Refuses a rule whose tag no host has, in any joined cluster that answers. */
+  public Async<Done> requireKnownTags(List<ObjectClass> classes) {
+    return Async.attempt(() -> previews.requireKnownTags(classes));
+  }
+
+  /** Starts to empty a host or a rack, and keeps it empty. */
+  public Async<DrainProgress> drain(String target) {
+    return terrain()
+        .then(now -> order(LayoutCommand.newBuilder().setDrain(resolve(now, target).toString())))
+        .then(_ -> drainProgress(target));
+  }
+
+  public Async<DrainProgress> undrain(String text) {
+    return terrain()
+        .then(
+            now -> {
+              Target target = resolve(now, text);
+              if (!orders.drained().contains(target)) {
+                refuseIfDrainedOtherwise(now, target);
+              }
+              return order(LayoutCommand.newBuilder().setUndrain(target.toString()))
+                  .map(_ -> progress(now, target));
+            });
+  }
+
+  public Async<DrainProgress> drainProgress(String target) {
+    return terrain().map(now -> progress(now, resolve(now, target)));
+  }
+
+  public Async<StopCheck> safeToStop(String target) {
+    return terrain().map(now -> new Departure(now, tables.all(), resolve(now, target)).stopCheck());
+  }
+
+  /** Sets how fast each host may copy in. Copies under way follow at once. */
+  public Async<RepairPace> throttle(long bytesPerSecond) {
+    if (bytesPerSecond < MIN_BYTES_PER_SECOND) {
+      return Async.refused(
+          new Refusal(
+              ErrorCode.INVALID, "the least rate is 1KiB a second; to stop repair, pause it"));
+    }
+    return order(LayoutCommand.newBuilder().setBytesPerSecond(bytesPerSecond)).map(_ -> pace());
+  }
+
+  /** Stops or resumes copying. Lost hosts are still replaced for new writes. */
+  public Async<RepairPace> pause(boolean paused) {
+    return order(LayoutCommand.newBuilder().setPaused(paused)).map(_ -> pace());
+  }
+
+  private Async<Done> order(LayoutCommand.Builder command) {
+    return orders
+        .commit(command)
+        .map(
+            _ -> {
+              LOG.info("an operator ordered {}", command.toString().strip());
+              return Done.DONE;
+            });
+  }
+
+  private void refuseIfDrainedOtherwise(Terrain now, Target target) {
+    for (Site site : now.sites()) {
+      for (Target other : orders.drained()) {
+        if (target.covers(site) && other.covers(site)) {
+          throw new Refusal(
+              ErrorCode.CONFLICT,
+              site.name() + " was drained as " + other + "; undrain that instead");
+        }
+      }
+    }
+  }
+
+  private DrainProgress progress(Terrain now, Target target) {
+    return new Departure(now, tables.all(), target)
+        .progress(orders.drained().contains(target), orders.paused());
+  }
+
+  private Target resolve(Terrain now, String target) {
+    return Target.resolve(target, cluster, now.sites(), orders.drained());
+  }
+
+  private RepairPace pace() {
+    return new RepairPace(orders.bytesPerSecond(), orders.paused());
+  }
+
+  private Async<Terrain> terrain() {
+    return surveyor.fetch().map(survey -> new Terrain(survey, roster, orders.drained(), map));
   }
 }

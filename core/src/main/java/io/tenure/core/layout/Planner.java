@@ -61,7 +61,6 @@ final class Planner {
       Roster roster,
       Group group,
       ShardMap map,
-      HostHealth health,
       Tables tables,
       Orders orders,
       Surveyor surveyor) {
@@ -73,6 +72,10 @@ final class Planner {
     this.tables = tables;
     this.orders = orders;
     this.surveyor = surveyor;
+  }
+
+  /** Starts listening for whatever may call for a new plan. */
+  void watch(HostHealth health) {
     controller.onLeadership(this::leadershipChanged);
     roster.onChange(this::planSoon);
     health.onChange(this::planSoon);

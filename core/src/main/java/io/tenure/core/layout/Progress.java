@@ -4,7 +4,10 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
+import io.tenure.placement.Copy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads from a shard's state how far it has got toward its placement. */
 final class Progress {
@@ -28,11 +31,23 @@ final class Progress {
         && shard.getCompleteList().containsAll(placed);
   }
 
-  /** Whether the host is, or is meant to become, a member. */
-  static boolean involves(ShardState shard, String host) {
-    return shard.getPlacement().getHostsList().contains(host)
-        || hosts(shard.getOpen()).contains(host)
-        || hosts(shard.getNext()).contains(host);
+  /** The hosts that are, or are meant to become, members. */
+  static List<String> involved(ShardState shard) {
+    return Stream.of(
+            shard.getPlacement().getHostsList(), hosts(shard.getOpen()), hosts(shard.getNext()))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /** What each of these placed hosts has of the shard. */
+  static List<Copy> copies(ShardState shard, List<String> placed) {
+    var copies = new ArrayList<Copy>();
+    for (String host : placed) {
+      boolean complete = shard.getCompleteList().contains(host);
+      copies.add(new Copy(host, complete ? Copy.State.COMPLETE : Copy.State.PARTIAL));
+    }
+    return copies;
   }
 
   /** Whether copying waits for a lost host, which it never does for a shard's last copy. */

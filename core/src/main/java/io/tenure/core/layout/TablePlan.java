@@ -159,11 +159,7 @@ final class TablePlan {
   }
 
   private List<Copy> copies(ShardState shard, List<String> usable) {
-    var copies = new ArrayList<Copy>();
-    for (String host : usable) {
-      boolean complete = shard.getCompleteList().contains(host);
-      copies.add(new Copy(host, complete ? Copy.State.COMPLETE : Copy.State.PARTIAL));
-    }
+    var copies = new ArrayList<>(Progress.copies(shard, usable));
     var earlier = new ArrayList<>(shard.getPlacement().getAwaitedList());
     if (usable.size() < policy.replicas()) {
       // Only now: at other times, a host that a replica is leaving would draw it back.

@@ -5,10 +5,12 @@ import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.HostSurvey;
+import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.SurveyedHost;
 import io.tenure.placement.Placer;
 import io.tenure.placement.Placer.Access;
+import io.tenure.placement.Rule;
 import io.tenure.placement.Site;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,6 +97,20 @@ final class Terrain {
       return "it is not on the roster";
     }
     return host.surveyed().getWhyUnusable().isEmpty() ? null : host.surveyed().getWhyUnusable();
+  }
+
+  List<String> completeInReach(ShardState shard) {
+    return shard.getCompleteList().stream().filter(this::usable).toList();
+  }
+
+  /** The rules that a placement leaves unmet or bends, in words. */
+  List<String> complaints(Table table, ShardPlacement placement) {
+    if (!placement.getUnmet().isEmpty()) {
+      return List.of(placement.getUnmet());
+    }
+    List<Rule> bent =
+        placement.getRelaxed() ? table.policy().bent(sites(placement.getHostsList())) : List.of();
+    return bent.stream().map(rule -> "bends '" + rule + "'").toList();
   }
 
   boolean draining(String name) {

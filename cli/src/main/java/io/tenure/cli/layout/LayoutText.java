@@ -1,0 +1,86 @@
+package io.tenure.cli.layout;
+
+import io.tenure.cli.Output;
+import io.tenure.core.layout.DrainProgress;
+import io.tenure.core.layout.LayoutStatus;
+import io.tenure.core.layout.LayoutStatus.RepairPace;
+import io.tenure.core.layout.ShardExplanation;
+import io.tenure.placement.Quantity;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The layout's reports as text for people. */
+public final class LayoutText {
+  private static final int MAX_LINES = 10;
+
+  private LayoutText() {}
+
+  public static String status(LayoutStatus status) {
+    var rows = new ArrayList<List<?>>();
+    rows.add(List.of("CLASS", "SHARDS", "CONFORMING", "REPAIRING", "RELAXED", "UNMET", ""));
+    for (LayoutStatus.ClassStatus c : status.classes()) {
+      String reasons = String.join("; ", c.reasons());
+      rows.add(
+          List.of(
+              c.name(),
+              c.shards(),
+              c.conforming(),
+              c.repairing(),
+              c.relaxed(),
+              c.unmet(),
+              reasons));
+    }
+    var text = new StringBuilder(Output.table(rows));
+    text.append(
+        "repair in %s %s: %s replicas to copy (%s wait for a lost host), %s shards at one copy\n"
+            .formatted(
+                status.cluster(),
+                pace(status.pace()),
+                status.replicasToCopy(),
+                status.replicasWaiting(),
+                status.shardsAtOneCopy()));
+    status.drains().forEach(drain -> text.append(drain(drain)).append('\n'));
+    if (status.unavailableShards() > 0) {
+      text.append(status.unavailableShards()).append(" shards are unavailable, among them:\n");
+      status.unavailable().stream()
+          .limit(MAX_LINES)
+          .forEach(
+              s -> text.append("  %s %s: %s\n".formatted(s.className(), s.shard(), s.reason())));
+    }
+    return text.toString();
+  }
+
+  public static String explanation(ShardExplanation shard) {
+    var rows = new ArrayList<List<?>>();
+    for (ShardExplanation.Replica replica : shard.replicas()) {
+      String state = replica.state() + (replica.primary() ? ", primary" : "");
+      rows.add(List.of(replica.host(), state, replica.why()));
+    }
+    shard.others().stream()
+        .limit(MAX_LINES)
+        .forEach(o -> rows.add(List.of(o.host(), "-", o.why())));
+    int more = shard.others().size() - MAX_LINES;
+    return Output.table(rows)
+        + (more > 0 ? "and " + more + " more hosts, which --json lists\n" : "")
+        + (shard.unmet() == null ? "" : "writes are refused for " + shard.unmet() + "\n");
+  }
+
+  static String drain(DrainProgress drain) {
+    if (!drain.draining()) {
+      return drain.target() + " is not drained";
+    }
+    if (drain.replicasLeft() == 0) {
+      return drain.target() + " is drained: it holds nothing";
+    }
+    return "%s is draining: %s replicas left%s"
+        .formatted(
+            drain.target(),
+            drain.replicasLeft(),
+            drain.stall() == null ? "" : "; stalled: " + drain.stall());
+  }
+
+  static String pace(RepairPace pace) {
+    String rate = Quantity.size((double) pace.bytesPerSecond()) + "/s a host";
+    return pace.paused() ? "is paused (then up to " + rate + ")" : "runs at up to " + rate;
+  }
+}

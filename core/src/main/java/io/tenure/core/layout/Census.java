@@ -1,0 +1,92 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.layout.LayoutStatus.ClassStatus;
+import io.tenure.core.layout.LayoutStatus.RepairPace;
+import io.tenure.core.layout.LayoutStatus.UnavailableShard;
+import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.shard.Shards;
+import io.tenure.core.wire.ShardPlacement;
+import io.tenure.core.wire.ShardState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/** Counts a cluster's shards by their state, for {@code status}. */
+final class Census {
+  private static final int MAX_LISTED = 100;
+
+  private final Terrain terrain;
+  private final Shards shards;
+  private final List<ClassStatus> classes = new ArrayList<>();
+  private final List<UnavailableShard> listed = new ArrayList<>();
+  private int toCopy;
+  private int waiting;
+  private int atOneCopy;
+  private int unavailable;
+
+  Census(Terrain terrain, List<Table> tables, Shards shards) {
+    this.terrain = terrain;
+    this.shards = shards;
+    tables.forEach(this::count);
+  }
+
+  LayoutStatus status(String cluster, RepairPace pace, List<DrainProgress> drains) {
+    return new LayoutStatus(
+        cluster, classes, toCopy, waiting, atOneCopy, unavailable, listed, pace, drains);
+  }
+
+  private void count(Table table) {
+    int conforming = 0;
+    int repairing = 0;
+    int relaxed = 0;
+    int unmet = 0;
+    var reasons = new LinkedHashSet<String>();
+    List<ShardState> states = terrain.shards(table.number());
+    for (ShardState shard : states) {
+      ShardPlacement placement = shard.getPlacement();
+      int missing = countCopies(table, shard);
+      repairing += missing > 0 ? 1 : 0;
+      reasons.addAll(terrain.complaints(table, placement));
+      if (!placement.getUnmet().isEmpty()) {
+        unmet++;
+      } else if (placement.getRelaxed()) {
+        relaxed++;
+
+      } else if (missing == 0) {
+        conforming++;
+      }
+    }
+    classes.add(
+        new ClassStatus(
+            table.name(),
+            states.size(),
+            conforming,
+            repairing,
+            relaxed,
+            unmet,
+            List.copyOf(reasons)));
+  }
+
+  /** Returns how many of the shard's placed replicas are not complete and in reach. */
+  private int countCopies(Table table, ShardState shard) {
+    List<String> complete = terrain.completeInReach(shard);
+    int missing =
+        (int)
+            shard.getPlacement().getHostsList().stream().filter(h -> !complete.contains(h)).count();
+    toCopy += missing;
+    waiting += Progress.waiting(shard) ? missing : 0;
+    atOneCopy += complete.size() == 1 && table.policy().replicas() > 1 ? 1 : 0;
+    boolean served =
+        shard.getOpen().getNumber() != 0
+            && !shard.getPrimaryFilling()
+            && terrain.usable(shard.getOpen().getMembers(0).getHost());
+    if (!served && unavailable++ < MAX_LISTED) {
+      listed.add(
+          new UnavailableShard(
+              table.name(),
+              shard.getPlacement().getIndex(),
+              shards.whyUnavailable(Progress.id(shard))));
+    }
+    return missing;
+  }
+}

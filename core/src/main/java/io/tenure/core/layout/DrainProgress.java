@@ -1,0 +1,16 @@
+package io.tenure.core.layout;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far the emptying of some hosts has got.
+ *
+ * @param stall why the replicas that are left cannot move; null if they can
+ */
+public record DrainProgress(
+    String target,
+    List<String> hosts,
+    boolean draining,
+    int replicasLeft,
+    @Nullable String stall) {}

@@ -1,0 +1,46 @@
+package io.tenure.core.layout;
+
+import java.util.List;
+
+/**
+ * How far one cluster's shards are from where they should be.
+ *
+ * @param replicasToCopy the repair backlog: placed replicas that are not yet complete
+ * @param replicasWaiting those of the backlog that wait for a lost host to return
+ * @param shardsAtOneCopy shards that should have several complete copies and have one in reach
+ * @param unavailable the first few of the {@code unavailableShards}
+ */
+public record LayoutStatus(
+    String cluster,
+    List<ClassStatus> classes,
+    int replicasToCopy,
+    int replicasWaiting,
+    int shardsAtOneCopy,
+    int unavailableShards,
+    List<UnavailableShard> unavailable,
+    RepairPace pace,
+    List<DrainProgress> drains) {
+
+  /**
+   * One class's conformance.
+   *
+   * @param conforming shards with all their replicas complete, within every rule
+   * @param relaxed shards that bend a {@code prefer} rule
+   * @param unmet shards that refuse writes, as no layout meets the strict rules
+   * @param reasons the rules that are bent or unmet
+   */
+  public record ClassStatus(
+      String name,
+      int shards,
+      int conforming,
+      int repairing,
+      int relaxed,
+      int unmet,
+      List<String> reasons) {}
+
+  /** A shard whose objects are refused until a host with its data returns. */
+  public record UnavailableShard(String className, int shard, String reason) {}
+
+  /** How fast each host may copy in. */
+  public record RepairPace(long bytesPerSecond, boolean paused) {}
+}

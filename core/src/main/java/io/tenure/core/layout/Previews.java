@@ -1,0 +1,202 @@
+package io.tenure.core.layout;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.config.Group;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.port.Address;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClassPreview;
+import io.tenure.core.wire.ClassPreviewReply;
+import io.tenure.core.wire.ClassPreviewRequest;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.ShardPlacement;
+import io.tenure.core.wire.ShardState;
+import io.tenure.placement.Rule;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/** Asks each cluster to plan for classes that are not yet applied, and to change nothing. */
+final class Previews {
+  private static final long ASK_NANOS = SECONDS.toNanos(4);
+  private static final int CONTACTS_TRIED = 2;
+
+  /** A cluster's previews; none, and why, if it did not answer. */
+  private record Answer(String cluster, List<ClassPreview> classes, String silence) {}
+
+  private final String cluster;
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Group group;
+  private final Supplier<Async<Terrain>> terrain;
+
+  Previews(
+      String cluster,
+      Messenger messenger,
+      Controller controller,
+      Group group,
+      Supplier<Async<Terrain>> terrain) {
+    this.cluster = cluster;
+    this.messenger = messenger;
+    this.controller = controller;
+    this.group = group;
+    this.terrain = terrain;
+    messenger.serve(
+        ClassPreviewRequest.class, Messenger.Scope.GROUP, (_, request) -> here(request));
+  }
+
+  Async<List<ClassEffect>> effects(List<ObjectClass> classes) {
+    return askAll(classes)
+        .map(
+            answers -> {
+              var effects = new ArrayList<ClassEffect>();
+              for (int i = 0; i < classes.size(); i++) {
+                for (Answer answer : answers) {
+                  effects.add(effect(answer, i, classes.get(i).getName()));
+                }
+              }
+              return effects;
+            });
+  }
+
+  Async<Done> requireKnownTags(List<ObjectClass> classes) {
+    return askAll(classes)
+        .map(
+            answers -> {
+              for (int i = 0; i < classes.size(); i++) {
+                requireKnownTags(answers, i, classes.get(i));
+              }
+              return Done.DONE;
+            });
+  }
+
+  private static void requireKnownTags(List<Answer> answers, int at, ObjectClass objects) {
+    List<Answer> heard = answers.stream().filter(answer -> answer.silence().isEmpty()).toList();
+    if (heard.isEmpty()) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE,
+          "cannot check the rules' tags: " + answers.getFirst().silence(),
+          500);
+    }
+    for (Rule rule : Table.of(objects).policy().rules()) {
+      if (heard.stream()
+          .allMatch(a -> a.classes().get(at).getUnknownTagsList().contains(rule.tag()))) {
+        throw new Refusal(
+            ErrorCode.INVALID,
+            "class %s, rule '%s': no host of %s has the tag '%s'. Check its spelling, or start hosts with --tag %s=VALUE"
+                .formatted(
+                    objects.getName(),
+                    rule,
+                    String.join(", ", heard.stream().map(Answer::cluster).toList()),
+                    rule.tag(),
+                    rule.tag()));
+      }
+    }
+  }
+
+  private static ClassEffect effect(Answer answer, int at, String name) {
+    if (!answer.silence().isEmpty()) {
+      return new ClassEffect(
+          answer.cluster(), name, false, false, 0, 0, 0, List.of(answer.silence()));
+    }
+    ClassPreview preview = answer.classes().get(at);
+    return new ClassEffect(
+        answer.cluster(),
+        name,
+        true,
+        preview.getFeasible(),
+        preview.getShards(),
+        preview.getReplicasToMove(),
+        preview.getRelaxedShards(),
+        List.copyOf(preview.getReasonsList()));
+  }
+
+  /** Every joined cluster, or before the first configuration, this one. */
+  private Async<List<Answer>> askAll(List<ObjectClass> classes) {
+    var request = ClassPreviewRequest.newBuilder().addAllClasses(classes).build();
+    var answers = new ArrayList<Async<Answer>>();
+    for (Seat seat : group.configuration().getSeatsList()) {
+      if (seat.getRemovedVersion() == 0) {
+        boolean own = seat.getClusterId() == controller.clusterId();
+        answers.add(
+            answer(seat.getCluster(), own ? here(request) : ask(seat, request, CONTACTS_TRIED)));
+      }
+    }
+    if (answers.isEmpty()) {
+      answers.add(answer(cluster, here(request)));
+    }
+    return Async.all(answers);
+  }
+
+  private static Async<Answer> answer(String cluster, Async<ClassPreviewReply> reply) {
+    return reply.handle(
+        previews -> Async.of(new Answer(cluster, previews.getClassesList(), "")),
+        refusal -> Async.of(new Answer(cluster, List.of(), cluster + ": " + refusal.reason())));
+  }
+
+  private Async<ClassPreviewReply> ask(Seat seat, ClassPreviewRequest request, int tries) {
+    Address contact = group.contact(seat);
+    if (contact == null) {
+      return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "none of its hosts is known"));
+    }
+    return messenger
+        .call(contact, request, ClassPreviewReply.class, ASK_NANOS)
+        .recover(
+            refusal -> {
+              group.contacted(seat, contact, refusal.code() != ErrorCode.UNKNOWN);
+              return tries > 1 ? ask(seat, request, tries - 1) : Async.refused(refusal);
+            });
+  }
+
+  private Async<ClassPreviewReply> here(ClassPreviewRequest request) {
+    var tables = new ArrayList<Table>();
+    try {
+      request.getClassesList().forEach(objects -> tables.add(Table.of(objects)));
+    } catch (IllegalArgumentException bad) {
+      throw new Refusal(ErrorCode.INVALID, String.valueOf(bad.getMessage()));
+    }
+    return terrain
+        .get()
+        .map(
+            now -> {
+              ClassPreviewReply.Builder reply = ClassPreviewReply.newBuilder();
+              tables.forEach(table -> reply.addClasses(preview(now, table)));
+              return reply.build();
+            });
+  }
+
+  private ClassPreview preview(Terrain now, Table table) {
+    var plan = new TablePlan(table, controller.shardCount(), now, (_, _) -> true, _ -> false);
+    plan.conform();
+    List<ShardPlacement> outcome = plan.outcome();
+    int moves = 0;
+    for (ShardState shard : now.shards(table.number())) {
+      List<String> before = shard.getPlacement().getHostsList();
+      List<String> after = outcome.get(shard.getPlacement().getIndex()).getHostsList();
+      moves += (int) after.stream().filter(host -> !before.contains(host)).count();
+    }
+    var tags = new TreeSet<String>();
+    now.sites().forEach(site -> tags.addAll(site.tags().keySet()));
+    List<String> unknown = table.policy().withUnknownTag(tags).stream().map(Rule::tag).toList();
+    var reasons = new LinkedHashSet<String>();
+    unknown.forEach(tag -> reasons.add("no host has the tag '" + tag + "'"));
+    outcome.forEach(placement -> reasons.addAll(now.complaints(table, placement)));
+    return ClassPreview.newBuilder()
+        .setFeasible(outcome.stream().allMatch(placement -> placement.getUnmet().isEmpty()))
+        .setShards(outcome.size())
+        .setReplicasToMove(moves)
+        .setRelaxedShards((int) outcome.stream().filter(ShardPlacement::getRelaxed).count())
+        .addAllReasons(reasons)
+        .addAllUnknownTags(unknown)
+        .build();
+  }
+}
