@@ -20,7 +20,7 @@ public interface Roster {
   /** Sorted by name. */
   List<Host> hosts();
 
-  /** Null for a host that never joined, or that an operator had forgotten. */
+  /** Null for a host that never joined, or that an operator has declared lost for good. */
   @Nullable Host host(String name);
 
   /**
@@ -28,6 +28,9 @@ public interface Roster {
    * That disk is never admitted again; an empty one under the same name ends the loss.
    */
   boolean lost(String name);
+
+  /** The controller's voters, sorted, as its leader last published them. */
+  List<String> voters();
 
   /** Whether the roster has this very process. A clone of a running host is never admitted. */
   boolean admitted();

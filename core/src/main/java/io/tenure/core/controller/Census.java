@@ -1,0 +1,168 @@
+package io.tenure.core.controller;
+
+import io.tenure.core.controller.raft.Consensus;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.wire.HostBeatReply;
+import io.tenure.core.wire.HostQuery;
+import io.tenure.core.wire.HostReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the cluster's running hosts without a leader, by asking each for the others it knows. */
+final class Census {
+  /** How long a host backs one founder. */
+  static final long PLEDGE_NANOS = Duration.ofSeconds(20).toNanos();
+
+  private static final long QUERY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int TRIES = 3;
+
+  /**
+   * @param hosts of this cluster's name, this one included, sorted by name
+   * @param silent addresses that did not answer
+   */
+  record Result(List<HostReport> hosts, List<Address> silent) {
+    List<String> names() {
+      return hosts.stream().map(HostReport::getName).distinct().toList();
+    }
+  }
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Identity identity;
+  private final Contacts contacts;
+  private final Consensus consensus;
+  private final LeaderLink link;
+  private String founder = "";
+  private long pledgedNanos;
+
+  Census(
+      Ports ports,
+      Messenger messenger,
+      Identity identity,
+      Contacts contacts,
+      Consensus consensus,
+      LeaderLink link) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.identity = identity;
+    this.contacts = contacts;
+    this.consensus = consensus;
+    this.link = link;
+    messenger.serve(HostQuery.class, Scope.GROUP, this::report);
+  }
+
+  /** Puts the query to every host that can be found from this one and from the hints. */
+  Async<Result> take(HostQuery.Builder query, List<Address> hints) {
+    var walk = new Walk(query.setCluster(ports.self().cluster()).setContacts(true).build());
+    walk.visit(ports.self().address());
+    hints.forEach(walk::visit);
+    return walk.result;
+  }
+
+  /** Spares the hosts the search for a leader that has only just come to be. */
+  void announceLeading(Result census) {
+    for (HostReport host : census.hosts()) {
+      var redirect =
+          HostBeatReply.newBuilder()
+              .setIncarnation(host.getIncarnation())
+              .setRedirect(ports.self().address().text());
+      messenger.send(new Address(host.getAddress()), redirect.build());
+    }
+  }
+
+  private Async<HostReport> report(Peer from, HostQuery query) {
+    boolean ours = query.getCluster().equals(ports.self().cluster());
+    long now = ports.scheduler().nowNanos();
+    if (ours && !query.getFounder().isEmpty()) {
+      if (founder.isEmpty()
+          || founder.equals(query.getFounder())
+          || now - pledgedNanos > PLEDGE_NANOS) {
+        founder = query.getFounder();
+        pledgedNanos = now;
+      }
+    }
+    if (ours && query.getClusterId() == identity.clusterId() && query.getFence() > identity.era()) {
+      var fenced = identity.join(identity.clusterId(), query.getFence());
+      consensus.fence(query.getFence());
+      link.drop();
+      return fenced.map(done -> describe(true));
+    }
+    return Async.of(describe(ours && query.getContacts()));
+  }
+
+  private HostReport describe(boolean withContacts) {
+    Peer self = ports.self();
+    var report =
+        HostReport.newBuilder()
+            .setCluster(self.cluster())
+            .setName(self.name())
+            .setIncarnation(self.incarnation())
+            .setAddress(self.address().text())
+            .setClusterId(identity.clusterId())
+            .setEra(identity.era())
+            .setLeading(consensus.leadingTerm() != 0)
+            .setKnows(consensus.knows())
+            .setFounder(founder);
+    if (withContacts) {
+      contacts.all().forEach(address -> report.addContacts(address.text()));
+    }
+    return report.build();
+  }
+
+  private final class Walk {
+    private final HostQuery query;
+    private final Set<Address> visited = new HashSet<>();
+    private final List<HostReport> hosts = new ArrayList<>();
+    private final List<Address> silent = new ArrayList<>();
+    private final Async<Result> result = new Async<>();
+    private int open;
+
+    Walk(HostQuery query) {
+      this.query = query;
+    }
+
+    void visit(Address address) {
+      if (visited.add(address)) {
+        open++;
+        ask(address, TRIES).whenDone(this::reported, refusal -> missed(address));
+      }
+    }
+
+    private Async<HostReport> ask(Address address, int tries) {
+      return messenger
+          .call(address, query, HostReport.class, QUERY_NANOS)
+          .recover(refusal -> tries > 1 ? ask(address, tries - 1) : Async.refused(refusal));
+    }
+
+    private void reported(HostReport report) {
+      // One process may answer at two spellings of its address.
+      if (report.getCluster().equals(query.getCluster())
+          && hosts.stream().noneMatch(seen -> seen.getIncarnation() == report.getIncarnation())) {
+        hosts.add(report.toBuilder().clearContacts().build());
+        report.getContactsList().forEach(text -> visit(new Address(text)));
+      }
+      closeOne();
+    }
+
+    private void missed(Address address) {
+      silent.add(address);
+      closeOne();
+    }
+
+    private void closeOne() {
+      if (--open == 0) {
+        hosts.sort(Comparator.comparing(HostReport::getName));
+        result.complete(new Result(hosts, silent));
+      }
+    }
+  }
+}

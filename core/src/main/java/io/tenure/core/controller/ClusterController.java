@@ -1,0 +1,279 @@
+package io.tenure.core.controller;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.tenure.core.Settings;
+import io.tenure.core.controller.raft.Consensus;
+import io.tenure.core.controller.raft.Formats;
+import io.tenure.core.controller.raft.Neighbours;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.ClusterRecoverReply;
+import io.tenure.core.wire.ClusterRecoverRequest;
+import io.tenure.core.wire.ControlCommand;
+import io.tenure.core.wire.RosterCommand;
+import io.tenure.core.wire.RosterResult;
+import io.tenure.core.wire.RosterSnapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One host's controller: puts the parts together, and takes the operator's commands. */
+public final class ClusterController implements Controller {
+  public static final int DEFAULT_SHARDS = 1_024;
+
+  /** A cluster that {@link #init} has made. */
+  public record Formed(
+      String cluster, String clusterId, int shards, List<String> hosts, List<String> voters) {}
+
+  /**
+   * What a recovery would do, or did.
+   *
+   * @param lost hosts on the roster that do not answer
+   * @param rebuild whether the controller has no leader, and so is rebuilt
+   * @param source the host whose knowledge the cluster goes on from
+   */
+  public record RecoveryPlan(
+      String cluster, List<String> survivors, List<String> lost, boolean rebuild, String source) {}
+
+  /** The cluster as this host sees it. See {@link #problem}. */
+  public record Status(
+      boolean formed,
+      @Nullable String leader,
+      List<String> voters,
+      int votersWanted,
+      List<Member> hosts,
+      @Nullable String problem) {}
+
+  /** A host on the roster. */
+  public record Member(
+      String name, String address, boolean up, Map<String, String> tags, boolean voter) {}
+
+  private final Ports ports;
+  private final Identity identity;
+  private final Ledgers ledgers;
+  private final RosterLedger roster;
+  private final Contacts contacts;
+  private final Consensus consensus;
+  private final Proposer proposer;
+  private final LeaderLink link;
+  private final Forwarder forwarder;
+  private final Formation formation;
+  private final Recovery recovery;
+
+  /**
+   * Throws a refusal if the disk is another host's, or of an unknown format.
+   *
+   * @param seeds where to look for the cluster; hosts of other clusters among them are ignored
+   */
+  public ClusterController(
+      Ports ports,
+      Settings settings,
+      Messenger messenger,
+      Map<String, String> tags,
+      List<Address> seeds) {
+    this.ports = ports;
+    identity = new Identity(ports, messenger);
+    ledgers = new Ledgers(ports.scheduler());
+    roster = new RosterLedger(ports.self());
+    contacts = new Contacts(ports, seeds, identity, roster);
+    consensus = new Consensus(ports, messenger, ledgers, new Surroundings());
+    proposer = new Proposer(ports.scheduler(), messenger, identity, consensus, ledgers);
+    var follower = new LogFollower(ports, messenger, identity, ledgers);
+    link = new LeaderLink(ports, messenger, tags, identity, contacts, consensus, follower);
+    forwarder = new Forwarder(ports.scheduler(), messenger, identity, link, ledgers);
+    var changeRoster =
+        register(
+            RosterLedger.NAME,
+            roster,
+            RosterCommand.getDefaultInstance(),
+            RosterResult.getDefaultInstance(),
+            RosterSnapshot.getDefaultInstance());
+    ledgers.onApplied(roster::announce);
+    var _ = new LogPublisher(ports, messenger, identity, consensus, ledgers, roster);
+    var _ =
+        new HostWatch(
+            ports,
+            settings,
+            messenger,
+            identity,
+            contacts,
+            consensus,
+            ledgers,
+            roster,
+            link,
+            changeRoster);
+    var census = new Census(ports, messenger, identity, contacts, consensus, link);
+    var founder = new Founder(ports, identity, consensus, roster, census);
+    formation = new Formation(ports, messenger, identity, contacts, roster, census, founder);
+    recovery = new Recovery(ports, messenger, identity, consensus, proposer, census, founder);
+  }
+
+  /** Ledgers hear nothing until the caller's step is over, so others may start after this. */
+  public void start() {
+    ports
+        .scheduler()
+        .soon(
+            () -> {
+              consensus.start(identity.era());
+              link.start();
+            });
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  public Status status() {
+    Address leader = link.leader();
+    return new Status(
+        identity.clusterId() != 0,
+        roster.hosts().stream()
+            .filter(host -> host.up() && host.peer().address().equals(leader))
+            .map(host -> host.peer().name())
+            .findFirst()
+            .orElse(null),
+        roster.voters(),
+        VoterPlan.wanted(roster.hosts().size()),
+        roster.hosts().stream().map(this::describe).toList(),
+        problem());
+  }
+
+  private Member describe(Roster.Host host) {
+    String name = host.peer().name();
+    return new Member(
+        name, host.peer().address().text(), host.up(), host.tags(), roster.voters().contains(name));
+  }
+
+  /** For labs: heartbeats repeat the present reading from now on. */
+  public void freezeDiskReading() {
+    link.freezeDiskReading();
+  }
+
+  /** Why this host is not a working member of its cluster, for an operator; null if it is. */
+  public @Nullable String problem() {
+    if (link.refusal() != null) {
+      return ports.self() + " is refused by its cluster: " + link.refusal();
+    } else if (identity.clusterId() == 0) {
+      return ports.self() + " has found no cluster; check --join, or run `tenure cluster init`";
+    } else if (link.leader() == null) {
+      return ports.self() + " reaches no leader of its cluster's controller";
+    }
+    return roster.admitted() ? null : ports.self() + " is joining its cluster";
+  }
+
+  /** Forms a cluster from the running hosts, unless any of them belongs to one. */
+  public Async<Formed> init(int shards) {
+    return formation
+        .init(shards)
+        .map(
+            reply ->
+                new Formed(
+                    ports.self().cluster(),
+                    "%016x".formatted(reply.getClusterId()),
+                    shards,
+                    List.copyOf(reply.getHostsList()),
+                    List.copyOf(reply.getVotersList())));
+  }
+
+  /** Changes nothing. */
+  public Async<RecoveryPlan> planRecovery() {
+    return recovery.recover(ClusterRecoverRequest.getDefaultInstance()).map(this::describe);
+  }
+
+  /**
+   * Declares hosts lost for good, provided that the plan is still what the operator agreed to.
+   * While the controller works, any of the plan's lost hosts may be named; otherwise all must be.
+   */
+  public Async<RecoveryPlan> recover(List<String> lost, boolean rebuild) {
+    var request =
+        ClusterRecoverRequest.newBuilder().setConfirmed(true).addAllLost(lost).setRebuild(rebuild);
+    return recovery.recover(request.build()).map(this::describe);
+  }
+
+  private RecoveryPlan describe(ClusterRecoverReply reply) {
+    return new RecoveryPlan(
+        ports.self().cluster(),
+        List.copyOf(reply.getSurvivorsList()),
+        List.copyOf(reply.getLostList()),
+        reply.getRebuild(),
+        reply.getSource());
+  }
+
+  @Override
+  public <C extends Message, R extends Message, S extends Message> Function<C, Async<R>> register(
+      String name, Ledger<C, R, S> ledger, C commandSample, R resultSample, S snapshotSample) {
+    ledgers.add(name, ledger, commandSample, snapshotSample);
+    Parser<R> results = Ledgers.parserOf(resultSample);
+    return command -> {
+      var named =
+          ControlCommand.newBuilder().setLedger(name).setBody(command.toByteString()).build();
+      return (leading() ? proposer.submit(named) : forwarder.submit(named))
+          .map(result -> Formats.parse(results, result));
+    };
+  }
+
+  @Override
+  public long clusterId() {
+    return identity.clusterId();
+  }
+
+  @Override
+  public int shardCount() {
+    return ledgers.shardCount();
+  }
+
+  @Override
+  public long position() {
+    return ledgers.position();
+  }
+
+  @Override
+  public Async<Done> catchUp(long position) {
+    return ledgers.catchUp(position);
+  }
+
+  @Override
+  public @Nullable Address leader() {
+    return link.leader();
+  }
+
+  @Override
+  public boolean leading() {
+    return consensus.leadingTerm() != 0;
+  }
+
+  @Override
+  public void onLeadership(Runnable listener) {
+    link.onChange(listener);
+  }
+
+  @Override
+  public Async<Done> confirmLeadership() {
+    return proposer.confirmLeadership();
+  }
+
+  private final class Surroundings implements Neighbours {
+    @Override
+    public @Nullable Address addressOf(String name) {
+      Roster.Host host = roster.host(name);
+      return host == null ? null : host.peer().address();
+    }
+
+    @Override
+    public List<Address> some() {
+      return contacts.some();
+    }
+
+    @Override
+    public boolean mayBeClone(Peer peer) {
+      Address known = addressOf(peer.name());
+      return link.leader() != null && known != null && !known.equals(peer.address());
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.tenure.core.controller;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/** Where other hosts of this cluster may be. Any of these may be stale, or another cluster's. */
+final class Contacts {
+  private static final int HEARD_KEPT = 2_048;
+  private static final int DRAWN = 3;
+
+  private final Ports ports;
+  private final List<Address> seeds;
+  private final Identity identity;
+  private final RosterLedger roster;
+  private final SequencedSet<Address> heard = new LinkedHashSet<>();
+
+  Contacts(Ports ports, List<Address> seeds, Identity identity, RosterLedger roster) {
+    this.ports = ports;
+    this.seeds = List.copyOf(seeds);
+    this.identity = identity;
+    this.roster = roster;
+  }
+
+  List<Address> seeds() {
+    return seeds;
+  }
+
+  void heard(Address address) {
+    if (heard.add(address) && heard.size() > HEARD_KEPT) {
+      heard.removeFirst();
+    }
+  }
+
+  List<Address> all() {
+    var all = new LinkedHashSet<>(seeds);
+    all.addAll(identity.leaders());
+    all.addAll(heard);
+    roster.hosts().forEach(host -> all.add(host.peer().address()));
+    all.remove(ports.self().address());
+    return List.copyOf(all);
+  }
+
+  /** The seeds and recent leaders, and a few others at random. */
+  List<Address> some() {
+    var some = new LinkedHashSet<>(seeds);
+    some.addAll(identity.leaders());
+    var others = new ArrayList<>(all());
+    others.removeAll(some);
+    for (int i = 0; i < DRAWN && !others.isEmpty(); i++) {
+      some.add(others.remove(ports.random().nextInt(others.size())));
+    }
+    some.remove(ports.self().address());
+    return List.copyOf(some);
+  }
+}

@@ -1,0 +1,128 @@
+package io.tenure.core.controller;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterInitReply;
+import io.tenure.core.wire.ClusterInitRequest;
+import io.tenure.core.wire.ControlBatch;
+import io.tenure.core.wire.ControlFounding;
+import io.tenure.core.wire.HostQuery;
+import io.tenure.core.wire.HostReport;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * {@code cluster init}. The host with the first name founds the cluster, and only if every host
+ * that can be found belongs to none and backs no other founder.
+ */
+final class Formation {
+  private static final Logger LOG = LoggerFactory.getLogger(Formation.class);
+  private static final int MAX_SHARDS = 65_536;
+  private static final long CALL_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Identity identity;
+  private final Contacts contacts;
+  private final RosterLedger roster;
+  private final Census census;
+  private final Founder founder;
+
+  Formation(
+      Ports ports,
+      Messenger messenger,
+      Identity identity,
+      Contacts contacts,
+      RosterLedger roster,
+      Census census,
+      Founder founder) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.identity = identity;
+    this.contacts = contacts;
+    this.roster = roster;
+    this.census = census;
+    this.founder = founder;
+    messenger.serve(
+        ClusterInitRequest.class, Scope.GROUP, (from, request) -> found(from.address(), request));
+  }
+
+  Async<ClusterInitReply> init(int shardCount) {
+    if (shardCount < 1 || shardCount > MAX_SHARDS) {
+      return Async.refused(
+          new Refusal(
+              ErrorCode.INVALID,
+              "the shard count must be from 1 to " + MAX_SHARDS + ", not " + shardCount));
+    }
+    var request = ClusterInitRequest.newBuilder().setShardCount(shardCount).build();
+    return census
+        .take(HostQuery.newBuilder(), List.of())
+        .then(
+            found -> {
+              requireUnformed(found);
+              var first = new Address(found.hosts().getFirst().getAddress());
+              return messenger.call(first, request, ClusterInitReply.class, CALL_NANOS);
+            });
+  }
+
+  private Async<ClusterInitReply> found(Address asker, ClusterInitRequest request) {
+    String self = ports.self().address().text();
+    long began = ports.scheduler().nowNanos();
+    return census
+        .take(HostQuery.newBuilder().setFounder(self), List.of(asker))
+        .then(
+            found -> {
+              requireUnformed(found);
+              if (identity.clusterId() != 0
+                  || ports.scheduler().nowNanos() - began > Census.PLEDGE_NANOS / 2
+                  || !found.hosts().stream().allMatch(host -> host.getFounder().equals(self))) {
+                throw new Refusal(
+                    ErrorCode.CONFLICT,
+                    "another `cluster init` is under way; see `tenure status` in 20 s");
+              }
+              long clusterId = ports.random().nextLong(1, Long.MAX_VALUE);
+              LOG.info("{} forms its cluster from {}", ports.self(), found.names());
+              var founding =
+                  ControlFounding.newBuilder()
+                      .setEra(founder.eraAfter(0))
+                      .setShardCount(request.getShardCount());
+              return founder.found(clusterId, founding.build(), ControlBatch.newBuilder(), found);
+            })
+        .map(
+            done ->
+                ClusterInitReply.newBuilder()
+                    .setClusterId(identity.clusterId())
+                    .addAllHosts(roster.hosts().stream().map(host -> host.peer().name()).toList())
+                    .addAllVoters(roster.voters())
+                    .build());
+  }
+
+  private void requireUnformed(Census.Result found) {
+    for (HostReport host : found.hosts()) {
+      if (host.getClusterId() != 0) {
+        throw new Refusal(
+            ErrorCode.CONFLICT,
+            ("cluster %s is already formed: %s belongs to it. New hosts join by themselves; if it"
+                    + " has lost its controller, use `cluster recover`")
+                .formatted(host.getCluster(), host.getName()));
+      }
+    }
+    for (Address seed : contacts.seeds()) {
+      if (found.silent().contains(seed)) {
+        throw new Refusal(
+            ErrorCode.UNAVAILABLE,
+            ("%s does not answer, and may belong to this cluster already; start it, or take it out"
+                    + " of %s's --join")
+                .formatted(seed, ports.self()),
+            500);
+      }
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.tenure.core.controller;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.controller.CommandQueue.Pending;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ControlCommand;
+import io.tenure.core.wire.ControlResults;
+import io.tenure.core.wire.ControlSubmit;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes this host's commands to the leader, a batch at a time, and through a failover. */
+final class Forwarder {
+  private static final long GIVE_UP_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long CALL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final Scheduler scheduler;
+  private final Messenger messenger;
+  private final Identity identity;
+  private final LeaderLink link;
+  private final Ledgers ledgers;
+  private final CommandQueue queue = new CommandQueue();
+  private @Nullable Async<ControlResults> open;
+  private Scheduler.@Nullable Timer retry;
+  private boolean scheduled;
+
+  Forwarder(
+      Scheduler scheduler,
+      Messenger messenger,
+      Identity identity,
+      LeaderLink link,
+      Ledgers ledgers) {
+    this.scheduler = scheduler;
+    this.messenger = messenger;
+    this.identity = identity;
+    this.link = link;
+    this.ledgers = ledgers;
+    link.onChange(
+        () -> {
+          if (open != null) {
+            open.refuse(noLeader());
+          }
+          schedule();
+        });
+  }
+
+  Async<ByteString> submit(ControlCommand command) {
+    schedule();
+    return queue.add(command, scheduler.nowNanos());
+  }
+
+  private void schedule() {
+    if (!scheduled) {
+      scheduled = true;
+      scheduler.soon(this::flush);
+    }
+  }
+
+  private void retryLater() {
+    if (retry != null) {
+      retry.cancel();
+    }
+    retry = scheduler.after(RETRY_NANOS, this::schedule);
+  }
+
+  private void flush() {
+    scheduled = false;
+    long now = scheduler.nowNanos();
+    List<Pending> expired = queue.takeWhile(next -> now - next.sinceNanos() > GIVE_UP_NANOS);
+    if (!expired.isEmpty()) {
+      CommandQueue.refuse(expired, noLeader());
+    }
+    if (queue.isEmpty() || open != null) {
+      return;
+    }
+    Address leader = link.leader();
+    if (leader == null) {
+      retryLater();
+    } else {
+      send(leader, queue.takeBatch());
+    }
+  }
+
+  private void send(Address leader, List<Pending> batch) {
+    var submit =
+        ControlSubmit.newBuilder()
+            .setEra(identity.era())
+            .addAllCommands(CommandQueue.commands(batch));
+    Async<ControlResults> call =
+        messenger.call(leader, submit.build(), ControlResults.class, CALL_NANOS);
+    open = call;
+    call.whenDone(
+        results -> {
+          open = null;
+          schedule();
+          ledgers
+              .catchUp(results.getPosition())
+              .whenDone(
+                  done -> CommandQueue.complete(batch, results.getResultsList()),
+                  refusal -> CommandQueue.refuse(batch, refusal));
+        },
+        refusal -> {
+          open = null;
+          queue.putBack(batch);
+          retryLater();
+        });
+  }
+
+  private static Refusal noLeader() {
+    return new Refusal(ErrorCode.UNKNOWN, "the cluster's controller does not answer", 200);
+  }
+}

@@ -1,0 +1,279 @@
+package io.tenure.core.controller;
+
+import io.tenure.core.Settings;
+import io.tenure.core.controller.raft.Consensus;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.wire.HostBeat;
+import io.tenure.core.wire.HostBeatReply;
+import io.tenure.core.wire.HostQuery;
+import io.tenure.core.wire.HostReport;
+import io.tenure.core.wire.RosterCommand;
+import io.tenure.core.wire.RosterHost;
+import io.tenure.core.wire.RosterResult;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leader's side of the heartbeat: admits hosts, turns away impostors, marks the dead down. */
+final class HostWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(HostWatch.class);
+  private static final long SWEEP_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long OWN_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long QUERY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** What this leader has seen of the incarnation on the roster. */
+  private static final class Watched {
+    long heardNanos;
+    boolean gone;
+    boolean changing;
+  }
+
+  private final Ports ports;
+  private final Settings settings;
+  private final Messenger messenger;
+  private final Identity identity;
+  private final Contacts contacts;
+  private final Consensus consensus;
+  private final Ledgers ledgers;
+  private final RosterLedger roster;
+  private final LeaderLink link;
+  private final VoterKeeper voters;
+  private final Function<RosterCommand, Async<RosterResult>> commit;
+  private final Map<String, Watched> watched = new HashMap<>();
+  private long sweptNanos;
+
+  HostWatch(
+      Ports ports,
+      Settings settings,
+      Messenger messenger,
+      Identity identity,
+      Contacts contacts,
+      Consensus consensus,
+      Ledgers ledgers,
+      RosterLedger roster,
+      LeaderLink link,
+      Function<RosterCommand, Async<RosterResult>> commit) {
+    this.ports = ports;
+    this.settings = settings;
+    this.messenger = messenger;
+    this.identity = identity;
+    this.contacts = contacts;
+    this.consensus = consensus;
+    this.ledgers = ledgers;
+    this.roster = roster;
+    this.link = link;
+    this.commit = commit;
+    voters = new VoterKeeper(ports, consensus, roster, commit);
+    messenger.on(HostBeat.class, Scope.GROUP, this::beat);
+    messenger.onDisconnect(this::vacated);
+    consensus.onLeadership(this::leadershipChanged);
+  }
+
+  private void leadershipChanged() {
+    watched.clear();
+    int term = consensus.leadingTerm();
+    if (term != 0) {
+      for (Roster.Host host : roster.hosts()) {
+        // The last leader's silence is why there is a new one, so it counts.
+        watch(host.peer().name()).heardNanos -= link.silenceOfLastLeader(host.peer().name());
+      }
+      sweptNanos = ports.scheduler().nowNanos();
+      ports.scheduler().after(SWEEP_NANOS, () -> sweep(term));
+    }
+  }
+
+  private Watched watch(String name) {
+    return watched.computeIfAbsent(
+        name,
+        absent -> {
+          var fresh = new Watched();
+          fresh.heardNanos = ports.scheduler().nowNanos();
+          return fresh;
+        });
+  }
+
+  private void beat(Peer from, HostBeat beat) {
+    if (!from.cluster().equals(ports.self().cluster())) {
+      return;
+    }
+    var reply = HostBeatReply.newBuilder().setIncarnation(from.incarnation());
+    if (consensus.leadingTerm() == 0) {
+      contacts.heard(from.address());
+      Address leader = link.leader();
+      if (leader != null) {
+        messenger.send(from.address(), reply.setRedirect(leader.text()).build());
+      }
+      return;
+    }
+    String objection = objection(from, beat);
+    if (objection != null) {
+      ports.probe().count("controller_host_refused");
+      messenger.send(from.address(), reply.setRefused(objection).build());
+      return;
+    }
+    var accepted =
+        HostBeatReply.Accepted.newBuilder()
+            .setClusterId(identity.clusterId())
+            .setEra(identity.era())
+            .setTerm(consensus.leadingTerm())
+            .setIndex(ledgers.index());
+    // A host is admitted only once its disk says which cluster and era it is of.
+    if (beat.getEra() == identity.era()) {
+      heard(from, beat);
+      accepted.setDismissedSerial(voters.dismisses(beat) ? beat.getVoterSerial() : 0);
+    }
+    messenger.send(from.address(), reply.setAccepted(accepted).build());
+  }
+
+  private @Nullable String objection(Peer from, HostBeat beat) {
+    if (beat.getClusterId() != 0 && beat.getClusterId() != identity.clusterId()) {
+      return ("its data folder belongs to another cluster named %s (id %016x, not %016x);"
+              + " correct --join, or start it with an empty folder")
+          .formatted(from.cluster(), beat.getClusterId(), identity.clusterId());
+    }
+    if (beat.getEra() > identity.era()) {
+      return "a `cluster recover` reached it and did not finish; run that again";
+    }
+    boolean missedRecovery =
+        beat.getEra() != 0
+            && beat.getEra() < identity.era()
+            && !roster.hasDisk(from.name(), beat.getDisk());
+    if (missedRecovery || roster.isLost(beat.getDisk())) {
+      return "an operator declared it lost; start it with an empty data folder";
+    }
+    Roster.Host first = roster.host(from.name());
+    if (first != null && !from.equals(ports.self()) && stillThere(first.peer(), from)) {
+      // If nothing listens there, this brings the refused connection that says so.
+      query(first.peer().address());
+      return "%s is already running at %s; stop that, or give this host its own name and folder"
+          .formatted(first.peer(), first.peer().address());
+    }
+    return null;
+  }
+
+  /** A process that has lost its address is gone. A silent one may be paused, and has its lease. */
+  private boolean stillThere(Peer first, Peer second) {
+    if (first.address().equals(second.address())) {
+      return false;
+    }
+    Watched seen = watch(first.name());
+    long silence = ports.scheduler().nowNanos() - seen.heardNanos;
+    return silence
+        < (seen.gone ? 2 * LeaderLink.BEAT_NANOS : Settings.outwaitNanos(settings.hostLease()));
+  }
+
+  private void heard(Peer from, HostBeat beat) {
+    Watched seen = watch(from.name());
+    Roster.Host host = roster.host(from.name());
+    boolean current = roster.has(from);
+    if (current) {
+      seen.heardNanos = ports.scheduler().nowNanos();
+      seen.gone = false;
+      voters.heard(from.name(), beat);
+    }
+    roster.record(
+        from.name(), new Roster.DiskReading(beat.getFreeBytes(), beat.getCapacityBytes()));
+    if ((host == null || !current || !host.up()) && !seen.changing) {
+      admit(from, beat, seen);
+    }
+  }
+
+  /** The beat may be a dead process's, delayed, or come from one that nothing can reach. */
+  private void admit(Peer from, HostBeat beat, Watched seen) {
+    int term = consensus.leadingTerm();
+    seen.changing = true;
+    query(from.address())
+        .then(
+            report -> {
+              if (report.getIncarnation() != from.incarnation()
+                  || consensus.leadingTerm() != term) {
+                return Async.of(RosterResult.getDefaultInstance());
+              }
+              LOG.info("{} is up at {}", from, from.address());
+              seen.heardNanos = ports.scheduler().nowNanos();
+              seen.gone = false;
+              var host =
+                  named(from)
+                      .setAddress(from.address().text())
+                      .putAllTags(beat.getTagsMap())
+                      .setDisk(beat.getDisk())
+                      .setUp(true);
+              return commit.apply(RosterCommand.newBuilder().setAdmit(host).build());
+            })
+        .always(() -> seen.changing = false);
+  }
+
+  private Async<HostReport> query(Address address) {
+    Async<HostReport> answer =
+        messenger.call(address, HostQuery.getDefaultInstance(), HostReport.class, QUERY_NANOS);
+    answer.whenDone(report -> vacated(address, report.getIncarnation()), refusal -> {});
+    return answer;
+  }
+
+  private void vacated(Address address) {
+    vacated(address, null);
+  }
+
+  /** No process is at that address, or none but the occupant. */
+  private void vacated(Address address, @Nullable Long occupant) {
+    if (consensus.leadingTerm() == 0) {
+      return;
+    }
+    for (Roster.Host host : roster.hosts()) {
+      Peer peer = host.peer();
+      if (peer.address().equals(address) && (occupant == null || occupant != peer.incarnation())) {
+        watch(peer.name()).gone = true;
+        markDown(host, "it has left its address");
+      }
+    }
+  }
+
+  private void sweep(int term) {
+    if (consensus.leadingTerm() != term) {
+      return;
+    }
+    long now = ports.scheduler().nowNanos();
+    // Beats that arrived while this process stood still have not been read yet.
+    long pause = now - sweptNanos > OWN_PAUSE_NANOS ? now - sweptNanos : 0;
+    sweptNanos = now;
+    for (Roster.Host host : roster.hosts()) {
+      Watched seen = watch(host.peer().name());
+      seen.heardNanos += Math.min(pause, now - seen.heardNanos);
+      if (seen.gone || now - seen.heardNanos > LeaderLink.SILENCE_NANOS) {
+        markDown(host, "it is silent");
+      }
+    }
+    if (pause == 0) {
+      voters.review();
+    } else {
+      ports.probe().count("controller_leader_paused");
+      voters.forgive();
+    }
+    ports.scheduler().after(SWEEP_NANOS, () -> sweep(term));
+  }
+
+  private void markDown(Roster.Host host, String reason) {
+    Watched seen = watch(host.peer().name());
+    if (host.up() && !seen.changing) {
+      LOG.info("{} is down: {}", host.peer(), reason);
+      ports.probe().count("controller_host_down");
+      seen.changing = true;
+      commit
+          .apply(RosterCommand.newBuilder().setDown(named(host.peer())).build())
+          .always(() -> seen.changing = false);
+    }
+  }
+
+  private static RosterHost.Builder named(Peer peer) {
+    return RosterHost.newBuilder().setName(peer.name()).setIncarnation(peer.incarnation());
+  }
+}

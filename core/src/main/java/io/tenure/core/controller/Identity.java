@@ -1,0 +1,96 @@
+package io.tenure.core.controller;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.controller.raft.Formats;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.HostIdentity;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Whose data folder this is, and which cluster and era it belongs to. */
+final class Identity {
+  private static final String FILE = "controller.identity";
+  private static final int LEADERS_KEPT = 5;
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private HostIdentity stored;
+  private Async<Done> joined = Async.DONE;
+
+  /** Refuses another host's folder. */
+  Identity(Ports ports, Messenger messenger) {
+    this.ports = ports;
+    this.messenger = messenger;
+    Peer self = ports.self();
+    ByteString bytes = ports.disk().load(FILE);
+    stored =
+        bytes != null
+            ? Formats.parse(HostIdentity.parser(), bytes)
+            : HostIdentity.newBuilder()
+                .setFormat(Formats.VERSION)
+                .setCluster(self.cluster())
+                .setName(self.name())
+                .setDisk(ports.random().nextLong())
+                .build();
+    Formats.requireKnown(FILE, stored.getFormat());
+    if (!stored.getCluster().equals(self.cluster()) || !stored.getName().equals(self.name())) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "the data folder belongs to %s/%s, not to %s; use those names, or an empty folder"
+              .formatted(stored.getCluster(), stored.getName(), self));
+    }
+    messenger.stampCluster(clusterId());
+  }
+
+  long clusterId() {
+    return stored.getClusterId();
+  }
+
+  long era() {
+    return stored.getEra();
+  }
+
+  long disk() {
+    return stored.getDisk();
+  }
+
+  List<Address> leaders() {
+    return stored.getLeadersList().stream().map(Address::new).toList();
+  }
+
+  /** Whether the cluster and era are on the disk. */
+  boolean synced() {
+    return joined.isDone();
+  }
+
+  /** An era is never left for an earlier one. */
+  Async<Done> join(long clusterId, long era) {
+    if (era > era()) {
+      messenger.stampCluster(clusterId);
+      joined = save(stored.toBuilder().setClusterId(clusterId).setEra(era));
+    }
+    return joined;
+  }
+
+  /** So that a restart finds the cluster even if the seeds are gone. */
+  void rememberLeader(Address leader) {
+    if (!stored.getLeadersList().contains(leader.text())) {
+      var latest = Stream.concat(Stream.of(leader.text()), stored.getLeadersList().stream());
+      save(stored.toBuilder().clearLeaders().addAllLeaders(latest.limit(LEADERS_KEPT).toList()));
+    }
+  }
+
+  private Async<Done> save(HostIdentity.Builder changed) {
+    stored = changed.build();
+    var synced = new Async<Done>();
+    ports.disk().save(FILE, stored.toByteString(), () -> synced.complete(Done.DONE));
+    return synced;
+  }
+}

@@ -1,0 +1,221 @@
+package io.tenure.core.controller;
+
+import io.tenure.core.controller.raft.Consensus;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.wire.ControlPush;
+import io.tenure.core.wire.HostBeat;
+import io.tenure.core.wire.HostBeatReply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Every host's side of the heartbeat: finds the leader, reports to it, and notices its loss. */
+final class LeaderLink {
+  static final long BEAT_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** Three beats, and some slack. */
+  static final long SILENCE_NANOS = Duration.ofMillis(1_300).toNanos();
+
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderLink.class);
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Identity identity;
+  private final Contacts contacts;
+  private final Consensus consensus;
+  private final LogFollower follower;
+  private final HostBeat constant;
+  private final List<Runnable> listeners = new ArrayList<>();
+  private final Set<Address> triedThisBeat = new LinkedHashSet<>();
+  private @Nullable Address leader;
+  private int term;
+  private String lastLeaderName = "";
+  private long heardNanos;
+  private @Nullable String refusal;
+  private Roster.@Nullable DiskReading frozen;
+
+  LeaderLink(
+      Ports ports,
+      Messenger messenger,
+      Map<String, String> tags,
+      Identity identity,
+      Contacts contacts,
+      Consensus consensus,
+      LogFollower follower) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.identity = identity;
+    this.contacts = contacts;
+    this.consensus = consensus;
+    this.follower = follower;
+    constant = HostBeat.newBuilder().setDisk(identity.disk()).putAllTags(tags).build();
+    // Not limited to this cluster's id, so that a host with the wrong one is told.
+    messenger.on(HostBeatReply.class, Scope.GROUP, this::replied);
+    messenger.on(ControlPush.class, Scope.CLUSTER, this::pushed);
+    messenger.onDisconnect(
+        address -> {
+          if (address.equals(leader)) {
+            drop();
+          }
+        });
+    consensus.onLeadership(this::ownLeadershipChanged);
+  }
+
+  void start() {
+    tick();
+    ports.scheduler().every(BEAT_NANOS, this::tick);
+  }
+
+  @Nullable Address leader() {
+    return leader;
+  }
+
+  /** Why the leader will not have this host; null if it has not said so. */
+  @Nullable String refusal() {
+    return refusal;
+  }
+
+  /** For how long a host that led before this one has been silent; 0 for any other. */
+  long silenceOfLastLeader(String name) {
+    return name.equals(lastLeaderName) ? ports.scheduler().nowNanos() - heardNanos : 0;
+  }
+
+  void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Leaves the present leader, whose era is over. */
+  void drop() {
+    if (leader != null) {
+      leader = null;
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  void freezeDiskReading() {
+    frozen = readDisk();
+  }
+
+  private Roster.DiskReading readDisk() {
+    return new Roster.DiskReading(ports.disk().freeBytes(), ports.disk().capacityBytes());
+  }
+
+  private void ownLeadershipChanged() {
+    if (consensus.leadingTerm() != 0) {
+      LOG.info("{} leads its controller in term {}", ports.self(), consensus.leadingTerm());
+      ports.probe().count("controller_elected");
+      follow(ports.self().address(), consensus.leadingTerm());
+    } else {
+      drop();
+    }
+  }
+
+  private void tick() {
+    triedThisBeat.clear();
+    boolean silent = ports.scheduler().nowNanos() - heardNanos > SILENCE_NANOS;
+    if (silent && consensus.leadingTerm() == 0) {
+      drop();
+    }
+    if (leader != null) {
+      beat(leader);
+    } else {
+      contacts.some().forEach(this::tryOnce);
+    }
+  }
+
+  private void tryOnce(Address candidate) {
+    if (triedThisBeat.add(candidate)) {
+      beat(candidate);
+    }
+  }
+
+  private void beat(Address to) {
+    if (identity.synced()) {
+      Roster.DiskReading disk = frozen == null ? readDisk() : frozen;
+      messenger.send(
+          to,
+          constant.toBuilder()
+              .setClusterId(identity.clusterId())
+              .setEra(identity.era())
+              .setFreeBytes(disk.freeBytes())
+              .setCapacityBytes(disk.capacityBytes())
+              .setVoterSerial(consensus.serial())
+              .setVoting(consensus.voting())
+              .build());
+    }
+  }
+
+  private void replied(Peer from, HostBeatReply reply) {
+    if (reply.getIncarnation() != ports.self().incarnation()) {
+      return;
+    }
+    switch (reply.getOutcomeCase()) {
+      case ACCEPTED -> accepted(from, reply.getAccepted());
+      case REFUSED -> {
+        if (!reply.getRefused().equals(refusal)) {
+          LOG.warn("{} is refused by {}: {}", ports.self(), from, reply.getRefused());
+        }
+        refusal = reply.getRefused();
+      }
+      case REDIRECT -> tryOnce(new Address(reply.getRedirect()));
+      case OUTCOME_NOT_SET -> {}
+    }
+  }
+
+  private void accepted(Peer from, HostBeatReply.Accepted accepted) {
+    boolean foreign = identity.clusterId() != 0 && identity.clusterId() != accepted.getClusterId();
+    if (foreign || accepted.getEra() < identity.era()) {
+      return;
+    }
+    refusal = null;
+    if (accepted.getEra() > identity.era()) {
+      drop();
+      consensus.fence(accepted.getEra());
+      identity.join(accepted.getClusterId(), accepted.getEra()).always(() -> beat(from.address()));
+    } else if (identity.synced()) {
+      consensus.dismiss(accepted.getDismissedSerial());
+      heard(from, accepted.getTerm());
+      follower.leaderHas(from.address(), accepted.getIndex());
+    }
+  }
+
+  private void pushed(Peer from, ControlPush push) {
+    if (push.getEra() == identity.era() && identity.synced() && refusal == null) {
+      heard(from, push.getTerm());
+      follower.take(from.address(), push);
+    } else if (push.getEra() >= identity.era()) {
+      tryOnce(from.address());
+    }
+  }
+
+  private void heard(Peer from, int itsTerm) {
+    if (consensus.leadingTerm() != 0
+        || from.equals(ports.self())
+        || (leader != null && itsTerm < term)) {
+      return;
+    }
+    lastLeaderName = from.name();
+    heardNanos = ports.scheduler().nowNanos();
+    if (!from.address().equals(leader) || itsTerm != term) {
+      follow(from.address(), itsTerm);
+    }
+  }
+
+  private void follow(Address address, int itsTerm) {
+    leader = address;
+    term = itsTerm;
+    identity.rememberLeader(address);
+    beat(address);
+    listeners.forEach(Runnable::run);
+  }
+}

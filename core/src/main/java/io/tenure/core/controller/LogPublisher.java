@@ -1,0 +1,122 @@
+package io.tenure.core.controller;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.controller.raft.Consensus;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.wire.ControlFetch;
+import io.tenure.core.wire.ControlFetched;
+import io.tenure.core.wire.ControlPush;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's side of following: pushes each commit to every host, and serves those behind. */
+final class LogPublisher {
+  /** The rest after a push, for each host that it went to. Commits gather meanwhile. */
+  private static final long PACE_NANOS = 20_000;
+
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** Shared by all who fetch while the recent entries still lead on from it. */
+  private record Image(long id, long index, ByteString bytes) {}
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Identity identity;
+  private final Consensus consensus;
+  private final Ledgers ledgers;
+  private final RosterLedger roster;
+  private long pushed;
+  private long restUntilNanos;
+  private boolean scheduled;
+  private @Nullable Image image;
+
+  LogPublisher(
+      Ports ports,
+      Messenger messenger,
+      Identity identity,
+      Consensus consensus,
+      Ledgers ledgers,
+      RosterLedger roster) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.identity = identity;
+    this.consensus = consensus;
+    this.ledgers = ledgers;
+    this.roster = roster;
+    messenger.serve(ControlFetch.class, Scope.CLUSTER, this::serve);
+    ledgers.onApplied(this::schedule);
+    consensus.onLeadership(this::leadershipChanged);
+  }
+
+  private void leadershipChanged() {
+    image = null;
+    // A new leader's first push says who leads, and carries at least its own first entry.
+    pushed = ledgers.recent().beforeLast();
+    restUntilNanos = ports.scheduler().nowNanos();
+    schedule();
+  }
+
+  private void schedule() {
+    if (consensus.leadingTerm() != 0 && !scheduled) {
+      scheduled = true;
+      long rest = restUntilNanos - ports.scheduler().nowNanos();
+      if (rest > 0) {
+        ports.scheduler().after(rest, this::push);
+      } else {
+        ports.scheduler().soon(this::push);
+      }
+    }
+  }
+
+  private void push() {
+    scheduled = false;
+    if (consensus.leadingTerm() == 0) {
+      return;
+    }
+    ControlPush push = since(ledgers.recent().reachBackTo(pushed) ? pushed : ledgers.index());
+    pushed = ledgers.index();
+    for (Roster.Host host : roster.hosts()) {
+      if (host.up() && !host.peer().address().equals(ports.self().address())) {
+        messenger.send(host.peer().address(), push);
+      }
+    }
+    restUntilNanos = ports.scheduler().nowNanos() + roster.hosts().size() * PACE_NANOS;
+  }
+
+  private ControlPush since(long index) {
+    return ControlPush.newBuilder()
+        .setEra(identity.era())
+        .setTerm(consensus.leadingTerm())
+        .setAfter(index)
+        .addAllEntries(ledgers.recent().after(index))
+        .setLatest(ledgers.index())
+        .build();
+  }
+
+  private Async<ControlFetched> serve(Peer from, ControlFetch fetch) {
+    if (consensus.leadingTerm() == 0 || fetch.getEra() != identity.era()) {
+      throw consensus.notLeading();
+    }
+    var fetched = ControlFetched.newBuilder();
+    // A new host is spared the history.
+    if (fetch.getAfter() != 0 && ledgers.recent().reachBackTo(fetch.getAfter())) {
+      return Async.of(fetched.setPush(since(fetch.getAfter())).build());
+    }
+    boolean resumes = image != null && image.id() == fetch.getImage() && fetch.getOffset() > 0;
+    if (image == null || !(resumes || ledgers.recent().reachBackTo(image.index()))) {
+      image = new Image(ports.random().nextLong(), ledgers.index(), ledgers.image().toByteString());
+    }
+    int offset = resumes ? fetch.getOffset() : 0;
+    int end = Math.min(image.bytes().size(), offset + CHUNK_BYTES);
+    var chunk =
+        ControlFetched.Chunk.newBuilder()
+            .setImage(image.id())
+            .setOffset(offset)
+            .setData(image.bytes().substring(offset, end))
+            .setLast(end == image.bytes().size());
+    return Async.of(fetched.setChunk(chunk).build());
+  }
+}

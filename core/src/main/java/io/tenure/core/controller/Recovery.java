@@ -1,0 +1,209 @@
+package io.tenure.core.controller;
+
+import io.tenure.core.controller.raft.Consensus;
+import io.tenure.core.controller.raft.Marks;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterRecoverReply;
+import io.tenure.core.wire.ClusterRecoverRequest;
+import io.tenure.core.wire.ControlBatch;
+import io.tenure.core.wire.ControlCommand;
+import io.tenure.core.wire.ControlFounding;
+import io.tenure.core.wire.HostQuery;
+import io.tenure.core.wire.HostReport;
+import io.tenure.core.wire.RosterCommand;
+import io.tenure.core.wire.RosterNames;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * {@code cluster recover}. A working leader just strikes the lost hosts off. Without one, the host
+ * that knows most fences the survivors into a new era and founds that on what it knows.
+ */
+final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+  private static final long CALL_NANOS = Duration.ofSeconds(40).toNanos();
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Identity identity;
+  private final Consensus consensus;
+  private final Proposer proposer;
+  private final Census census;
+  private final Founder founder;
+
+  Recovery(
+      Ports ports,
+      Messenger messenger,
+      Identity identity,
+      Consensus consensus,
+      Proposer proposer,
+      Census census,
+      Founder founder) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.identity = identity;
+    this.consensus = consensus;
+    this.proposer = proposer;
+    this.census = census;
+    this.founder = founder;
+    messenger.serve(
+        ClusterRecoverRequest.class,
+        Scope.CLUSTER,
+        (from, request) -> conduct(from.address(), request));
+  }
+
+  Async<ClusterRecoverReply> recover(ClusterRecoverRequest request) {
+    return census
+        .take(HostQuery.newBuilder(), List.of())
+        .then(
+            found -> {
+              var source = new Address(source(found).getAddress());
+              return messenger.call(source, request, ClusterRecoverReply.class, CALL_NANOS);
+            });
+  }
+
+  /** The leader, if there is one that every host can follow; else the host that knows most. */
+  private static HostReport source(Census.Result found) {
+    List<HostReport> members =
+        found.hosts().stream().filter(host -> host.getKnows().getIndex() != 0).toList();
+    if (members.isEmpty()) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE,
+          "no running host has the controller's state; start one of the cluster's voters, or use"
+              + " `cluster init` if the cluster was never formed");
+    }
+    if (members.stream().map(HostReport::getClusterId).distinct().count() > 1) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          "the hosts " + found.names() + " belong to several clusters of one name; stop the strays");
+    }
+    return members.stream()
+        .max(
+            Comparator.comparing((HostReport host) -> works(host, found))
+                .thenComparing(HostReport::getKnows, Marks.ORDER))
+        .orElseThrow();
+  }
+
+  private static boolean works(HostReport host, Census.Result found) {
+    return host.getLeading() && latestEra(found) == host.getEra();
+  }
+
+  private static long latestEra(Census.Result found) {
+    return found.hosts().stream().mapToLong(HostReport::getEra).max().orElse(0);
+  }
+
+  private Async<ClusterRecoverReply> conduct(Address asker, ClusterRecoverRequest request) {
+    List<Address> hints = addresses(asker);
+    return census
+        .take(HostQuery.newBuilder(), hints)
+        .then(
+            found -> {
+              HostReport source = source(found);
+              ClusterRecoverReply plan = plan(found, !works(source, found));
+              if (!request.getConfirmed()) {
+                return Async.of(plan);
+              }
+              requireAgreed(request, plan);
+              return plan.getRebuild()
+                  ? rebuild(request, hints, founder.eraAfter(latestEra(found)))
+                  : strikeOff(request, plan);
+            });
+  }
+
+  private List<Address> addresses(Address asker) {
+    var known = RosterLedger.replay(ports.self(), consensus.everything()).hosts().stream();
+    return Stream.concat(
+            Stream.of(asker), known.map(host -> host.peer().address()))
+        .toList();
+  }
+
+  private ClusterRecoverReply plan(Census.Result found, boolean rebuild) {
+    List<String> survivors = found.names();
+    var plan =
+        ClusterRecoverReply.newBuilder()
+            .addAllSurvivors(survivors)
+            .setRebuild(rebuild)
+            .setSource(ports.self().name());
+    RosterLedger.replay(ports.self(), consensus.everything()).hosts().stream()
+        .map(host -> host.peer().name())
+        .filter(name -> !survivors.contains(name))
+        .forEach(plan::addLost);
+    return plan.build();
+  }
+
+  /** A working controller may lose some of its missing hosts; a rebuilt one must lose them all. */
+  private static void requireAgreed(ClusterRecoverRequest request, ClusterRecoverReply plan) {
+    if (request.getRebuild() != plan.getRebuild()) {
+      throw changed(
+          plan.getRebuild() ? "the controller is not working" : "the controller is working");
+    }
+    for (String name : request.getLostList()) {
+      if (!plan.getLostList().contains(name)) {
+        throw changed(
+            name + (plan.getSurvivorsList().contains(name) ? " is running" : " is on no roster"));
+      }
+    }
+    if (plan.getRebuild() && !request.getLostList().containsAll(plan.getLostList())) {
+      throw changed("the hosts that do not answer are " + plan.getLostList());
+    }
+  }
+
+  private static Refusal changed(String how) {
+    return new Refusal(
+        ErrorCode.CONFLICT, how + ", so no host was given up; `cluster recover` shows what is");
+  }
+
+  private Async<ClusterRecoverReply> strikeOff(
+      ClusterRecoverRequest request, ClusterRecoverReply plan) {
+    if (consensus.leadingTerm() == 0) {
+      throw consensus.notLeading();
+    }
+    LOG.warn("{} declares {} lost, for an operator", ports.self(), request.getLostList());
+    return proposer
+        .submit(lose(request.getLostList()))
+        .map(done -> plan.toBuilder().clearLost().addAllLost(request.getLostList()).build());
+  }
+
+  private Async<ClusterRecoverReply> rebuild(
+      ClusterRecoverRequest request, List<Address> hints, long era) {
+    return census
+        .take(HostQuery.newBuilder().setClusterId(identity.clusterId()).setFence(era), hints)
+        .then(
+            fenced -> {
+              ClusterRecoverReply plan = plan(fenced, true);
+              requireAgreed(request, plan);
+              if (latestEra(fenced) != era
+                  || Marks.before(consensus.knows(), source(fenced).getKnows())) {
+                throw new Refusal(
+                    ErrorCode.CONFLICT, "the cluster changed meanwhile; run `cluster recover` again");
+              }
+              LOG.warn("{} rebuilds its controller without {}", ports.self(), plan.getLostList());
+              ports.probe().count("controller_recovered");
+              return founder
+                  .found(
+                      identity.clusterId(),
+                      ControlFounding.newBuilder().setEra(era).build(),
+                      ControlBatch.newBuilder().addCommands(lose(plan.getLostList())),
+                      fenced)
+                  .map(done -> plan);
+            });
+  }
+
+  private static ControlCommand lose(List<String> names) {
+    var command = RosterCommand.newBuilder().setLose(RosterNames.newBuilder().addAllNames(names));
+    return ControlCommand.newBuilder()
+        .setLedger(RosterLedger.NAME)
+        .setBody(command.build().toByteString())
+        .build();
+  }
+}

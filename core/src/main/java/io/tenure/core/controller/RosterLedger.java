@@ -1,0 +1,208 @@
+package io.tenure.core.controller;
+
+import io.tenure.core.controller.raft.Formats;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.wire.ControlCommand;
+import io.tenure.core.wire.ControlEntry;
+import io.tenure.core.wire.ControlImage;
+import io.tenure.core.wire.RosterCommand;
+import io.tenure.core.wire.RosterHost;
+import io.tenure.core.wire.RosterResult;
+import io.tenure.core.wire.RosterSnapshot;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The roster, as a ledger. The leader's {@link HostWatch} decides what goes into it. */
+final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, RosterSnapshot> {
+  static final String NAME = "roster";
+
+  private record Entry(RosterHost stored, Host host) {}
+
+  private final Peer self;
+  private final Map<String, Entry> entries = new TreeMap<>();
+  private final Set<Long> lostDisks = new TreeSet<>();
+  private final Set<String> lostNames = new TreeSet<>();
+  private final Map<String, DiskReading> readings = new HashMap<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private List<String> voters = List.of();
+  private @Nullable List<Host> sorted;
+  private boolean changed;
+
+  RosterLedger(Peer self) {
+    this.self = self;
+  }
+
+  /** The roster that an image leads to, with no other ledger touched. */
+  static RosterLedger replay(Peer self, ControlImage image) {
+    var roster = new RosterLedger(self);
+    for (ControlCommand part : image.getSnapshotsList()) {
+      if (part.getLedger().equals(NAME)) {
+        roster.restore(Formats.parse(RosterSnapshot.parser(), part.getBody()));
+      }
+    }
+    long index = image.getMark().getIndex();
+    for (ControlEntry entry : image.getTailList()) {
+      if (entry.getIndex() > index) {
+        index = entry.getIndex();
+        entry.getBatch().getCommandsList().stream()
+            .filter(command -> command.getLedger().equals(NAME))
+            .forEach(one -> roster.apply(0, Formats.parse(RosterCommand.parser(), one.getBody())));
+      }
+    }
+    return roster;
+  }
+
+  @Override
+  public RosterResult apply(long position, RosterCommand command) {
+    switch (command.getChangeCase()) {
+      case ADMIT -> admit(command.getAdmit());
+      case DOWN -> {
+        Entry entry = entries.get(command.getDown().getName());
+        if (entry != null && entry.stored().getIncarnation() == command.getDown().getIncarnation()) {
+          put(entry.stored().toBuilder().setUp(false).build());
+        }
+      }
+      case LOSE -> command.getLose().getNamesList().forEach(this::lose);
+      case VOTERS -> voters = List.copyOf(command.getVoters().getNamesList());
+      case CHANGE_NOT_SET -> throw new IllegalStateException("an unknown change of the roster");
+    }
+    return RosterResult.getDefaultInstance();
+  }
+
+  private void admit(RosterHost host) {
+    if (lostDisks.contains(host.getDisk())) {
+      return;
+    }
+    // Whoever had that address before is no longer there.
+    entries.values().stream()
+        .map(Entry::stored)
+        .filter(other -> other.getUp() && other.getAddress().equals(host.getAddress()))
+        .toList()
+        .forEach(other -> put(other.toBuilder().setUp(false).build()));
+    lostNames.remove(host.getName());
+    put(host);
+  }
+
+  private void lose(String name) {
+    Entry entry = entries.remove(name);
+    if (entry != null) {
+      lostDisks.add(entry.stored().getDisk());
+      lostNames.add(name);
+      readings.remove(name);
+      touch();
+    }
+  }
+
+  private void put(RosterHost host) {
+    var peer =
+        new Peer(
+            self.cluster(), host.getName(), host.getIncarnation(), new Address(host.getAddress()));
+    var tags = Collections.unmodifiableMap(new TreeMap<>(host.getTagsMap()));
+    entries.put(host.getName(), new Entry(host, new Host(peer, tags, host.getUp())));
+    touch();
+  }
+
+  private void touch() {
+    sorted = null;
+    changed = true;
+  }
+
+  /** Listeners hear once for a whole entry or image, when every ledger has caught up with it. */
+  void announce() {
+    if (changed) {
+      changed = false;
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  @Override
+  public RosterSnapshot snapshot() {
+    var snapshot = RosterSnapshot.newBuilder().addAllLostDisks(lostDisks).addAllLostNames(lostNames).addAllVoters(voters);
+    entries.values().forEach(entry -> snapshot.addHosts(entry.stored()));
+    return snapshot.build();
+  }
+
+  @Override
+  public void restore(RosterSnapshot snapshot) {
+    entries.clear();
+    touch();
+    snapshot.getHostsList().forEach(this::put);
+    lostNames.clear();
+    lostNames.addAll(snapshot.getLostNamesList());
+    lostDisks.clear();
+    lostDisks.addAll(snapshot.getLostDisksList());
+    voters = List.copyOf(snapshot.getVotersList());
+  }
+
+  @Override
+  public void recovered(long position) {
+    voters = List.of();
+    touch();
+  }
+
+  @Override
+  public List<Host> hosts() {
+    if (sorted == null) {
+      sorted = entries.values().stream().map(Entry::host).toList();
+    }
+    return sorted;
+  }
+
+  @Override
+  public @Nullable Host host(String name) {
+    Entry entry = entries.get(name);
+    return entry == null ? null : entry.host();
+  }
+
+  /** Whether the roster has this very process. */
+  boolean has(Peer peer) {
+    Host host = host(peer.name());
+    return host != null && host.peer().equals(peer);
+  }
+
+  @Override
+  public boolean admitted() {
+    return has(self);
+  }
+
+  @Override
+  public boolean lost(String name) {
+    return lostNames.contains(name);
+  }
+
+  @Override
+  public List<String> voters() {
+    return voters;
+  }
+
+  boolean isLost(long disk) {
+    return lostDisks.contains(disk);
+  }
+
+  boolean hasDisk(String name, long disk) {
+    Entry entry = entries.get(name);
+    return entry != null && entry.stored().getDisk() == disk;
+  }
+
+  @Override
+  public @Nullable DiskReading disk(String name) {
+    return readings.get(name);
+  }
+
+  void record(String name, DiskReading reading) {
+    readings.put(name, reading);
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+}

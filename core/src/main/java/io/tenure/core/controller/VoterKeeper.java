@@ -1,0 +1,121 @@
+package io.tenure.core.controller;
+
+import io.tenure.core.controller.raft.Consensus;
+import io.tenure.core.controller.raft.Voter;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.HostBeat;
+import io.tenure.core.wire.RosterCommand;
+import io.tenure.core.wire.RosterNames;
+import io.tenure.core.wire.RosterResult;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Has the leader carry out the {@link VoterPlan}, one change at a time. */
+final class VoterKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterKeeper.class);
+
+  /** Long enough for a process to restart. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Ports ports;
+  private final Consensus consensus;
+  private final RosterLedger roster;
+  private final Function<RosterCommand, Async<RosterResult>> commit;
+  private final Map<String, HostBeat> lastBeats = new HashMap<>();
+  private final Map<Voter, Long> votingAtNanos = new HashMap<>();
+  private boolean changing;
+
+  VoterKeeper(
+      Ports ports,
+      Consensus consensus,
+      RosterLedger roster,
+      Function<RosterCommand, Async<RosterResult>> commit) {
+    this.ports = ports;
+    this.consensus = consensus;
+    this.roster = roster;
+    this.commit = commit;
+    consensus.onLeadership(this::forgive);
+  }
+
+  void heard(String name, HostBeat beat) {
+    lastBeats.put(name, beat);
+  }
+
+  /** Gives every voter its full time again. */
+  void forgive() {
+    lastBeats.clear();
+    votingAtNanos.clear();
+  }
+
+  /** Whether the beat comes from a voter that is not one, and that no leader will add. */
+  boolean dismisses(HostBeat beat) {
+    long serial = beat.getVoterSerial();
+    if (serial == 0 || changing || Voter.termOf(serial) > consensus.leadingTerm()) {
+      return false;
+    }
+    List<Voter> voters = consensus.settledVoters();
+    return voters != null && voters.stream().noneMatch(voter -> voter.serial() == serial);
+  }
+
+  void review() {
+    List<Voter> voters = consensus.settledVoters();
+    if (voters == null || changing) {
+      return;
+    }
+    long now = ports.scheduler().nowNanos();
+    var failing = new TreeSet<String>();
+    var defunct = new TreeSet<String>();
+    votingAtNanos.keySet().retainAll(voters);
+    for (Voter voter : voters) {
+      Roster.Host host = roster.host(voter.name());
+      HostBeat beat = host != null && host.up() ? lastBeats.get(voter.name()) : null;
+      boolean hasLog = beat != null && beat.getVoterSerial() == voter.serial();
+      if (voter.name().equals(ports.self().name()) || (hasLog && beat.getVoting())) {
+        votingAtNanos.put(voter, now);
+        continue;
+      }
+      failing.add(voter.name());
+      long absence = now - votingAtNanos.computeIfAbsent(voter, first -> now);
+      boolean logIsGone = host == null || (beat != null && !hasLog);
+      if (absence > (logIsGone ? LeaderLink.SILENCE_NANOS : PATIENCE_NANOS)) {
+        defunct.add(voter.name());
+      }
+    }
+    List<String> names = voters.stream().map(Voter::name).toList();
+    switch (VoterPlan.next(roster.hosts(), names, ports.self().name(), failing, defunct)) {
+      case VoterPlan.Add(var candidates) -> {
+        // At random, so that one host with a stuck disk does not hold up every attempt.
+        Peer host = candidates.get(ports.random().nextInt(candidates.size())).peer();
+        LOG.info("{} adds {} to the voters {}", ports.self(), host.name(), names);
+        await(consensus.add(host));
+      }
+      case VoterPlan.Remove(var name) -> {
+        LOG.info("{} removes {} from the voters {}", ports.self(), name, names);
+        ports.probe().count("controller_voter_removed");
+        await(consensus.remove(voters.get(names.indexOf(name))));
+      }
+      case VoterPlan.Stay() -> publish(names.stream().sorted().toList());
+    }
+  }
+
+  private void publish(List<String> names) {
+    if (!names.equals(roster.voters())) {
+      var voters = RosterNames.newBuilder().addAllNames(names);
+      await(commit.apply(RosterCommand.newBuilder().setVoters(voters).build()));
+    }
+  }
+
+  private void await(Async<?> change) {
+    changing = true;
+    change.always(() -> changing = false);
+    change.whenDone(done -> ports.scheduler().soon(this::review), refusal -> {});
+  }
+}

@@ -1,0 +1,358 @@
+package io.tenure.core.controller.raft;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ControlBatch;
+import io.tenure.core.wire.ControlEntry;
+import io.tenure.core.wire.ControlImage;
+import io.tenure.core.wire.ControlMark;
+import io.tenure.core.wire.RaftEnvelope;
+import io.tenure.core.wire.VoterAnswer;
+import io.tenure.core.wire.VoterAppointed;
+import io.tenure.core.wire.VoterAppointment;
+import io.tenure.core.wire.VoterQuestion;
+import io.tenure.core.wire.VoterRun;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This host's part in the Raft group: none, rejoining after a restart, or voting. A host with an
+ * empty disk never resumes its old place; the leader appoints it afresh.
+ */
+public final class Consensus {
+  private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
+  private static final long ASK_EVERY_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long APPOINT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** How often a sole voter asks other hosts whether it is still that, before it believes so. */
+  private static final int ASKS_WHEN_ALONE = 5;
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Machine machine;
+  private final Neighbours neighbours;
+  private final VoterLog log;
+  private final Runs runs;
+  private final Map<Voter, Address> heardAt = new HashMap<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private @Nullable Rejoining rejoining;
+  private @Nullable RaftMember member;
+  private long fence;
+  private int appointments;
+
+  public Consensus(Ports ports, Messenger messenger, Machine machine, Neighbours neighbours) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.machine = machine;
+    this.neighbours = neighbours;
+    log = new VoterLog(ports);
+    runs = new Runs(log);
+    messenger.on(RaftEnvelope.class, Scope.CLUSTER, this::receive);
+    messenger.on(VoterQuestion.class, Scope.CLUSTER, this::answer);
+    messenger.on(VoterAnswer.class, Scope.CLUSTER, this::answered);
+    messenger.serve(VoterAppointment.class, Scope.CLUSTER, this::accept);
+    messenger.onDisconnect(this::disconnected);
+  }
+
+  /** Resumes whatever the disk holds of that era; 0 for a host that belongs to no cluster. */
+  public void start(long era) {
+    fence = era;
+    if (era != 0 && log.era() <= era && !log.snapshot().chunks().isEmpty()) {
+      machine.install(Applier.join(log.snapshot().chunks()));
+    }
+    Voter self = log.self();
+    if (self != null && log.era() == era) {
+      rejoin(self);
+    }
+  }
+
+  /** Takes no further part in any earlier era. */
+  public void fence(long era) {
+    fence = era;
+    if (log.era() < era) {
+      stop();
+    }
+  }
+
+  public void onLeadership(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** The term in which this host leads and has applied all earlier ones; otherwise 0. */
+  public int leadingTerm() {
+    return member == null ? 0 : member.leadingTerm();
+  }
+
+  /** The voter that this host is, or is rejoining as; otherwise 0. */
+  public long serial() {
+    Voter self = log.self();
+    return self != null && (member != null || rejoining != null) ? self.serial() : 0;
+  }
+
+  public boolean voting() {
+    return member != null;
+  }
+
+  /** The leader says that this voter was removed. Its log stays, to answer those who ask. */
+  public void dismiss(long serial) {
+    if (serial != 0 && serial == serial()) {
+      LOG.info("{} is no longer a voter", ports.self());
+      stop();
+    }
+  }
+
+  /** The later of the log's end and what has been applied. */
+  public ControlMark knows() {
+    return log.last().getIndex() == 0 || log.era() > fence
+        ? machine.applied()
+        : Marks.later(log.last(), machine.applied());
+  }
+
+  /** All that this host {@link #knows}, committed or not. */
+  public ControlImage everything() {
+    ControlMark applied = machine.applied();
+    if (knows().equals(applied)) {
+      return machine.image();
+    }
+    boolean behindSnapshot = applied.getIndex() < log.snapshot().mark().getIndex();
+    var image =
+        (behindSnapshot ? Applier.join(log.snapshot().chunks()) : machine.image()).toBuilder();
+    log.entries().stream().filter(ControlEntry::hasBatch).forEach(image::addTail);
+    return image.build();
+  }
+
+  /** Begins the fenced era as its only voter, from everything known and then the batch. */
+  public void found(ControlBatch.Builder first) {
+    stop();
+    long index = (knows().getIndex() / RaftMember.SNAPSHOT_EVERY + 1) * RaftMember.SNAPSHOT_EVERY;
+    var entry = ControlEntry.newBuilder().setIndex(index).setBatch(first.setNewTerm(1));
+    ControlImage image = everything().toBuilder().addTail(entry).build();
+    var self = new Voter(ports.self().name(), Voter.serial(1, 0), ports.self().address().text());
+    ControlMark mark = Marks.of(fence, 1, index);
+    log.restart(
+        self, new VoterLog.Snapshot(mark, Voter.toSet(List.of(self), index), Applier.split(image)));
+    vote(self, mark);
+  }
+
+  public Async<List<ByteString>> replicate(ControlBatch batch) {
+    return asLeader(leader -> leader.replicate(batch));
+  }
+
+  public Async<Done> confirmLeadership() {
+    return asLeader(RaftMember::confirmLeadership);
+  }
+
+  /** Null unless this host leads and no change of voters is under way. */
+  public @Nullable List<Voter> settledVoters() {
+    return member == null || member.leadingTerm() == 0 || member.changingVoters()
+        ? null
+        : member.voters();
+  }
+
+  /** The host makes its log first, so that the group never waits on one that has none. */
+  public Async<Done> add(Peer host) {
+    return asLeader(
+        leader -> {
+          int term = leader.leadingTerm();
+          var voter =
+              new Voter(host.name(), Voter.serial(term, ++appointments), host.address().text());
+          var voters = new ArrayList<>(leader.voters());
+          var appointment =
+              VoterAppointment.newBuilder()
+                  .setEra(fence)
+                  .setVoter(voter.toId())
+                  .setVoters(Voter.toSet(voters, 0))
+                  .addAllRuns(runs.all());
+          voters.add(voter);
+          return messenger
+              .call(host.address(), appointment.build(), VoterAppointed.class, APPOINT_NANOS)
+              .then(
+                  ready ->
+                      leader.leadingTerm() == term
+                          ? leader.changeVoters(voters)
+                          : Async.refused(notLeading()));
+        });
+  }
+
+  public Async<Done> remove(Voter voter) {
+    return asLeader(
+        leader ->
+            leader.changeVoters(
+                leader.voters().stream().filter(other -> !other.equals(voter)).toList()));
+  }
+
+  private <T> Async<T> asLeader(Function<RaftMember, Async<T>> step) {
+    return member != null && member.leadingTerm() != 0
+        ? step.apply(member)
+        : Async.refused(notLeading());
+  }
+
+  public Refusal notLeading() {
+    return new Refusal(ErrorCode.UNAVAILABLE, ports.self() + " does not lead its controller", 100);
+  }
+
+  private Async<VoterAppointed> accept(Peer from, VoterAppointment appointment) {
+    Voter voter = Voter.of(appointment.getVoter());
+    Voter held = log.self();
+    if (appointment.getEra() != fence
+        || !voter.name().equals(ports.self().name())
+        || (held != null && log.era() == fence && held.serial() >= voter.serial())) {
+      throw new Refusal(ErrorCode.CONFLICT, "the appointment is out of date");
+    }
+    LOG.info("{} is appointed a voter by {}", ports.self(), from);
+    stop();
+    runs.merge(appointment.getRunsList());
+    ControlMark empty = Marks.of(fence, 0, 0);
+    log.restart(voter, new VoterLog.Snapshot(empty, appointment.getVoters(), List.of()));
+    vote(voter, empty);
+    var synced = new Async<VoterAppointed>();
+    log.afterSync(() -> synced.complete(VoterAppointed.getDefaultInstance()));
+    return synced;
+  }
+
+  private void vote(Voter self, ControlMark floor) {
+    rejoining = null;
+    member =
+        new RaftMember(
+            ports, self, log, machine, floor, this::send, () -> listeners.forEach(Runnable::run));
+    member.start();
+  }
+
+  private void stop() {
+    RaftMember running = member;
+    rejoining = null;
+    member = null;
+    if (running != null) {
+      running.stop();
+    }
+  }
+
+  private void send(Voter to, RaftEnvelope.Builder envelope) {
+    messenger.send(addressOf(to), envelope.setEra(log.era()).addAllRuns(runs.all()).build());
+  }
+
+  private Address addressOf(Voter voter) {
+    Address address = heardAt.get(voter);
+    if (address == null) {
+      address = neighbours.addressOf(voter.name());
+    }
+    return address == null ? new Address(voter.address()) : address;
+  }
+
+  private void receive(Peer from, RaftEnvelope envelope) {
+    if (envelope.getEra() != fence || !Voter.of(envelope.getTo()).equals(log.self())) {
+      return;
+    }
+    learn(envelope.getRunsList());
+    if (member != null && !runs.outdates(envelope.getRunsList(), from.name())) {
+      heardAt.put(Voter.of(envelope.getFrom()), from.address());
+      member.receive(envelope);
+    }
+  }
+
+  private void disconnected(Address address) {
+    Voter leader = member == null ? null : member.leader();
+    if (member != null && leader != null && addressOf(leader).equals(address)) {
+      member.suspectLeader(leader);
+    }
+  }
+
+  private void learn(List<VoterRun> others) {
+    List<String> restarted = runs.merge(others);
+    Voter self = log.self();
+    if (self != null && serial() != 0 && restarted.contains(self.name())) {
+      ports.probe().count("controller_run_superseded");
+      rejoin(self);
+    } else if (member != null && !restarted.isEmpty()) {
+      member.stepDown();
+    }
+  }
+
+  private void rejoin(Voter self) {
+    stop();
+    runs.begin(self.name(), ports.self().incarnation());
+    var attempt = new Rejoining(self, log, runs);
+    rejoining = attempt;
+    log.afterSync(() -> ask(attempt, 0));
+  }
+
+  private void ask(Rejoining attempt, int asked) {
+    if (!attempt.equals(rejoining)) {
+      return;
+    }
+    var targets = new LinkedHashSet<Address>();
+    attempt.voters().forEach(voter -> targets.add(addressOf(voter)));
+    if (asked > 0 || attempt.alone()) {
+      targets.addAll(neighbours.some());
+    }
+    targets.remove(ports.self().address());
+    if (attempt.alone() && (targets.isEmpty() || asked >= ASKS_WHEN_ALONE) && attempt.complete()) {
+      resume(attempt);
+      return;
+    }
+    var question =
+        VoterQuestion.newBuilder()
+            .setEra(fence)
+            .setFrom(attempt.self().toId())
+            .addAllRuns(runs.all())
+            .build();
+    targets.forEach(target -> messenger.send(target, question));
+    ports.scheduler().after(ASK_EVERY_NANOS, () -> ask(attempt, asked + 1));
+  }
+
+  private void answer(Peer from, VoterQuestion question) {
+    if (question.getEra() < fence
+        || from.name().equals(ports.self().name())
+        || neighbours.mayBeClone(from)) {
+      return;
+    }
+    learn(question.getRunsList());
+    if (!runs.outdates(question.getRunsList(), from.name())) {
+      heardAt.put(Voter.of(question.getFrom()), from.address());
+    }
+    var answer = VoterAnswer.newBuilder().setApplied(machine.applied()).addAllRuns(runs.all());
+    Voter self = log.self();
+    if (self != null && log.era() == question.getEra()) {
+      answer.setFrom(self.toId()).setTerm(log.ballot().getTerm());
+      answer.setLast(log.last()).setVoters(log.voters());
+    }
+    log.afterSync(() -> messenger.send(from.address(), answer.build()));
+  }
+
+  private void answered(Peer from, VoterAnswer answer) {
+    learn(answer.getRunsList());
+    Rejoining attempt = rejoining;
+    if (attempt == null || runs.outdates(answer.getRunsList(), ports.self().name())) {
+      return;
+    }
+    heardAt.put(Voter.of(answer.getFrom()), from.address());
+    attempt.add(from.name(), answer);
+    if (!attempt.alone() && attempt.complete()) {
+      resume(attempt);
+    }
+  }
+
+  private void resume(Rejoining attempt) {
+    LOG.info("{} votes again, from term {}", ports.self(), attempt.term());
+    ports.probe().count("controller_voter_rejoined");
+    // It may have voted in that term and forgotten, so the vote counts as spent.
+    log.vote(attempt.term(), attempt.self());
+    vote(attempt.self(), attempt.floor());
+  }
+}

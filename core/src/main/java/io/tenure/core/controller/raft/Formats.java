@@ -1,0 +1,32 @@
+package io.tenure.core.controller.raft;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.wire.ErrorCode;
+
+/** Reads the controller's own bytes, which a checksum has already vouched for. */
+public final class Formats {
+  /** Of every file that the controller writes. */
+  public static final int VERSION = 1;
+
+  private Formats() {}
+
+  public static <M> M parse(Parser<M> parser, ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException malformed) {
+      throw new IllegalStateException(malformed);
+    }
+  }
+
+  public static void requireKnown(String file, int format) {
+    if (format != VERSION) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "%s has format %d, and this release reads only %d; run the release that wrote it"
+              .formatted(file, format, VERSION));
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package io.tenure.core.controller.raft;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a voter needs to know of the other hosts, beyond its own log. */
+public interface Neighbours {
+  @Nullable Address addressOf(String name);
+
+  /** Some places to try for voters that have moved; others at the next call. */
+  List<Address> some();
+
+  /** Whether a working leader has that name on its roster at another address. */
+  boolean mayBeClone(Peer peer);
+}

@@ -1,0 +1,96 @@
+package io.tenure.core.controller.raft;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.port.Disk;
+import io.tenure.core.port.Ports;
+import io.tenure.core.wire.ControlEntry;
+import io.tenure.core.wire.VoterCheckpoint;
+import io.tenure.core.wire.VoterDelta;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.zip.CRC32C;
+
+/**
+ * A voter's state on disk: a checkpoint, and a log of changes since. The log is overwritten from
+ * its start after each checkpoint; the checkpoint's salt keeps older records from being read.
+ *
+ * <p>Damage needs no handling of its own. A bad record ends the log, as if the disk had been rolled
+ * back, and a bad checkpoint is an empty disk. The caller has one write open at a time.
+ */
+final class RaftFiles {
+  private static final String CHECKPOINT = "controller.raft";
+  private static final String LOG = "controller.log";
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int MAX_LOG_BYTES = 64 << 20;
+
+  private final Ports ports;
+  private long salt;
+  private long logEnd;
+  private boolean checkpointed;
+
+  RaftFiles(Ports ports) {
+    this.ports = ports;
+  }
+
+  VoterCheckpoint load() {
+    ByteString bytes = ports.disk().load(CHECKPOINT);
+    if (bytes == null) {
+      return VoterCheckpoint.getDefaultInstance();
+    }
+    VoterCheckpoint checkpoint = Formats.parse(VoterCheckpoint.parser(), bytes);
+    Formats.requireKnown(CHECKPOINT, checkpoint.getFormat());
+    salt = checkpoint.getSalt();
+    var state = checkpoint.toBuilder();
+    var entries = new ArrayList<ControlEntry>(checkpoint.getEntriesList());
+    Disk.File file = ports.disk().open(LOG);
+    ByteBuffer log = ByteBuffer.allocate(Math.toIntExact(file.size()));
+    file.read(0, log);
+    for (int at = 0; at + HEADER_BYTES <= log.capacity(); ) {
+      int length = log.getInt(at);
+      if (length < 0 || length > log.capacity() - at - HEADER_BYTES) {
+        break;
+      }
+      ByteString body = ByteString.copyFrom(log.array(), at + HEADER_BYTES, length);
+      if (log.getInt(at + Integer.BYTES) != checksum(at, body)) {
+        break;
+      }
+      VoterDelta delta = Formats.parse(VoterDelta.parser(), body);
+      if (delta.hasBallot()) {
+        state.setBallot(delta.getBallot());
+      }
+      entries.subList(delta.getKept(), entries.size()).clear();
+      entries.addAll(delta.getEntriesList());
+      at += HEADER_BYTES + length;
+    }
+    return state.clearEntries().addAllEntries(entries).build();
+  }
+
+  /** Never after a restart: records beyond a damaged one must not come back to life. */
+  boolean mayAppend() {
+    return checkpointed && logEnd < MAX_LOG_BYTES;
+  }
+
+  void checkpoint(VoterCheckpoint.Builder state, Runnable synced) {
+    salt = ports.random().nextLong();
+    logEnd = 0;
+    checkpointed = true;
+    ByteString bytes = state.setFormat(Formats.VERSION).setSalt(salt).build().toByteString();
+    ports.disk().save(CHECKPOINT, bytes, synced);
+  }
+
+  void append(VoterDelta delta, Runnable synced) {
+    ByteString body = delta.toByteString();
+    ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + body.size());
+    body.copyTo(record.putInt(body.size()).putInt(checksum(logEnd, body)));
+    long offset = logEnd;
+    logEnd += record.capacity();
+    ports.disk().open(LOG).write(offset, record.flip(), synced);
+  }
+
+  private int checksum(long offset, ByteString body) {
+    var crc = new CRC32C();
+    crc.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(salt).putLong(offset).flip());
+    crc.update(body.asReadOnlyByteBuffer());
+    return (int) crc.getValue();
+  }
+}

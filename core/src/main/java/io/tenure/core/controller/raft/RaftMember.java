@@ -1,0 +1,278 @@
+package io.tenure.core.controller.raft;
+
+import com.google.protobuf.ByteString;
+import io.microraft.Ordered;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftNodeReport;
+import io.microraft.transport.Transport;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ControlBatch;
+import io.tenure.core.wire.ControlMark;
+import io.tenure.core.wire.RaftEnvelope;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One running MicroRaft node. Stepping down and calling an election early are not in the library's
+ * interface, so this class, alone, uses its implementation.
+ */
+final class RaftMember {
+  /** Snapshots must fall on multiples of this, or the library mislays the start of its log. */
+  static final int SNAPSHOT_EVERY = 256;
+
+  private static final long LEADER_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long STAGGER_NANOS = Duration.ofMillis(40).toNanos();
+  private static final long AFTER_VOTING_NANOS = Duration.ofMillis(300).toNanos();
+
+  /** In the library's time, in which a second is 250 ms. */
+  private static final RaftConfig CONFIG =
+      RaftConfig.newBuilder()
+          .setLeaderHeartbeatPeriodSecs(1)
+          .setLeaderHeartbeatTimeoutSecs(RaftLoop.SPEED)
+          .setLeaderElectionTimeoutMillis(1_000)
+          .setCommitCountToTakeSnapshot(SNAPSHOT_EVERY)
+          .setMaxPendingLogEntryCount(1_024)
+          .setTransferSnapshotsFromFollowersEnabled(false)
+          .setRaftNodeReportPublishPeriodSecs(3_600)
+          .build();
+
+  private final Ports ports;
+  private final Voter self;
+  private final VoterLog log;
+  private final ControlMark floor;
+  private final BiConsumer<Voter, RaftEnvelope.Builder> outlet;
+  private final Runnable onLeadership;
+  private final RaftLoop loop;
+  private final RaftNodeImpl node;
+  private final Set<Async<?>> open = new LinkedHashSet<>();
+  private int appliedTerm;
+  private int leadingTerm;
+  private long quietUntilNanos;
+  private boolean stopped;
+
+  /**
+   * @param floor no candidate is backed whose log ends before this, this voter included
+   */
+  RaftMember(
+      Ports ports,
+      Voter self,
+      VoterLog log,
+      Machine machine,
+      ControlMark floor,
+      BiConsumer<Voter, RaftEnvelope.Builder> outlet,
+      Runnable onLeadership) {
+    this.ports = ports;
+    this.self = self;
+    this.log = log;
+    this.floor = floor.toBuilder().clearEra().build();
+    this.outlet = outlet;
+    this.onLeadership = onLeadership;
+    quietUntilNanos = ports.scheduler().nowNanos();
+    loop = new RaftLoop(ports, log);
+    var store = new LogStore(log);
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(RaftCodec.GROUP)
+                .setRestoredState(store.restore(self))
+                .setConfig(CONFIG)
+                .setExecutor(loop)
+                .setClock(loop.clock())
+                .setRandom(new Random(ports.random().nextLong()))
+                .setStore(store)
+                .setTransport(new Outbox())
+                .setStateMachine(new Applier(loop, log, machine, this::termApplied))
+                .setRaftNodeReportListener(report -> loop.emit(() -> reported(report)))
+                .build();
+  }
+
+  void start() {
+    var _ = node.start();
+  }
+
+  void stop() {
+    stopped = true;
+    var _ = node.terminate();
+    checkLeadership();
+  }
+
+  /** The term in which this voter leads and has applied all earlier ones; otherwise 0. */
+  int leadingTerm() {
+    return leadingTerm;
+  }
+
+  @Nullable Voter leader() {
+    return (Voter) node.getLeaderEndpoint();
+  }
+
+  List<Voter> voters() {
+    return Voter.unpadded(node.getEffectiveMembers().getMembers());
+  }
+
+  boolean changingVoters() {
+    return node.getEffectiveMembers().getLogIndex() != node.getCommittedMembers().getLogIndex();
+  }
+
+  Async<List<ByteString>> replicate(ControlBatch batch) {
+    return outcome(node.<Async<List<ByteString>>>replicate(batch)).then(results -> results);
+  }
+
+  Async<Done> changeVoters(List<Voter> voters) {
+    return outcome(node.replicate(RaftCodec.change(voters))).map(members -> Done.DONE);
+  }
+
+  Async<Done> confirmLeadership() {
+    return outcome(
+        node.query(Done.DONE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
+  }
+
+  void receive(RaftEnvelope envelope) {
+    if (envelope.hasPreVoteGranted()) {
+      // The library ignores a later term here, and so a voter with the longer log and one with the
+      // later term can refuse each other for ever.
+      loop.execute(
+          () -> {
+            if (envelope.getTerm() > node.getTerm().getTerm() + 1) {
+              node.toFollower(envelope.getTerm());
+            }
+          });
+    }
+    RaftMessage message = RaftCodec.decode(envelope);
+    if (message != null && !belowFloor(envelope.toBuilder())) {
+      node.handle(message);
+    }
+  }
+
+  /** Gives up the votes and acknowledgements counted so far, and stands again. */
+  void stepDown() {
+    loop.execute(
+        () -> {
+          RaftRole role = node.state().role();
+          if (role == RaftRole.LEADER || role == RaftRole.CANDIDATE) {
+            ports.probe().count("controller_stepped_down");
+            node.toFollower(node.getTerm().getTerm());
+            node.runPreVote();
+          }
+        });
+  }
+
+  /**
+   * The leader's connection broke, so its timeout is taken as over. Voters stand in turn, to spare
+   * a split vote. If the leader lives, the others refuse the pre-vote and nothing changes.
+   */
+  void suspectLeader(Voter leader) {
+    loop.skip(LEADER_TIMEOUT_NANOS);
+    int term = node.getTerm().getTerm();
+    int turn = voters().stream().filter(voter -> !voter.equals(leader)).toList().indexOf(self);
+    Runnable stand =
+        () -> {
+          if (!stopped
+              && node.state().role() == RaftRole.FOLLOWER
+              && node.getTerm().getTerm() == term
+              && node.state().preCandidateState() == null
+              && node.isLeaderHeartbeatTimeoutElapsed()) {
+            ports.probe().count("controller_early_election");
+            node.leader(null);
+            node.runPreVote();
+          }
+        };
+    ports.scheduler().after((turn + 1) * STAGGER_NANOS, () -> loop.execute(stand));
+  }
+
+  private boolean belowFloor(RaftEnvelope.Builder envelope) {
+    boolean below =
+        (envelope.hasPreVoteRequest() && Marks.before(envelope.getPreVoteRequest(), floor))
+            || (envelope.hasVoteRequest() && Marks.before(envelope.getVoteRequest(), floor));
+    if (below) {
+      ports.probe().count("controller_candidate_below_floor");
+    }
+    return below;
+  }
+
+  private <T> Async<T> outcome(CompletableFuture<Ordered<T>> future) {
+    var result = new Async<T>();
+    open.add(result);
+    result.always(() -> open.remove(result));
+    var _ =
+        future.whenComplete(
+            (ordered, failure) -> {
+              if (failure == null) {
+                loop.emitAfterSync(() -> result.complete(ordered.getResult()));
+              } else {
+                loop.emit(() -> result.refuse(deposed()));
+              }
+            });
+    return result;
+  }
+
+  private Refusal deposed() {
+    return new Refusal(ErrorCode.UNKNOWN, ports.self() + " stopped leading its controller");
+  }
+
+  private void termApplied(int term) {
+    appliedTerm = term;
+    checkLeadership();
+  }
+
+  private void reported(RaftNodeReport report) {
+    if (report.getReason() == RaftNodeReport.RaftNodeReportReason.FATAL_FAILURE) {
+      throw new IllegalStateException("Raft failed: " + report);
+    }
+    checkLeadership();
+  }
+
+  private void checkLeadership() {
+    int term = node.getTerm().getTerm();
+    int now = !stopped && self.equals(leader()) && appliedTerm == term ? term : 0;
+    if (now != leadingTerm) {
+      List<Async<?>> orphans = List.copyOf(open);
+      leadingTerm = now;
+      onLeadership.run();
+      orphans.forEach(orphan -> orphan.refuse(deposed()));
+    }
+  }
+
+  private void transmit(Voter to, RaftMessage message) {
+    RaftEnvelope.Builder envelope = RaftCodec.encode(message);
+    long now = ports.scheduler().nowNanos();
+    if (envelope.getVoteGranted()) {
+      // The library would stand at its next tick, against the candidate that it just backed.
+      quietUntilNanos = now + AFTER_VOTING_NANOS + log.lastSyncNanos();
+    }
+    boolean tooSoon = envelope.hasPreVoteRequest() && now - quietUntilNanos < 0;
+    if (!stopped && !tooSoon && !belowFloor(envelope)) {
+      outlet.accept(to, envelope.setFrom(self.toId()).setTo(to.toId()));
+    }
+  }
+
+  private final class Outbox implements Transport {
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+      if (!target.equals(Voter.ABSENTEE)) {
+        loop.emitAfterSync(() -> transmit((Voter) target, message));
+      }
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.tenure.core.controller.raft;
+
+import io.tenure.core.wire.ControlMark;
+import io.tenure.core.wire.VoterAnswer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a restarted voter has heard from the others. Its disk may be an old copy, so it takes no
+ * part until it has answers from enough of them to overlap any quorum that it was once in.
+ */
+final class Rejoining {
+  private final Voter self;
+  private final Runs runs;
+  private final Map<String, VoterAnswer> answers = new TreeMap<>();
+  private final boolean aloneOnDisk;
+  private final ControlMark ownLast;
+  private ControlMark bestLog;
+  private List<Voter> voters;
+  private ControlMark floor;
+  private int term;
+
+  Rejoining(Voter self, VoterLog log, Runs runs) {
+    this.self = self;
+    this.runs = runs;
+    ownLast = log.last();
+    bestLog = ownLast;
+    floor = ownLast;
+    voters = Voter.of(log.voters());
+    aloneOnDisk = voters.equals(List.of(self));
+    term = log.ballot().getTerm();
+  }
+
+  Voter self() {
+    return self;
+  }
+
+  void add(String host, VoterAnswer answer) {
+    answers.put(host, answer);
+    term = Math.max(term, Math.max(answer.getTerm(), answer.getApplied().getTerm()));
+    floor = Marks.later(floor, Marks.later(answer.getLast(), answer.getApplied()));
+    if (Marks.before(bestLog, answer.getLast())) {
+      bestLog = answer.getLast();
+      voters = Voter.of(answer.getVoters());
+    }
+  }
+
+  /** By the best log reported, since this disk's list may be long out of date. */
+  List<Voter> voters() {
+    return voters;
+  }
+
+  boolean alone() {
+    return aloneOnDisk;
+  }
+
+  boolean complete() {
+    if (aloneOnDisk) {
+      // The library would elect it without asking anyone.
+      return floor.equals(ownLast);
+    }
+    long answered =
+        voters.stream()
+            .map(Voter::name)
+            .filter(name -> answers.containsKey(name))
+            .filter(name -> !runs.outdates(answers.get(name).getRunsList(), name))
+            .count();
+    // For an even group this is one more than half of the others: the quorum that this voter forgot
+    // may have been of the next, larger group.
+    int needed = Math.min(voters.size() / 2 + 1, voters.size() - 1);
+    return voters.contains(self) && answered >= needed;
+  }
+
+  ControlMark floor() {
+    return floor;
+  }
+
+  int term() {
+    return term;
+  }
+}

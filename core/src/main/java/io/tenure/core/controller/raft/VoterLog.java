@@ -1,0 +1,190 @@
+package io.tenure.core.controller.raft;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.port.Ports;
+import io.tenure.core.wire.ControlEntry;
+import io.tenure.core.wire.ControlMark;
+import io.tenure.core.wire.VoterBallot;
+import io.tenure.core.wire.VoterCheckpoint;
+import io.tenure.core.wire.VoterDelta;
+import io.tenure.core.wire.VoterRun;
+import io.tenure.core.wire.VoterSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that this host must remember as a voter. Changes show at once and reach the disk later, so
+ * whatever depends on one waits in {@link #afterSync}.
+ */
+final class VoterLog {
+  /** The snapshot that the entries follow; a new voter's is empty, and only names the voters. */
+  record Snapshot(ControlMark mark, VoterSet voters, List<ByteString> chunks) {}
+
+  private record Waiter(long flush, Runnable action) {}
+
+  private final Ports ports;
+  private final RaftFiles files;
+  private final List<ControlEntry> entries;
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private @Nullable Voter self;
+  private VoterBallot ballot;
+  private Snapshot snapshot;
+
+  private int entriesWritten;
+  private boolean ballotChanged;
+  private boolean snapshotChanged;
+  private long flushesAsked;
+  private long flushesDone;
+  private boolean writing;
+  private long lastSyncNanos;
+
+  VoterLog(Ports ports) {
+    this.ports = ports;
+    files = new RaftFiles(ports);
+    VoterCheckpoint stored = files.load();
+    self = stored.hasSelf() ? Voter.of(stored.getSelf()) : null;
+    ballot = stored.getBallot();
+    snapshot =
+        new Snapshot(
+            stored.getSnapshotMark(), stored.getSnapshotVoters(), stored.getSnapshotChunksList());
+    entries = new ArrayList<>(stored.getEntriesList());
+  }
+
+  /** The voter whose log this is; null if there is none. */
+  @Nullable Voter self() {
+    return self;
+  }
+
+  long era() {
+    return snapshot.mark().getEra();
+  }
+
+  VoterBallot ballot() {
+    return ballot;
+  }
+
+  Snapshot snapshot() {
+    return snapshot;
+  }
+
+  List<ControlEntry> entries() {
+    return Collections.unmodifiableList(entries);
+  }
+
+  ControlMark last() {
+    return entries.isEmpty()
+        ? snapshot.mark()
+        : Marks.of(era(), entries.getLast().getTerm(), entries.getLast().getIndex());
+  }
+
+  /** As of the last entry, committed or not. */
+  VoterSet voters() {
+    for (ControlEntry entry : entries.reversed()) {
+      if (entry.hasVoters()) {
+        return entry.getVoters();
+      }
+    }
+    return snapshot.voters();
+  }
+
+  long lastSyncNanos() {
+    return lastSyncNanos;
+  }
+
+  /** Gives up the present log, for another voter's. */
+  void restart(Voter voter, Snapshot first) {
+    self = voter;
+    entries.clear();
+    ballot = ballot.toBuilder().setTerm(first.mark().getTerm()).clearVotedFor().build();
+    install(first);
+  }
+
+  void install(Snapshot later) {
+    snapshot = later;
+    entries.removeIf(entry -> entry.getIndex() <= later.mark().getIndex());
+    snapshotChanged = true;
+    flush();
+  }
+
+  void vote(int term, @Nullable Voter votedFor) {
+    var changed = ballot.toBuilder().setTerm(term).clearVotedFor();
+    change(votedFor == null ? changed : changed.setVotedFor(votedFor.toId()));
+  }
+
+  void runs(Iterable<VoterRun> runs) {
+    change(ballot.toBuilder().clearRuns().addAllRuns(runs));
+  }
+
+  private void change(VoterBallot.Builder changed) {
+    ballot = changed.build();
+    ballotChanged = true;
+    flush();
+  }
+
+  void append(ControlEntry entry) {
+    entries.add(entry);
+  }
+
+  void truncateFrom(long index) {
+    entries.removeIf(entry -> entry.getIndex() >= index);
+    entriesWritten = Math.min(entriesWritten, entries.size());
+  }
+
+  void flush() {
+    flushesAsked++;
+    if (!writing) {
+      writing = true;
+      ports.scheduler().soon(this::write);
+    }
+  }
+
+  /** Runs actions in order, each once every earlier flush is on the disk: at once, if they are. */
+  void afterSync(Runnable action) {
+    if (waiters.isEmpty() && flushesDone == flushesAsked) {
+      action.run();
+    } else {
+      waiters.add(new Waiter(flushesAsked, action));
+    }
+  }
+
+  private void write() {
+    long flush = flushesAsked;
+    long began = ports.scheduler().nowNanos();
+    Runnable synced = () -> synced(flush, began);
+    if (snapshotChanged || !files.mayAppend()) {
+      var state =
+          VoterCheckpoint.newBuilder()
+              .setBallot(ballot)
+              .setSnapshotMark(snapshot.mark())
+              .setSnapshotVoters(snapshot.voters())
+              .addAllSnapshotChunks(snapshot.chunks())
+              .addAllEntries(entries);
+      files.checkpoint(self == null ? state : state.setSelf(self.toId()), synced);
+    } else {
+      var delta =
+          VoterDelta.newBuilder()
+              .setKept(entriesWritten)
+              .addAllEntries(entries.subList(entriesWritten, entries.size()));
+      files.append((ballotChanged ? delta.setBallot(ballot) : delta).build(), synced);
+    }
+    entriesWritten = entries.size();
+    ballotChanged = false;
+    snapshotChanged = false;
+  }
+
+  private void synced(long flush, long began) {
+    lastSyncNanos = ports.scheduler().nowNanos() - began;
+    flushesDone = flush;
+    writing = flushesAsked > flush;
+    if (writing) {
+      ports.scheduler().soon(this::write);
+    }
+    while (!waiters.isEmpty() && waiters.element().flush() <= flush) {
+      waiters.remove().action().run();
+    }
+  }
+}
