@@ -1,7 +1,6 @@
 package io.tenure.core.controller;
 
 import io.tenure.core.controller.raft.Consensus;
-import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -69,7 +68,6 @@ final class Founder {
     return roster.voters().size() == VoterPlan.wanted(roster.hosts().size())
         && names.stream().map(roster::host).allMatch(host -> host != null && host.up());
   }
-
 
   private Async<Boolean> await(BooleanSupplier condition, int polls) {
     if (condition.getAsBoolean() || polls == 0) {

@@ -37,7 +37,11 @@ final class RecentEntries {
 
   /** The index of the entry before the last. */
   long beforeLast() {
-    return entries.reversed().stream().skip(1).findFirst().map(ControlEntry::getIndex).orElse(startsAfter);
+    return entries.reversed().stream()
+        .skip(1)
+        .findFirst()
+        .map(ControlEntry::getIndex)
+        .orElse(startsAfter);
   }
 
   List<ControlEntry> after(long index) {

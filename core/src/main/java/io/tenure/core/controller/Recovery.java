@@ -85,7 +85,9 @@ final class Recovery {
     if (members.stream().map(HostReport::getClusterId).distinct().count() > 1) {
       throw new Refusal(
           ErrorCode.CONFLICT,
-          "the hosts " + found.names() + " belong to several clusters of one name; stop the strays");
+          "the hosts "
+              + found.names()
+              + " belong to several clusters of one name; stop the strays");
     }
     return members.stream()
         .max(
@@ -122,9 +124,7 @@ final class Recovery {
 
   private List<Address> addresses(Address asker) {
     var known = RosterLedger.replay(ports.self(), consensus.everything()).hosts().stream();
-    return Stream.concat(
-            Stream.of(asker), known.map(host -> host.peer().address()))
-        .toList();
+    return Stream.concat(Stream.of(asker), known.map(host -> host.peer().address())).toList();
   }
 
   private ClusterRecoverReply plan(Census.Result found, boolean rebuild) {
@@ -185,7 +185,8 @@ final class Recovery {
               if (latestEra(fenced) != era
                   || Marks.before(consensus.knows(), source(fenced).getKnows())) {
                 throw new Refusal(
-                    ErrorCode.CONFLICT, "the cluster changed meanwhile; run `cluster recover` again");
+                    ErrorCode.CONFLICT,
+                    "the cluster changed meanwhile; run `cluster recover` again");
               }
               LOG.warn("{} rebuilds its controller without {}", ports.self(), plan.getLostList());
               ports.probe().count("controller_recovered");

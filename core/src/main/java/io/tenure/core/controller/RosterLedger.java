@@ -66,7 +66,8 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
       case ADMIT -> admit(command.getAdmit());
       case DOWN -> {
         Entry entry = entries.get(command.getDown().getName());
-        if (entry != null && entry.stored().getIncarnation() == command.getDown().getIncarnation()) {
+        if (entry != null
+            && entry.stored().getIncarnation() == command.getDown().getIncarnation()) {
           put(entry.stored().toBuilder().setUp(false).build());
         }
       }
@@ -125,7 +126,11 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
 
   @Override
   public RosterSnapshot snapshot() {
-    var snapshot = RosterSnapshot.newBuilder().addAllLostDisks(lostDisks).addAllLostNames(lostNames).addAllVoters(voters);
+    var snapshot =
+        RosterSnapshot.newBuilder()
+            .addAllLostDisks(lostDisks)
+            .addAllLostNames(lostNames)
+            .addAllVoters(voters);
     entries.values().forEach(entry -> snapshot.addHosts(entry.stored()));
     return snapshot.build();
   }

@@ -78,7 +78,8 @@ final class VoterKeeper {
       Roster.Host host = roster.host(voter.name());
       HostBeat beat = host != null && host.up() ? lastBeats.get(voter.name()) : null;
       boolean hasLog = beat != null && beat.getVoterSerial() == voter.serial();
-      if (voter.name().equals(ports.self().name()) || (hasLog && beat.getVoting())) {
+      boolean voting = hasLog && beat != null && beat.getVoting();
+      if (voting || voter.name().equals(ports.self().name())) {
         votingAtNanos.put(voter, now);
         continue;
       }

@@ -29,7 +29,9 @@ final class Diary implements Ledger<StringValue, UInt64Value, ListValue> {
 
   private void write(long position, String line) {
     assertThat(lines.ceilingKey(position)).as("positions rise").isNull();
-    assertThat(agreed.computeIfAbsent(position, first -> line)).as("at " + position).isEqualTo(line);
+    assertThat(agreed.computeIfAbsent(position, first -> line))
+        .as("at " + position)
+        .isEqualTo(line);
     lines.put(position, line);
   }
 

@@ -60,16 +60,17 @@ final class Rejoining {
       // The library would elect it without asking anyone.
       return floor.equals(ownLast);
     }
-    long answered =
-        voters.stream()
-            .map(Voter::name)
-            .filter(name -> answers.containsKey(name))
-            .filter(name -> !runs.outdates(answers.get(name).getRunsList(), name))
-            .count();
+    long answered = voters.stream().filter(this::hasAnswered).count();
     // For an even group this is one more than half of the others: the quorum that this voter forgot
     // may have been of the next, larger group.
     int needed = Math.min(voters.size() / 2 + 1, voters.size() - 1);
     return voters.contains(self) && answered >= needed;
+  }
+
+  /** An answer lapses when its sender restarts. */
+  private boolean hasAnswered(Voter voter) {
+    VoterAnswer answer = answers.get(voter.name());
+    return answer != null && !runs.outdates(answer.getRunsList(), voter.name());
   }
 
   ControlMark floor() {
