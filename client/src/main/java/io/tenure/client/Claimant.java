@@ -87,7 +87,9 @@ final class Claimant implements Callback<Session> {
       session.slot(new ObjectName(className, id)).admit(this);
     } else {
       long request = session.nextRequest();
-      session.slot(new ObjectName(className, Ids.mint(session.id(), request))).begin(this, request);
+      session
+          .slot(new ObjectName(className, Ids.mint(session.mintPrefix(), request)))
+          .begin(this, request);
     }
   }
 

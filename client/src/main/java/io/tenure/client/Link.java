@@ -107,6 +107,7 @@ final class Link implements Connection.Listener {
     fail(orphans, reached ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE, reason);
   }
 
+  /** A request with no call. */
   private void ping() {
     send(Request.newBuilder(), PING_TIMEOUT_NANOS, any -> {});
   }

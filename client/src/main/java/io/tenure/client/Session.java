@@ -17,6 +17,7 @@ final class Session {
   private final Context context;
   private final SessionKeeper keeper;
   private final long id;
+  private final String mintPrefix;
   private final Map<ObjectName, Slot> slots = new LinkedHashMap<>();
   private long lastRequest;
   private volatile long leaseEnd;
@@ -28,6 +29,7 @@ final class Session {
     this.context = context;
     this.keeper = keeper;
     id = lease.getSession();
+    mintPrefix = lease.getMintPrefix();
     leaseEnd = sentAt;
     standingEnd = sentAt;
     extend(lease, sentAt);
@@ -43,6 +45,10 @@ final class Session {
 
   long id() {
     return id;
+  }
+
+  String mintPrefix() {
+    return mintPrefix;
   }
 
   long nextRequest() {

@@ -5,7 +5,6 @@ import io.tenure.check.Call;
 import io.tenure.check.Call.Op;
 import io.tenure.client.Loss;
 import io.tenure.client.Observer;
-import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Grant;
@@ -57,6 +56,9 @@ public final class Recorder implements Observer {
 
   @Override
   public Consumer<Response> began(Request request) {
+    if (request.hasMint()) {
+      return minting(request.getMint());
+    }
     Call described = describe(request);
     if (!sampled.test(described.object())) {
       return verdict -> {};
@@ -82,6 +84,18 @@ public final class Recorder implements Observer {
     }
   }
 
+  /** A mint that fails names no object, and tells the checker nothing. */
+  private Consumer<Response> minting(Mint asked) {
+    long start = now();
+    return verdict -> {
+      String id = verdict.getGrant().getId();
+      Call call = Call.begin(Op.ACTIVATE, asked.getClassName(), id, asked.getSession(), start);
+      if (verdict.hasGrant() && sampled.test(call.object())) {
+        settle(call.in(cluster), verdict);
+      }
+    };
+  }
+
   private Call describe(Request request) {
     return switch (request.getCallCase()) {
       case ACTIVATE -> {
@@ -89,17 +103,12 @@ public final class Recorder implements Observer {
         yield begin(Op.ACTIVATE, asked.getClassName(), asked.getId(), asked.getSession())
             .asking(asked.getIfOwned() == IfOwned.TAKE, asked.getAcceptLoss());
       }
-      case MINT -> {
-        Mint asked = request.getMint();
-        String id = Ids.mint(asked.getSession(), asked.getRequest());
-        yield begin(Op.ACTIVATE, asked.getClassName(), id, asked.getSession());
-      }
       case WRITE -> begin(Op.WRITE, request.getWrite().getHold());
       case READ -> begin(Op.READ, request.getRead());
       case RELEASE -> begin(Op.RELEASE, request.getRelease());
       case DELETE -> begin(Op.DELETE, request.getDelete());
-      case OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET ->
-          throw new IllegalArgumentException(request.getCallCase() + " concerns no object");
+      case MINT, OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET ->
+          throw new IllegalArgumentException(request.getCallCase() + " names no object");
     };
   }
 
