@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /** Frames that go to the disk in one write, and share its sync. */
 final class Batch {
-  private static final int PAGE_BYTES = 4 << 10;
+  static final int PAGE_BYTES = 4 << 10;
   private static final int SMALL_BYTES = 32 << 10;
   private static final int AHEAD_BYTES = 256 << 10;
 

@@ -76,7 +76,7 @@ final class Compactor {
     if (due || garbage > allowed) {
       long movable = Math.min(stride, (room - checkpoint) / 2);
       List<Segment> condemned = sparsest(sealed, garbage + checkpoint - allowed * 3 / 4, movable);
-      if (due || garbageBytes(condemned) > checkpoint + segmentBytes) {
+      if (due || garbageBytes(condemned) > wasteBytes(condemned, checkpoint)) {
         sweep(condemned);
       }
     }
@@ -98,6 +98,17 @@ final class Compactor {
       chosen.add(segment);
     }
     return chosen;
+  }
+
+  /**
+   * The most garbage that a sweep leaves of its own: its checkpoint, a page for each file that it
+   * fills, and the file that it cuts short. Unless it frees more, an idle store could sweep for
+   * ever.
+   */
+  private long wasteBytes(List<Segment> condemned, long checkpoint) {
+    long segmentBytes = segments.targetBytes();
+    long written = checkpoint + condemned.stream().mapToLong(segment -> segment.liveBytes).sum();
+    return checkpoint + written / segmentBytes * Batch.PAGE_BYTES + 2 * segmentBytes;
   }
 
   private static double fullness(Segment segment) {

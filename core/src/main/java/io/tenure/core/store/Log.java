@@ -27,6 +27,7 @@ final class Log {
   private Runnable onNewSegment = () -> {};
   private @Nullable Segment active;
   private @Nullable Batch gathering;
+  private int segmentLimit;
   private long replayFrom;
   private long end;
   private long syncedEnd;
@@ -55,7 +56,7 @@ final class Log {
   /** Returns the frame's address. */
   long append(Frame frame) {
     Segment segment = active;
-    if (segment == null || Segment.offsetOf(end) >= segments.targetBytes()) {
+    if (segment == null || Segment.offsetOf(end) >= segmentLimit) {
       segment = beginSegment();
     }
     Batch batch = gathering;
@@ -138,6 +139,7 @@ final class Log {
             Segment.numberOf(end) + 1, ports.random().nextInt(), Segment.offsetOf(end), replayFrom);
     Segment segment = segments.begin(header);
     active = segment;
+    segmentLimit = (int) Math.max(segments.targetBytes(), segment.file.size() - Batch.PAGE_BYTES);
     end = beginBatch(segment, 0).end();
     ports.scheduler().soon(onNewSegment);
     return segment;
@@ -172,7 +174,7 @@ final class Log {
       if (unsynced.size() == 1) {
         gathering = null;
       }
-      unsynced.getFirst().write(segments.targetBytes(), this::written);
+      unsynced.getFirst().write(segmentLimit, this::written);
     }
     // Counted first, so that a callback that asks again does not keep the thread.
     for (int n = waiters.size(); n > 0 && waiters.getFirst().end() <= syncedEnd; n--) {

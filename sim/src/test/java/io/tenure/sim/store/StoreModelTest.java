@@ -35,6 +35,12 @@ class StoreModelTest {
         traffic.models.putAll(match.orElseThrow());
         traffic.models.forEach((id, model) -> rig.replica(id).commit(model.committed()));
       }
+      rig.rest();
+      long sweptWhenIdle = rig.world.probe("store_swept");
+      rig.rest();
+      assertThat(rig.world.probe("store_swept"))
+          .as("seed %d sweeps on", seed)
+          .isEqualTo(sweptWhenIdle);
       assertThat(rig.world.probe("store_log_gap")).as("torn writes taken for damage").isZero();
       sweeps += rig.world.probe("store_swept");
       torn += rig.world.probe("store_torn_write");
