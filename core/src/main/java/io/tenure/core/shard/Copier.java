@@ -15,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Decides which of this host's incomplete replicas fetch their records next: fewest copies first.
@@ -45,7 +44,7 @@ final class Copier {
   private final Roster roster;
   private final MapLedger map;
   private final Replicas replicas;
-  private final Supplier<HostPolicy> policy;
+  private final Admission admission;
   private final Consumer<Replica> onCopied;
   private final Set<Replica> waiting = new LinkedHashSet<>();
   private final Set<Replica> paced = new HashSet<>();
@@ -63,14 +62,14 @@ final class Copier {
       Roster roster,
       MapLedger map,
       Replicas replicas,
-      Supplier<HostPolicy> policy,
+      Admission admission,
       Consumer<Replica> onCopied) {
     this.ports = ports;
     this.messenger = messenger;
     this.roster = roster;
     this.map = map;
     this.replicas = replicas;
-    this.policy = policy;
+    this.admission = admission;
     this.onCopied = onCopied;
   }
 
@@ -123,8 +122,7 @@ final class Copier {
         start(need, urgent, UNPACED);
       }
     } else if (paced.size() < PACED_COPIES && !paced.contains(replica) && !need.state().hasNext()) {
-      HostPolicy.Reservation reservation =
-          policy.get().reserve(need.state(), replica.bytesToCome());
+      HostPolicy.Reservation reservation = admission.reserve(need.state(), replica.bytesToCome());
       if (reservation != null) {
         start(need, paced, reservation);
       }
@@ -140,7 +138,10 @@ final class Copier {
                 replica,
                 sources(need.state()),
                 reservation,
-                () -> isMember(replica) && (need.urgent() || !urgent.contains(replica)))
+                () ->
+                    isMember(replica)
+                        && admission.hasRoom()
+                        && (need.urgent() || !urgent.contains(replica)))
             .run();
     filled.always(
         () -> {

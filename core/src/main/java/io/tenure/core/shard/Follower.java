@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * This host as a backup: takes each batch, in any order and any number of times, and answers it.
@@ -36,7 +35,7 @@ final class Follower {
   private final MapLedger map;
   private final Replicas replicas;
   private final Leaders leaders;
-  private final Supplier<HostPolicy> policy;
+  private final Admission admission;
   private final Consumer<Replica> onJoined;
   private final Map<ShardId, Joining> joining = new HashMap<>();
 
@@ -47,7 +46,7 @@ final class Follower {
       MapLedger map,
       Replicas replicas,
       Leaders leaders,
-      Supplier<HostPolicy> policy,
+      Admission admission,
       Consumer<Replica> onJoined) {
     this.ports = ports;
     this.messenger = messenger;
@@ -55,7 +54,7 @@ final class Follower {
     this.map = map;
     this.replicas = replicas;
     this.leaders = leaders;
-    this.policy = policy;
+    this.admission = admission;
     this.onJoined = onJoined;
     messenger.on(ShardBatch.class, Messenger.Scope.CLUSTER, this::receive);
   }
@@ -164,13 +163,13 @@ final class Follower {
     }
     disk.commit(run.getCommitted());
     replica.raiseHorizon(run.getHorizon());
-    String objection = policy.get().objection(replica.id.table());
-    if (objection == null && replica.complete()) {
+    String objection = admission.objection(replica.id.table());
+    if (objection.isEmpty() && replica.complete()) {
       return RunRemark.getDefaultInstance();
     }
     return RunRemark.newBuilder()
         .setIncomplete(!replica.complete())
-        .setObjection(objection == null ? "" : objection)
+        .setObjection(objection)
         .build();
   }
 

@@ -121,7 +121,6 @@ final class Leader {
     open = false;
     retireBackups();
     endSpell("it has a new primary");
-    tail.clear();
   }
 
   /** Whether a head-only entry must travel with its body. */
@@ -146,8 +145,8 @@ final class Leader {
               .formatted(replica.id, counted, term.getReplicas()),
           200);
     }
-    String own = host.policy().objection(replica.id.table());
-    if (own != null && !term.getMembers(0).getLeaving()) {
+    String own = host.admission().objection(replica.id.table());
+    if (!own.isEmpty() && !term.getMembers(0).getLeaving()) {
       return objected(term.getMembers(0), own);
     }
     for (Backup backup : backups) {
@@ -159,9 +158,8 @@ final class Leader {
   }
 
   Async<Done> append(ShardEntry entry, ShardEntry whole, boolean save) {
-    var result = new Async<Done>();
     replica.disk().append(entry);
-    tail.add(new Tail.Change(entry, whole, save, result));
+    Async<Done> result = tail.add(entry, whole, save);
     backups.forEach(Backup::wake);
     syncSoon();
     return result;
@@ -279,16 +277,15 @@ final class Leader {
   }
 
   private void commitFirst() {
-    Tail.Change first = tail.at(tail.committed() + 1);
-    Refusal misplaced = first.save && first.result != null ? whyCannotSave() : null;
+    Refusal misplaced = tail.at(tail.committed() + 1).awaitedSave() ? whyCannotSave() : null;
     if (misplaced != null) {
       host.probe().count("shard_save_misplaced");
       endSpell(misplaced.reason());
     }
-    Tail.Change change = tail.commitFirst();
+    Async<Done> result = tail.commitFirst();
     replica.disk().commit(tail.committed());
-    if (change.result != null) {
-      change.result.complete(Done.DONE);
+    if (result != null) {
+      result.complete(Done.DONE);
     }
   }
 
@@ -331,6 +328,8 @@ final class Leader {
 
   private static Refusal objected(ShardMember member, String rule) {
     return new Refusal(
-        ErrorCode.RULES_UNMET, "replica host " + member.getHost() + " breaks a rule: " + rule, 200);
+        ErrorCode.RULES_UNMET,
+        "the replica on " + member.getHost() + " cannot be counted: " + rule,
+        200);
   }
 }

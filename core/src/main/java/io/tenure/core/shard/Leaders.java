@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,9 +28,9 @@ final class Leaders {
   private final Replicas replicas;
   private final Outbox outbox;
   private final Complaints complaints;
-  private final Supplier<HostPolicy> policy;
+  private final Admission admission;
   private final Long2ObjectMap<Leader> byShard = new Long2ObjectLinkedOpenHashMap<>();
-  private final Tail.Budget budget = new Tail.Budget();
+  private final Tail.Budget budget = Tail.Budget.forHost();
   private final Backlog<Leader> unreported;
   private final List<Consumer<Primary>> listeners = new ArrayList<>();
 
@@ -41,13 +40,13 @@ final class Leaders {
       Replicas replicas,
       Outbox outbox,
       Complaints complaints,
-      Supplier<HostPolicy> policy) {
+      Admission admission) {
     this.ports = ports;
     this.map = map;
     this.replicas = replicas;
     this.outbox = outbox;
     this.complaints = complaints;
-    this.policy = policy;
+    this.admission = admission;
     unreported = new Backlog<>(ports.scheduler(), this::sendReports);
   }
 
@@ -111,8 +110,8 @@ final class Leaders {
     return outbox;
   }
 
-  HostPolicy policy() {
-    return policy.get();
+  Admission admission() {
+    return admission;
   }
 
   Probe probe() {

@@ -27,7 +27,7 @@ public final class Replication implements Shards {
   private final Leaders leaders;
   private final Copier copier;
   private final Follower follower;
-  private @Nullable HostPolicy policy;
+  private final Admission admission;
 
   public Replication(
       Ports ports, Messenger messenger, Controller controller, Roster roster, Store store) {
@@ -37,15 +37,15 @@ public final class Replication implements Shards {
     suspicions = new Suspicions(ports, messenger, controller, roster);
     new TermIssuer(ports, messenger, controller, roster, map, suspicions).listen();
 
+    admission = new Admission(ports.scheduler(), store);
     replicas = new Replicas(store, ports.probe());
     var complaints = new Complaints(ports.scheduler(), messenger, controller, roster);
     var outbox = new Outbox(ports, messenger, roster, store, complaints);
-    leaders = new Leaders(ports, map, replicas, outbox, complaints, this::policy);
+    leaders = new Leaders(ports, map, replicas, outbox, complaints, admission);
     copier =
-        new Copier(ports, messenger, roster, map, replicas, this::policy, leaders::coverageChanged);
+        new Copier(ports, messenger, roster, map, replicas, admission, leaders::coverageChanged);
     follower =
-        new Follower(
-            ports, messenger, store, map, replicas, leaders, this::policy, copier::consider);
+        new Follower(ports, messenger, store, map, replicas, leaders, admission, copier::consider);
     new DiskService(ports.self(), store, replicas, leaders).serve(messenger, controller);
 
     map.onChange(new Backlog<ShardId>(ports.scheduler(), all -> all.forEach(this::follow))::addAll);
@@ -54,7 +54,7 @@ public final class Replication implements Shards {
 
   /** Must be called before {@link #start}. */
   public void setPolicy(HostPolicy hostPolicy) {
-    policy = hostPolicy;
+    admission.setPolicy(hostPolicy);
   }
 
   public void start() {
@@ -154,9 +154,5 @@ public final class Replication implements Shards {
       copier.consider(replica);
       leaders.coverageChanged(replica);
     }
-  }
-
-  private HostPolicy policy() {
-    return Objects.requireNonNull(policy, "setPolicy was not called");
   }
 }

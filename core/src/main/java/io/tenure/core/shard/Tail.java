@@ -9,45 +9,64 @@ import org.jspecify.annotations.Nullable;
 
 /** A primary's uncommitted entries, with whoever waits for each. */
 final class Tail {
-  private static final int MAX_ENTRIES = 4096;
-  private static final long MAX_BYTES = 16 << 20;
-
-  /** What all of a host's tails hold together. The limits keep a full queue to a short wait. */
+  /** Counts the changes that callers wait for. The limits keep a full queue to a short wait. */
   static final class Budget {
-    private static final int MAX_HOST_ENTRIES = 32_768;
-    private static final long MAX_HOST_BYTES = 48 << 20;
-
+    private final int maxEntries;
+    private final long maxBytes;
     private int entries;
     private long bytes;
+
+    private Budget(int maxEntries, long maxBytes) {
+      this.maxEntries = maxEntries;
+      this.maxBytes = maxBytes;
+    }
+
+    /** For all of a host's tails together. */
+    static Budget forHost() {
+      return new Budget(32_768, 48 << 20);
+    }
+
+    private boolean spent() {
+      return entries >= maxEntries || bytes >= maxBytes;
+    }
+
+    private void add(int sign, Change change) {
+      entries += sign;
+      bytes += (long) sign * change.size;
+    }
   }
 
   /** One uncommitted entry. */
   static final class Change {
     final ShardEntry entry;
 
-    /** Whether it may be acknowledged only with the full number of copies, within the rules. */
-    final boolean save;
-
     /** What a member that may lack the body is sent. */
     ShardEntry whole;
 
-    @Nullable Async<Done> result;
+    private final int size;
+    private final boolean save;
+    private @Nullable Async<Done> result;
 
-    Change(ShardEntry entry, ShardEntry whole, boolean save, @Nullable Async<Done> result) {
+    private Change(ShardEntry entry, ShardEntry whole, boolean save) {
       this.entry = entry;
       this.whole = whole;
       this.save = save;
-      this.result = result;
+      size = whole.getSerializedSize();
+    }
+
+    /** Whether a caller waits to hear that it has its full number of copies, within the rules. */
+    boolean awaitedSave() {
+      return save && result != null;
     }
   }
 
-  private final Budget budget;
+  private final Budget own = new Budget(4096, 16 << 20);
+  private final Budget shared;
   private final List<Change> changes = new ArrayList<>();
   private long committed;
-  private long bytes;
 
-  Tail(Budget budget, long committed) {
-    this.budget = budget;
+  Tail(Budget shared, long committed) {
+    this.shared = shared;
     this.committed = committed;
   }
 
@@ -60,61 +79,61 @@ final class Tail {
   }
 
   boolean full() {
-    return changes.size() >= MAX_ENTRIES
-        || bytes >= MAX_BYTES
-        || budget.entries >= Budget.MAX_HOST_ENTRIES
-        || budget.bytes >= Budget.MAX_HOST_BYTES;
+    return own.spent() || shared.spent();
   }
 
   Change at(long position) {
     return changes.get((int) (position - committed - 1));
   }
 
-  void add(Change change) {
+  Async<Done> add(ShardEntry entry, ShardEntry whole, boolean save) {
+    var change = new Change(entry, whole, save);
+    var result = new Async<Done>();
+    change.result = result;
     changes.add(change);
-    account(1, change.whole.getSerializedSize());
+    own.add(1, change);
+    shared.add(1, change);
+    return result;
   }
 
   /** Takes the whole tail from the disk, since a new term's members may lack any body. */
   void makeWhole(List<ShardEntry> entries) {
     for (ShardEntry whole : entries) {
       if (whole.getPosition() > last()) {
-        add(new Change(whole, whole, false, null));
+        changes.add(new Change(whole, whole, false));
       } else {
-        Change change = at(whole.getPosition());
-        account(0, whole.getSerializedSize() - change.whole.getSerializedSize());
-        change.whole = whole;
+        at(whole.getPosition()).whole = whole;
       }
     }
   }
 
-  Change commitFirst() {
-    Change change = changes.removeFirst();
+  /** Returns what the first entry's caller waits on, if anyone still does. */
+  @Nullable Async<Done> commitFirst() {
     committed++;
-    account(-1, -change.whole.getSerializedSize());
-    return change;
+    return takeResult(changes.removeFirst());
   }
 
-  /** Removes and returns what the callers wait on. The entries stay. */
+  /**
+   * Lets go of all callers. The entries stay, but a stuck shard no longer crowds out the others.
+   */
   List<Async<Done>> takeResults() {
     var results = new ArrayList<Async<Done>>();
     for (Change change : changes) {
-      if (change.result != null) {
-        results.add(change.result);
-        change.result = null;
+      Async<Done> result = takeResult(change);
+      if (result != null) {
+        results.add(result);
       }
     }
     return results;
   }
 
-  void clear() {
-    account(-changes.size(), -bytes);
-    changes.clear();
-  }
-
-  private void account(int moreEntries, long moreBytes) {
-    bytes += moreBytes;
-    budget.entries += moreEntries;
-    budget.bytes += moreBytes;
+  private @Nullable Async<Done> takeResult(Change change) {
+    Async<Done> result = change.result;
+    if (result != null) {
+      change.result = null;
+      own.add(-1, change);
+      shared.add(-1, change);
+    }
+    return result;
   }
 }

@@ -1,0 +1,38 @@
+package io.tenure.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.wire.TermSpan;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+  private final History first = new History(List.of()).begin(10, 0);
+
+  @Test
+  void logsAgreeUntilALaterTermTakesOver() {
+    History successor = first.begin(20, 5);
+    assertThat(first.agreement(successor, 8)).isEqualTo(5);
+    assertThat(successor.agreement(first, 8)).isEqualTo(5);
+    assertThat(first.agreement(successor, 3)).isEqualTo(3);
+  }
+
+  @Test
+  void rivalSuccessorsAgreeOnWhatBothKept() {
+    assertThat(first.begin(20, 5).agreement(first.begin(30, 7), 100)).isEqualTo(5);
+  }
+
+  @Test
+  void aTermThatWroteNothingLeavesNoTrace() {
+    assertThat(first.begin(20, 5).begin(30, 5).spans())
+        .extracting(TermSpan::getTerm)
+        .containsExactly(10L, 30L);
+  }
+
+  @Test
+  void aTrimmedHistoryVouchesOnlyForWhatItStillNames() {
+    History whole = first.begin(20, 5).begin(30, 9);
+    assertThat(whole.from(9).agreement(whole, 9)).isEqualTo(9);
+    assertThat(whole.from(9).agreement(first, 5)).isZero();
+  }
+}

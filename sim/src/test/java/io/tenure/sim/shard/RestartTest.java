@@ -1,0 +1,185 @@
+package io.tenure.sim.shard;
+
+import static io.tenure.sim.shard.ShardCluster.SHARD;
+import static io.tenure.sim.shard.ShardCluster.bytes;
+import static io.tenure.sim.shard.ShardCluster.members;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.Outage;
+import io.tenure.core.shard.Primary;
+import io.tenure.core.wire.CopyPage;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.core.wire.ShardBatchAck;
+import io.tenure.sim.world.Machine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Disks that come back as they were, older or empty. Each story breaks some simpler rule. */
+class RestartTest extends OnSpareHosts {
+  @Test
+  void aRestartedReplicaDoesNotResumeItsTerm() {
+    cluster.place(a, b);
+    cluster.settle();
+    cluster.substituting = true;
+    Primary old = cluster.primary();
+    var beforeTheSeal = cluster.machine(b).disk().snapshot();
+    cluster.isolate(a);
+    cluster.until(() -> cluster.primary().firstTerm() > old.firstTerm());
+
+    cluster.machine(b).kill();
+    cluster.machine(b).disk().restore(beforeTheSeal);
+    cluster.machine(b).start();
+    cluster.world.network().heal();
+    cluster
+        .world
+        .network()
+        .drop(f -> f.to().name().equals(a) && !(f.body() instanceof ShardBatchAck));
+    Async<Done> stale = old.save(bytes("k"), bytes("h"), bytes("stale"));
+    assertThat(cluster.world.await(stale.map(_ -> true).recover(_ -> Async.of(false)))).isFalse();
+    assertThat(cluster.world.probe("shard_batch_for_earlier_process")).isPositive();
+  }
+
+  @Test
+  void theLaterOfTwoDisksWinsOverOneThatWasRolledBack() {
+    cluster.save("k", "one");
+    var old = cluster.machine(a).disk().snapshot();
+    cluster.save("k", "two");
+    kill(a, b, c);
+    cluster.machine(a).disk().restore(old);
+
+    cluster.machine(a).start();
+    assertUnavailable();
+    cluster.machine(b).start();
+    assertThat(cluster.read("k")).isEqualTo("two");
+  }
+
+  @Test
+  void twoWipedDisksWaitForTheThirdAndNeverOpenEmpty() {
+    cluster.save("k", "one");
+    kill(a, b, c);
+    for (String name : List.of(a, b)) {
+      cluster.machine(name).disk().wipe();
+      cluster.machine(name).start();
+    }
+    assertUnavailable();
+    assertThat(cluster.leader().shards.whyUnavailable(SHARD)).contains("waits for " + c);
+
+    cluster.machine(c).start();
+    assertThat(cluster.read("k")).isEqualTo("one");
+    cluster.settle();
+    assertThat(cluster.onDisk(a, "k")).isEqualTo("one");
+  }
+
+  @Test
+  void threeWipedDisksLeaveTheShardRefused() {
+    cluster.save("k", "one");
+    kill(a, b, c);
+    for (String name : List.of(a, b, c)) {
+      cluster.machine(name).disk().wipe();
+      cluster.machine(name).start();
+    }
+    assertUnavailable();
+  }
+
+  @Test
+  void anIncompleteMemberReopensTheShardAndFillsItFromAFormerOne() {
+    cluster.save("old", "one");
+    cluster.copying = false;
+    kill(b, c);
+    cluster.place(a, d, e);
+    cluster.save("new", "two");
+    kill(a);
+    cluster.machine(a).disk().wipe();
+    cluster.machine(a).start();
+    assertUnavailable();
+
+    // Nobody ever told b that the last entry of its tail was committed.
+    cluster.machine(b).start();
+    assertThat(cluster.read("old")).isEqualTo("one");
+    assertThat(cluster.read("new")).isEqualTo("two");
+  }
+
+  @Test
+  void aGrantCarriesTheStateToASubstitute() {
+    cluster.save("k", "sword");
+    cluster.copying = false;
+    kill(c);
+    cluster.place(a, b, d);
+    cluster.world.await(cluster.primary().amend(bytes("k"), bytes("granted")));
+    cluster.copying = true;
+    cluster.settle();
+
+    kill(a, b);
+    cluster.place(d, e);
+    assertThat(cluster.read("k")).isEqualTo("sword");
+    assertThat(cluster.primary().head(bytes("k"))).isEqualTo(bytes("granted"));
+  }
+
+  @Test
+  void aReturningReplicaDropsTheEntriesThatNeverCommitted() {
+    cluster.save("k", "kept");
+    var faults = List.of(cluster.drop(ShardBatch.class, b), cluster.drop(ShardBatch.class, c));
+    cluster.startSave("k", "never committed");
+    cluster.world.runFor(Duration.ofMillis(50));
+    kill(a);
+    faults.forEach(fault -> fault.heal());
+    cluster.place(b, c, d);
+    cluster.save("other", "takes the same position");
+
+    cluster.machine(a).start();
+    cluster.place(a, b, c);
+    cluster.settle();
+    assertThat(members(cluster.state(SHARD)).getFirst()).isEqualTo(a);
+    assertThat(cluster.read("k")).isEqualTo("kept");
+    assertThat(cluster.read("other")).isEqualTo("takes the same position");
+  }
+
+  @Test
+  void aReturningReplicaKeepsTheEntriesThatDid() {
+    cluster.save("k", "only in tails");
+    cluster.copying = false;
+    kill(b, c);
+    cluster.place(a, d, e);
+    cluster.world.network().drop(flight -> flight.body() instanceof CopyPage);
+    cluster.machine(b).start();
+    cluster.place(a, b, d);
+    cluster.until(() -> cluster.state(SHARD).getCompleteList().contains(b));
+    assertThat(cluster.onDisk(b, "k")).isEqualTo("only in tails");
+  }
+
+  @Test
+  void aTailLargerThanABatchIsStillTakenInOneStep() {
+    cluster.substituting = true;
+    cluster.machine(c).powerOff();
+    String body = "x".repeat(1 << 20);
+    List<Async<Done>> saves =
+        List.of("1", "2", "3", "4").stream().map(key -> cluster.startSave(key, body)).toList();
+    cluster.world.await(Async.all(saves));
+    assertThat(cluster.world.probe("shard_tail_in_parts")).isPositive();
+  }
+
+  @Test
+  void theWholeClusterComesBackFromAPowerCut() {
+    cluster.save("k", "one");
+    cluster.world.await(cluster.primary().amend(bytes("k"), bytes("granted")));
+    cluster.machines.values().forEach(Machine::powerOff);
+    cluster.machines.values().forEach(Machine::start);
+    assertThat(cluster.read("k")).isEqualTo("one");
+    assertThat(cluster.primary().head(bytes("k"))).isEqualTo(bytes("granted"));
+  }
+
+  private void kill(String... names) {
+    List.of(names).forEach(name -> cluster.machine(name).kill());
+  }
+
+  private void assertUnavailable() {
+    assertThat(
+            cluster.world.runWithin(Duration.ofSeconds(12), () -> cluster.primary(SHARD) != null))
+        .as("served")
+        .isFalse();
+    assertThat(cluster.leader().shards.unavailable()).extracting(Outage::shard).contains(SHARD);
+  }
+}

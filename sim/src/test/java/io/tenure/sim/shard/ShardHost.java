@@ -1,0 +1,67 @@
+package io.tenure.sim.shard;
+
+import io.tenure.core.Settings;
+import io.tenure.core.controller.ClusterController;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.HostPolicy;
+import io.tenure.core.shard.Replication;
+import io.tenure.core.store.LogStore;
+import io.tenure.core.wire.ShardState;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A real controller, store and shard layer, under a policy that the test sets. */
+final class ShardHost implements HostPolicy {
+  final ClusterController controller;
+  final LogStore store;
+  final Replication shards;
+  private final BooleanSupplier mayCopy;
+  @Nullable String objection;
+  int reservations;
+
+  ShardHost(Ports ports, String rack, List<Address> seeds, BooleanSupplier mayCopy) {
+    this.mayCopy = mayCopy;
+    var messenger = new Messenger(ports);
+    controller =
+        new ClusterController(ports, Settings.DEFAULTS, messenger, Map.of("rack", rack), seeds);
+    store = new LogStore(ports);
+    shards = new Replication(ports, messenger, controller, controller.roster(), store);
+    shards.setPolicy(this);
+  }
+
+  ShardHost start() {
+    controller.start();
+    shards.start();
+    return this;
+  }
+
+  @Override
+  public @Nullable String objection(int table) {
+    return objection;
+  }
+
+  @Override
+  public @Nullable Reservation reserve(ShardState shard, long bytes) {
+    if (!mayCopy.getAsBoolean()) {
+      return null;
+    }
+    reservations++;
+    return new Reservation() {
+      @Override
+      public Async<Done> pace(long stored) {
+        return Async.DONE;
+      }
+
+      @Override
+      public void release() {
+        reservations--;
+      }
+    };
+  }
+}
