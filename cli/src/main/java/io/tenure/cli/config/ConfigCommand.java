@@ -1,0 +1,186 @@
+package io.tenure.cli.config;
+
+import io.tenure.cli.HostOption;
+import io.tenure.cli.Output;
+import io.tenure.cli.Subcommand;
+import io.tenure.host.api.config.ChangeBodies;
+import io.tenure.host.api.config.ConfigView;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tenure config}. */
+@Command(
+    name = "config",
+    description = "Shows and changes which clusters are joined.",
+    subcommands = {
+      ConfigCommand.Show.class,
+      ConfigCommand.History.class,
+      ConfigCommand.Inject.class,
+      ConfigCommand.Add.class,
+      ConfigCommand.Retire.class,
+      ConfigCommand.Abandon.class
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ConfigCommand implements Subcommand {
+  private static final String AFTER = "Refuse unless this is still the latest version.";
+
+  @Command(name = "show", description = "Shows the configuration that a host has.")
+  static final class Show implements Runnable {
+    @Mixin HostOption host;
+    @Mixin Output out;
+
+    @Override
+    public void run() {
+      ConfigView view = host.client().get("/v1/config", ConfigView.class);
+      out.print(view, () -> describe(view));
+    }
+
+    private static String describe(ConfigView view) {
+      if (view.version() == 0) {
+        return "This host has no configuration. Check its --join, or found a new group with"
+            + " `tenure config inject LIST --after 0`.";
+      }
+      List<List<String>> rows =
+          List.of(
+              List.of("version", view.version() + (view.settled() ? "" : " (not yet settled)")),
+              List.of("clusters", String.join(", ", view.clusters())),
+              List.of("change", view.summary()),
+              List.of("time", view.timestamp()),
+              List.of("author", view.author()),
+              List.of("comment", view.comment()));
+      return Output.table(rows.stream().filter(row -> !row.getLast().isEmpty()).toList());
+    }
+  }
+
+  @Command(name = "history", description = "Lists the last 64 changes, and who made each.")
+  static final class History implements Runnable {
+    @Mixin HostOption host;
+    @Mixin Output out;
+
+    @Override
+    public void run() {
+      var history = host.client().get("/v1/config/history", ConfigView.History.class);
+      var rows = new ArrayList<List<?>>();
+      rows.add(List.of("VERSION", "TIME", "AUTHOR", "CHANGE", "COMMENT"));
+      for (ConfigView past : history.versions()) {
+        String author = past.author().isEmpty() ? "-" : past.author();
+        rows.add(List.of(past.version(), past.timestamp(), author, past.summary(), past.comment()));
+      }
+      out.print(history, () -> Output.table(rows));
+    }
+  }
+
+  /** The options of a change that may remove clusters. */
+  static final class Removal {
+    @Option(
+        names = "--heir",
+        paramLabel = "CLUSTER",
+        description = "Who takes over the objects. Default: the nearest cluster that answers.")
+    @Nullable String heir;
+
+    @Option(
+        names = "--strand",
+        description = "Go on even if objects are out of reach until a dark cluster returns.")
+    boolean strand;
+  }
+
+  @Command(
+      name = "inject",
+      description = "Sets the whole list of clusters, either adding some or removing some.")
+  static final class Inject implements Runnable {
+    @Parameters(arity = "1..*", split = ",", paramLabel = "CLUSTER", description = "The new list.")
+    List<String> clusters;
+
+    @Option(
+        names = "--after",
+        required = true,
+        paramLabel = "VERSION",
+        description = "The version that you started from; 0 founds a new group.")
+    long after;
+
+    @Mixin Removal removal;
+    @Mixin ChangeOptions change;
+    @Mixin HostOption host;
+    @Mixin Output out;
+
+    @Override
+    public void run() {
+      var body =
+          new ChangeBodies.Inject(
+              clusters, after, change.comment, removal.strand, removal.heir, null, change.dryRun);
+      send(host, "/v1/config", body, change, out);
+    }
+  }
+
+  @Command(name = "add", description = "Joins clusters that are running and initialised.")
+  static final class Add implements Runnable {
+    @Parameters(arity = "1..*", split = ",", paramLabel = "CLUSTER", description = "Who joins.")
+    List<String> clusters;
+
+    @Option(names = "--after", paramLabel = "VERSION", description = AFTER)
+    @Nullable Long after;
+
+    @Mixin ChangeOptions change;
+    @Mixin HostOption host;
+    @Mixin Output out;
+
+    @Override
+    public void run() {
+      var body = new ChangeBodies.Add(clusters, after, change.comment, change.dryRun);
+      send(host, "/v1/config/add", body, change, out);
+    }
+  }
+
+  @Command(name = "retire", description = "Removes clusters, and hands their objects to an heir.")
+  static final class Retire implements Runnable {
+    @Parameters(arity = "1..*", split = ",", paramLabel = "CLUSTER", description = "Who leaves.")
+    List<String> clusters;
+
+    @Option(names = "--after", paramLabel = "VERSION", description = AFTER)
+    @Nullable Long after;
+
+    @Mixin Removal removal;
+    @Mixin ChangeOptions change;
+    @Mixin HostOption host;
+    @Mixin Output out;
+
+    @Override
+    public void run() {
+      var body =
+          new ChangeBodies.Retire(
+              clusters, after, change.comment, removal.strand, removal.heir, change.dryRun);
+      send(host, "/v1/config/retire", body, change, out);
+    }
+  }
+
+  @Command(
+      name = "abandon",
+      description = "Gives up a retired cluster's stranded objects. They are lost for good.")
+  static final class Abandon implements Runnable {
+    @Parameters(paramLabel = "CLUSTER", description = "A retired cluster that will not return.")
+    String cluster;
+
+    @Option(names = "--after", paramLabel = "VERSION", description = AFTER)
+    @Nullable Long after;
+
+    @Mixin ChangeOptions change;
+    @Mixin HostOption host;
+    @Mixin Output out;
+
+    @Override
+    public void run() {
+      var body = new ChangeBodies.Abandon(cluster, after, change.comment, change.dryRun);
+      send(host, "/v1/config/abandon", body, change, out);
+    }
+  }
+
+  private static void send(
+      HostOption host, String path, ChangeBodies.Body body, ChangeOptions change, Output out) {
+    change.report(host.client(), host.client().post(path, body, ConfigView.class), out);
+  }
+}

@@ -1,0 +1,85 @@
+package io.tenure.cli.config;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
+import io.tenure.cli.Output;
+import io.tenure.core.config.GroupStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
+/** Follows a change until it is settled and all that can be handed over has been. */
+final class Watch {
+  private static final Duration PAUSE = Duration.ofMillis(400);
+
+  private final HostClient client;
+  private final Output out;
+
+  Watch(HostClient client, Output out) {
+    this.client = client;
+    this.out = out;
+  }
+
+  void until(long version, Duration limit) {
+    long start = System.nanoTime();
+    String last = "";
+    while (true) {
+      GroupStatus status = client.get("/v1/config/status", GroupStatus.class);
+      var waited = Duration.ofNanos(System.nanoTime() - start);
+      String progress = progress(status);
+      if (!progress.equals(last)) {
+        out.progress("%5.1fs  %s".formatted(waited.toMillis() / 1000.0, progress));
+        last = progress;
+      }
+      if (done(status, version)) {
+        conclusions(status).forEach(out::progress);
+        return;
+      }
+      if (waited.compareTo(limit) > 0) {
+        throw CommandFailure.refused(
+            "stopped waiting, but the change goes on; see `tenure status`");
+      }
+      LockSupport.parkNanos(PAUSE.toNanos());
+    }
+  }
+
+  static boolean done(GroupStatus status, long version) {
+    return status.version() >= version
+        && (status.settled() || status.version() > version)
+        && status.unfinished().size() == status.stranded().size();
+  }
+
+  static String progress(GroupStatus status) {
+    List<GroupStatus.Cluster> lit = status.clusters().stream().filter(c -> !c.dark()).toList();
+    int reached =
+        lit.stream()
+            .filter(cluster -> cluster.version() >= status.version())
+            .mapToInt(GroupStatus.Cluster::hostsUpToDate)
+            .sum();
+    int hosts = lit.stream().mapToInt(GroupStatus.Cluster::hosts).sum();
+    String waitingFor =
+        status.lagging().isEmpty() ? "" : ", waiting for " + String.join(", ", status.lagging());
+    return "version %d is on %d of %d hosts; %s; unfinished lists: %d"
+        .formatted(
+            status.version(),
+            reached,
+            hosts,
+            status.settled() ? "settled" : "not settled" + waitingFor,
+            status.unfinished().size());
+  }
+
+  static List<String> conclusions(GroupStatus status) {
+    return Stream.of(
+            status.stranded().stream()
+                .map(
+                    list ->
+                        "stranded until %s returns: %s"
+                            .formatted(String.join(" or ", list.waitsFor()), list.what())),
+            status.unprotected().stream()
+                .map(name -> "class " + name + " is not yet protected against losing a cluster"),
+            status.safeToSwitchOff().stream().map(name -> name + " is safe to switch off"))
+        .flatMap(lines -> lines)
+        .toList();
+  }
+}

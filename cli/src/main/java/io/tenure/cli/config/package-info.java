@@ -1,0 +1,2 @@
+/** The {@code config} and {@code class} commands. */
+package io.tenure.cli.config;

@@ -1,0 +1,121 @@
+package io.tenure.core.config.change;
+
+import io.tenure.core.gossip.DrainedFacts;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Drained;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.LeaseTerms;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.PastChange;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Clusters a, b, c… on a line, 10 ms apart, and the configuration that changes have led to. */
+final class Globe implements Surroundings {
+  static final int RACK = 1;
+  static final int CLUSTER = 2;
+  static final ClassSpec INVENTORY = new ClassSpec("inventory", 3, false, List.of());
+  static final ClassSpec TRADE = new ClassSpec("trade", 3, true, List.of("at most 1 per rack"));
+
+  final DrainedFacts facts = new DrainedFacts();
+  final Set<String> dark = new HashSet<>();
+  Duration held = Duration.ZERO;
+  long wallMillis = 1_000;
+  Configuration now =
+      Configuration.newBuilder()
+          .setLeases(LeaseTerms.newBuilder().setStandingMs(20_000).setIsolationLimitMs(3_600_000))
+          .build();
+
+  Globe(String clusters) {
+    apply(new Change.Found(names(clusters), List.of(INVENTORY, TRADE)));
+  }
+
+  static List<String> names(String letters) {
+    return letters.chars().mapToObj(Character::toString).toList();
+  }
+
+  Configuration apply(Change change) {
+    var entry = PastChange.newBuilder().setTimestampMs(wallMillis).build();
+    now = NextConfiguration.of(now, change, this, entry);
+    facts.follow(now);
+    return now;
+  }
+
+  void add(String clusters) {
+    apply(new Change.Add(names(clusters)));
+  }
+
+  void retire(String clusters) {
+    apply(new Change.Retire(names(clusters), true, null));
+  }
+
+  /** A version that changes nothing, but prunes. */
+  void touch() {
+    apply(new Change.Inject(Seats.names(Seats.joined(now)), false, null));
+  }
+
+  ListChain chain(int table, int subject) {
+    return now.getChainsList().stream()
+        .filter(chain -> chain.getTable() == table && chain.getSubject() == subject)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Each list as its members' names, such as {@code bac} for holder b and standbys a and c. */
+  List<String> lists(int table, int subject) {
+    return chain(table, subject).getListsList().stream().map(this::spell).toList();
+  }
+
+  String spell(KeeperList list) {
+    return String.join(
+        "", list.getMembersList().stream().map(id -> Seats.byId(now, id).getCluster()).toList());
+  }
+
+  void drain(int table, int subject, int index, int member, boolean coversEarlier) {
+    facts.add(
+        Drained.newBuilder()
+            .setTable(table)
+            .setSubject(subject)
+            .setIndex(index)
+            .setMember(member)
+            .setCoversEarlier(coversEarlier)
+            .setVersion(now.getVersion())
+            .build());
+  }
+
+  void drainEverything() {
+    for (Handovers.Unfinished each : new Handovers(now, this).unfinished()) {
+      ListChain chain = each.chain();
+      for (int member : each.list().getMembersList()) {
+        drain(chain.getTable(), chain.getSubject(), each.list().getIndex(), member, false);
+      }
+    }
+  }
+
+  @Override
+  public long identify(String cluster) {
+    return cluster.charAt(0);
+  }
+
+  @Override
+  public boolean answers(long cluster) {
+    return !dark.contains(Character.toString((int) cluster));
+  }
+
+  @Override
+  public long roundTripMicros(long one, long other) {
+    return 10_000 * Math.abs(one - other);
+  }
+
+  @Override
+  public boolean finished(ListChain chain, KeeperList list) {
+    return facts.finished(chain, list);
+  }
+
+  @Override
+  public long heldForNanos(long version) {
+    return held.toNanos();
+  }
+}

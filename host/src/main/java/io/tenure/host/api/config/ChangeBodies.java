@@ -1,0 +1,63 @@
+package io.tenure.host.api.config;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The bodies of the requests that change the configuration. */
+public final class ChangeBodies {
+  private ChangeBodies() {}
+
+  /** What they all have. */
+  public interface Body {
+    /** The version that the operator started from; null for the latest. */
+    @Nullable Long after();
+
+    @Nullable String comment();
+
+    boolean dryRun();
+  }
+
+  /**
+   * {@code POST /v1/config}.
+   *
+   * @param classes only with the first configuration
+   */
+  public record Inject(
+      List<String> clusters,
+      Long after,
+      @Nullable String comment,
+      boolean strand,
+      @Nullable String heir,
+      @Nullable Map<String, ClassEntry> classes,
+      boolean dryRun)
+      implements Body {}
+
+  /** {@code POST /v1/config/add}. */
+  public record Add(
+      List<String> clusters, @Nullable Long after, @Nullable String comment, boolean dryRun)
+      implements Body {}
+
+  /** {@code POST /v1/config/retire}. */
+  public record Retire(
+      List<String> clusters,
+      @Nullable Long after,
+      @Nullable String comment,
+      boolean strand,
+      @Nullable String heir,
+      boolean dryRun)
+      implements Body {}
+
+  /** {@code POST /v1/config/abandon}. */
+  public record Abandon(
+      String cluster, @Nullable Long after, @Nullable String comment, boolean dryRun)
+      implements Body {}
+
+  /** {@code POST /v1/classes}. */
+  public record Classes(
+      Map<String, ClassEntry> classes,
+      @Nullable Long after,
+      @Nullable String comment,
+      boolean dryRun)
+      implements Body {}
+}
