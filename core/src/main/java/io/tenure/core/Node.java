@@ -1,8 +1,16 @@
 package io.tenure.core;
 
+import io.tenure.core.config.GroupMember;
+import io.tenure.core.controller.ClusterController;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.gateway.ObjectService;
+import io.tenure.core.layout.Layout;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.session.ClusterSessions;
+import io.tenure.core.shard.Replication;
+import io.tenure.core.store.LogStore;
 import java.util.List;
 import java.util.Map;
 
@@ -11,6 +19,13 @@ public final class Node {
   private final Ports ports;
   private final Settings settings;
   private final Messenger messenger;
+  private final ClusterController controller;
+  private final GroupMember group;
+  private final ClusterSessions sessions;
+  private final LogStore store;
+  private final Replication shards;
+  private final Layout layout;
+  private final ObjectService gateway;
 
   /**
    * Builds the parts from the bottom up, each from those before it.
@@ -21,10 +36,23 @@ public final class Node {
     this.ports = ports;
     this.settings = settings;
     messenger = new Messenger(ports);
+    controller = new ClusterController(ports, settings, messenger, tags, seeds);
+    Roster roster = controller.roster();
+    group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
+    sessions = new ClusterSessions(ports, settings, messenger, controller, group);
+    store = new LogStore(ports);
+    shards = new Replication(ports, messenger, controller, roster, store);
+    layout = new Layout(ports, messenger, controller, roster, group, shards.map(), shards.health());
+    shards.setPolicy(layout.hostPolicy());
+    gateway = new ObjectService(ports, settings, messenger, controller, roster, group, sessions, shards);
   }
 
   /** Comes after construction, since every ledger must be registered before the log is applied. */
   public Node start() {
+    controller.start();
+    group.start();
+    shards.start();
+    gateway.start();
     return this;
   }
 
@@ -38,5 +66,37 @@ public final class Node {
 
   public Messenger messenger() {
     return messenger;
+  }
+
+  public ClusterController controller() {
+    return controller;
+  }
+
+  public Roster roster() {
+    return controller.roster();
+  }
+
+  public GroupMember group() {
+    return group;
+  }
+
+  public ClusterSessions sessions() {
+    return sessions;
+  }
+
+  public LogStore store() {
+    return store;
+  }
+
+  public Replication shards() {
+    return shards;
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public ObjectService gateway() {
+    return gateway;
   }
 }

@@ -25,11 +25,12 @@ class ArchitectureTest {
           List.of("rpc"),
           List.of("store"),
           List.of("controller"),
-          List.of("config", "gossip"),
+          List.of("gossip", "config"),
           List.of("session"),
           List.of("shard"),
           List.of("layout"),
-          List.of("ownership", "move", "directory", "handover", "gateway"));
+          List.of("record"),
+List.of("ownership", "directory"), List.of("move"), List.of("handover"), List.of("catalog"), List.of("gateway"));
 
   private static final Set<String> UNSEEDED =
       Set.of(

@@ -49,6 +49,7 @@ public final class SimDisk {
   private long latencyNanos = USUAL_LATENCY.toNanos();
   private long capacityBytes = 1L << 40;
   private long foreignBytes;
+  private boolean tampered;
   private Consumer<ByteBuffer> watcher = synced -> {};
 
   SimDisk(World world) {
@@ -95,17 +96,24 @@ public final class SimDisk {
     watcher = listener;
   }
 
+  /** Whether it was ever wiped, restored or corrupted, and so may have forgotten what it synced. */
+  public boolean tampered() {
+    return tampered;
+  }
+
   public Snapshot snapshot() {
     return files.copy();
   }
 
   /** Rolls the disk back, or makes it a copy of another. The machine must be down. */
   public void restore(Snapshot snapshot) {
+ tampered = true;
     files = snapshot.copy();
   }
 
   /** The machine must be down. */
   public void wipe() {
+ tampered = true;
     files = new Snapshot();
   }
 
@@ -129,12 +137,14 @@ public final class SimDisk {
 
   /** Flips a bit of a file, so that a small one fails its checksum. False if it holds no data. */
   public boolean corrupt(String name) {
+ tampered = true;
     Pages pages = files.large.get(name);
     return pages == null ? files.small.remove(name) != null : pages.corrupt(random);
   }
 
   /** Flips the lowest bit of one byte of a large file. */
   public void corrupt(String name, long offset) {
+ tampered = true;
     var one = ByteBuffer.allocate(1);
     Pages pages = files.large.computeIfAbsent(name, absent -> new Pages());
     pages.read(offset, one);

@@ -124,10 +124,10 @@ public final class SimNetwork {
 
   /**
    * Carries one frame of a stream, such as a client's connection: in order, at most once, and lost
-   * only to a cut.
+   * only to a cut or a machine without power.
    */
   public void stream(Machine<?> from, Machine<?> to, Runnable arrival, Runnable lost) {
-    world.schedule(inOrder(link(from, to)), null, () -> (isCut(from, to) ? lost : arrival).run());
+    world.schedule(inOrder(link(from, to)), null, () -> (isCut(from, to) || !to.powered() ? lost : arrival).run());
   }
 
   void plugIn(Machine<?> machine) {

@@ -1,5 +1,6 @@
 package io.tenure.sim.world;
 
+import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
@@ -64,17 +65,22 @@ public final class Trace {
     }
   }
 
+  /** A frame between a client and a host has arrived. */
+  public void message(Machine<?> from, Message body) {
+    if (shows(Level.TRACE)) {
+      received(from.toString(), "", body);
+    }
+  }
+
   void packet(Peer from, Packet packet) {
     if (shows(Level.TRACE)) {
-      String body = TextFormat.printer().emittingSingleLine(true).printToString(packet.body());
-      line(
-          "<- %s %s%s %s"
-              .formatted(
-                  from,
-                  packet.body().getClass().getSimpleName(),
-                  packet.call() == 0 ? "" : "#" + packet.call() % 10_000,
-                  body.substring(0, Math.min(body.length(), MAX_PACKET_CHARS))));
+      received(from.toString(), packet.call() == 0 ? "" : "#" + packet.call() % 10_000, packet.body());
     }
+  }
+
+  private void received(String from, String call, Message body) {
+    String text = TextFormat.printer().emittingSingleLine(true).printToString(body);
+    line("<- %s %s%s %s".formatted(from, body.getClass().getSimpleName(), call, text.substring(0, Math.min(text.length(), MAX_PACKET_CHARS))));
   }
 
   void line(String text) {

@@ -32,6 +32,7 @@ public final class World {
   private int machines;
   private long now;
   private long events;
+  private long maxEvents = Long.MAX_VALUE;
   private long fingerprint;
 
   public World(long seed) {
@@ -65,6 +66,11 @@ public final class World {
   /** Processes started from now on get clocks that run fast or slow by up to this fraction. */
   public void drift(double fraction) {
     drift = fraction;
+  }
+
+  /** Makes a run that spins fail instead of hang. */
+  public void limitEvents(long most) {
+    maxEvents = most;
   }
 
   /** True time since the start, which no process can see. */
@@ -101,6 +107,18 @@ public final class World {
     if (!runWithin(limit, condition)) {
       throw new AssertionError("still waiting after " + limit + ", at " + Trace.clock(now));
     }
+  }
+
+  /** As {@link #runWithin}, for a condition too costly to test more than ten times a second. */
+  public boolean pollWithin(Duration limit, BooleanSupplier condition) {
+    long end = now + limit.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (now >= end) {
+        return false;
+      }
+      runFor(Duration.ofMillis(100));
+    }
+    return true;
   }
 
   /** As {@link #runUntil(Duration, BooleanSupplier)}, for up to a simulated minute. */
@@ -173,7 +191,9 @@ public final class World {
 
   private void run(EventQueue.Event event) {
     now = event.time;
-    events++;
+    if (++events > maxEvents) {
+      throw new AssertionError("more than " + maxEvents + " events by " + Trace.clock(now));
+    }
     SimProcess process = event.process;
     fingerprint = (fingerprint + now + (process == null ? 0 : process.machine().id())) * 31;
     if (process == null) {

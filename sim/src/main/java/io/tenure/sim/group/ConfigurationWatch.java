@@ -1,0 +1,75 @@
+package io.tenure.sim.group;
+
+import io.tenure.core.Node;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Seat;
+import io.tenure.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Holds every host to the promise that configuration only moves forward. */
+public final class ConfigurationWatch {
+  private final List<Machine<Node>> hosts;
+  private final List<Configuration> decided =
+      new ArrayList<>(List.of(Configuration.getDefaultInstance()));
+  private final Map<Machine<Node>, Long> reached = new HashMap<>();
+
+  ConfigurationWatch(List<Machine<Node>> hosts) {
+    this.hosts = hosts;
+  }
+
+  /** Every version that any host has had, by number, from the empty version 0. */
+  public List<Configuration> decided() {
+    return decided;
+  }
+
+  public Configuration latest() {
+    return decided.getLast();
+  }
+
+  public static List<String> joined(Configuration configuration) {
+    return configuration.getSeatsList().stream()
+        .filter(seat -> seat.getRemovedVersion() == 0)
+        .map(Seat::getCluster)
+        .toList();
+  }
+
+  void saw(Machine<Node> host, Configuration held) {
+    long version = held.getVersion();
+    Long before = reached.put(host, version);
+    if (before != null && before > version && !host.disk().tampered()) {
+      throw new BrokenInvariant(
+          "CONFIGURATION_NEVER_REVERTS", host + " went from version " + before + " to " + version);
+    }
+    if (version >= decided.size()) {
+      checkSuccessor(host, held);
+      decided.add(held);
+    } else if (!decided.get((int) version).equals(held)) {
+      throw new BrokenInvariant(
+          "CONFIGURATION_NEVER_FORKS", host + " has another version " + version + ": " + held);
+    }
+  }
+
+  private void checkSuccessor(Machine<Node> host, Configuration next) {
+    long previous = latest().getVersion();
+    if (next.getVersion() != previous + 1) {
+      throw new BrokenInvariant(
+          "CONFIGURATION_NEVER_FORKS",
+          host + " has version " + next.getVersion() + ", and none had more than " + previous);
+    }
+    List<String> was = joined(latest());
+    List<String> is = joined(next);
+    if (!was.containsAll(is) && !is.containsAll(was)) {
+      throw new BrokenInvariant("CHANGE_ONLY_ADDS_OR_REMOVES", was + " became " + is);
+    }
+    for (Machine<Node> other : hosts) {
+      if (other.running() && reached.getOrDefault(other, 0L) < previous && other.get().group().active()) {
+        throw new BrokenInvariant(
+            "NO_CHANGE_PAST_AN_ACTIVE_HOST",
+            "version " + next.getVersion() + " was decided while " + other + " lacked the last");
+      }
+    }
+  }
+}

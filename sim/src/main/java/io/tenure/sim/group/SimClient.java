@@ -1,0 +1,139 @@
+package io.tenure.sim.group;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Callback;
+import io.tenure.client.Claim;
+import io.tenure.client.ClientCore;
+import io.tenure.client.Holding;
+import io.tenure.client.Observer;
+import io.tenure.client.Options;
+import io.tenure.client.port.Connection;
+import io.tenure.core.Node;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Written;
+import io.tenure.sim.history.Recorder;
+import io.tenure.sim.world.Machine;
+import java.util.function.Consumer;
+
+/** A game server: the client library on a machine of its own, with its calls recorded. */
+public final class SimClient {
+  private record Library(ClientCore core, Observer recorder) {}
+
+  private final SimGroup group;
+  private final Options options;
+  private final Machine<Library> machine;
+
+  SimClient(SimGroup group, String cluster, String name, Options options) {
+    this.group = group;
+    this.options = options.withLabel(cluster + "/" + name);
+    machine = group.world().machine(cluster, name, this::build);
+    machine.start();
+  }
+
+  private Library build(Ports ports) {
+    var recorder =
+        new Recorder(
+            machine.cluster(),
+            ports.scheduler()::nowNanos,
+            reading -> machine.trueNanos(reading) / 1000,
+            object -> true,
+            group.history()::add);
+    var clientPorts = new SimClientPorts(group, machine, ports);
+    return new Library(new ClientCore(clientPorts, options.withObserver(recorder)), recorder);
+  }
+
+  /** To kill, pause or cut off. */
+  public Machine<?> machine() {
+    return machine;
+  }
+
+  public Async<Long> session() {
+    return ask(callback -> machine.get().core().awaitSession(callback));
+  }
+
+  public Async<Holding> activate(String className, String id, Claim claim) {
+    return ask(callback -> machine.get().core().activate(className, id, claim, callback));
+  }
+
+  public Async<Holding> mint(String className) {
+    return ask(callback -> machine.get().core().mint(className, callback));
+  }
+
+  public Async<Written> write(Holding holding, ByteString state) {
+    return ask(callback -> holding.write(state, callback));
+  }
+
+  public Async<Written> write(Holding holding, String state) {
+    return write(holding, ByteString.copyFromUtf8(state));
+  }
+
+  public Async<Contents> read(Holding holding) {
+    return ask(holding::read);
+  }
+
+  public Async<Empty> release(Holding holding) {
+    return ask(holding::release);
+  }
+
+  public Async<Empty> delete(Holding holding) {
+    return ask(holding::delete);
+  }
+
+  public Async<Done> close() {
+    return ask(callback -> machine.get().core().close(() -> callback.done(Done.DONE)));
+  }
+
+  /**
+   * Sends one request past the library, as a careless client might: no retry, deadline or lease.
+   * One that concerns an object is recorded.
+   */
+  public Async<Response> raw(Machine<Node> host, Request.Builder request) {
+    return ask(callback -> sendRaw(host, request.setId(1).build(), callback::done));
+  }
+
+  private void sendRaw(Machine<Node> host, Request request, Consumer<Response> answered) {
+    Consumer<Response> verdict =
+        switch (request.getCallCase()) {
+          case OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET -> answered;
+          default -> machine.get().recorder().began(request).andThen(answered);
+        };
+    var listener =
+        new Connection.Listener() {
+          @Override
+          public void received(Response response) {
+            if (response.getId() != 0) {
+              verdict.accept(response);
+            }
+          }
+
+          @Override
+          public void receiving() {}
+
+          @Override
+          public void closed(String reason, boolean reached) {
+            var failure =
+                Failure.newBuilder()
+                    .setCode(reached ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE)
+                    .setMessage(reason);
+            verdict.accept(Response.newBuilder().setFailure(failure).build());
+          }
+        };
+    new ClientSocket(group.world(), machine, host, listener).send(request);
+  }
+
+  private <T> Async<T> ask(Consumer<Callback<T>> call) {
+    var result = new Async<T>();
+    machine.submit(
+        () -> call.accept(Callback.of(result::complete, no -> result.refuse(new Refusal(no)))));
+    return result;
+  }
+}

@@ -1,0 +1,190 @@
+package io.tenure.sim.run;
+
+import io.tenure.core.Node;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.DoubleConsumer;
+
+/**
+ * Breaks machines, disks and the network at random, and mends each fault after a while. In each
+ * cluster only one host's disk ever forgets, which is the most that a shard promises to survive.
+ */
+final class Faults {
+  private final SimGroup group;
+  private final World world;
+  private final SimNetwork network;
+  private final Dice dice;
+  private final Plan plan;
+  private final List<Trouble> kinds;
+  private final Map<String, Machine<Node>> forgetful = new HashMap<>();
+  private final Map<String, SimDisk.Snapshot> backups = new HashMap<>();
+  private final List<Runnable> cures = new ArrayList<>();
+  private boolean healed;
+
+  Faults(SimGroup group, Dice dice, Plan plan) {
+    this.group = group;
+    this.dice = dice;
+    this.plan = plan;
+    world = group.world();
+    network = world.network();
+    kinds = plan.troubles().stream().filter(kind -> kind.isFault() && kind != Trouble.GAME_SERVERS).toList();
+    plan.exposed().forEach(cluster -> forgetful.put(cluster, dice.pick(group.hosts(cluster))));
+  }
+
+  void start() {
+    if (!kinds.isEmpty()) {
+      world.after(dice.millis(plan.faultGapMs() / 30.0, plan.faultGapMs()), this::strike);
+    }
+  }
+
+  void heal() {
+    healed = true;
+    cures.forEach(Runnable::run);
+    cures.clear();
+    network.heal();
+    group.clusters().forEach(cluster -> group.hosts(cluster).forEach(Machine::start));
+  }
+
+  private void strike() {
+    if (healed) {
+      return;
+    }
+    Trouble kind = dice.pick(kinds);
+    String cluster = dice.pick(plan.exposed());
+    world.count("fault_" + kind.name().toLowerCase(Locale.ROOT));
+    Runnable cure = inflict(kind, cluster, victim(cluster));
+    cures.add(cure);
+    // Some faults end within a round trip, and some outlast every lease.
+    world.after(
+        dice.oneIn(3) ? dice.millis(8000, 50_000) : dice.millis(20, 8000),
+        () -> {
+          if (cures.remove(cure)) {
+            cure.run();
+          }
+        });
+    start();
+  }
+
+  private Runnable inflict(Trouble kind, String cluster, Machine<Node> host) {
+    SimDisk disk = host.disk();
+    return switch (kind) {
+      case KILL -> {
+        host.kill();
+        yield host::start;
+      }
+      case POWER_LOSS -> powerOff(group.hosts(cluster).stream().filter(other -> sameRack(host, other)).toList());
+      case CLUSTER_POWER_LOSS -> powerOff(group.hosts(cluster));
+      case PAUSE -> {
+        host.pause();
+        yield host::resume;
+      }
+      case LOSS -> spoil("loss", network::loss, dice.pick(List.of(0.01, 0.05, 0.2)));
+      case DUPLICATION -> spoil("duplication", network::duplication, 0.1);
+      case REORDERING -> spoil("reordering", network::reordering, dice.pick(List.of(0.02, 0.3)));
+      case HOST_CUT -> (dice.oneIn(2) ? group.isolate(List.of(host)) : network.cut(List.of(host), List.of(victim(cluster))))::heal;
+      case ONE_WAY_CUT -> cutOneWay(dice.oneIn(2) ? List.of(host) : group.site(cluster))::heal;
+      case CLUSTER_CUT -> cutCluster(cluster)::heal;
+      case SLOW_DISK -> {
+        Duration latency = dice.millis(5, 2000);
+        world.trace().note("the disk of " + host + " takes " + latency.toMillis() + " ms");
+        disk.latency(latency);
+        yield () -> disk.latency(SimDisk.USUAL_LATENCY);
+      }
+      case LOW_DISK -> fill(host, 900 << 10);
+      case FULL_DISK -> fill(host, 0);
+      case CORRUPTION, WIPE, ROLL_BACK, CLONE -> forget(kind, forgetful.getOrDefault(cluster, host));
+      case CLOCKS -> {
+        host.stepWallClock(Duration.ofHours(dice.between(-9000, 9000)));
+        yield () -> {};
+      }
+      case GAME_SERVERS, MEMBERSHIP, CLASS_CHANGES, ABANDON ->
+          throw new IllegalArgumentException(kind + " is not a fault of machines");
+    };
+  }
+
+  private Runnable forget(Trouble kind, Machine<Node> host) {
+    SimDisk disk = host.disk();
+    world.trace().note(kind + " of the disk of " + host);
+    switch (kind) {
+      case CLONE -> {
+        return group.cloneOf(host).start()::kill;
+      }
+      case CORRUPTION -> {
+        if (!disk.list().isEmpty()) {
+          disk.corrupt(dice.pick(disk.list()));
+        }
+        return dice.oneIn(2) ? host::restart : () -> {};
+      }
+      case WIPE -> {
+        host.kill();
+        disk.wipe();
+      }
+      default -> {
+        SimDisk.Snapshot backup = backups.put(host.cluster(), disk.snapshot());
+        if (backup != null) {
+          host.kill();
+          disk.restore(backup);
+        }
+      }
+    }
+    return host::start;
+  }
+
+  /** The controller's leader is the most interesting host to lose. */
+  private Machine<Node> victim(String cluster) {
+    List<Machine<Node>> hosts = group.hosts(cluster);
+    Machine<Node> any = dice.pick(hosts);
+    return dice.oneIn(3)
+        ? hosts.stream().filter(host -> host.running() && host.get().controller().leading()).findFirst().orElse(any)
+        : any;
+  }
+
+  private boolean sameRack(Machine<Node> host, Machine<Node> other) {
+    return group.tags(host).equals(group.tags(other));
+  }
+
+  private static Runnable powerOff(List<Machine<Node>> hosts) {
+    hosts.forEach(Machine::powerOff);
+    return () -> hosts.forEach(Machine::start);
+  }
+
+  private Runnable spoil(String name, DoubleConsumer setting, double probability) {
+    world.trace().note(name + " " + probability);
+    setting.accept(probability);
+    return () -> {
+      world.trace().note(name + " ends");
+      setting.accept(0);
+    };
+  }
+
+  private Runnable fill(Machine<Node> host, long freeBytes) {
+    world.trace().note("the disk of " + host + " has " + freeBytes + " bytes free");
+    host.disk().fillUntilFree(freeBytes);
+    return () -> {
+      world.trace().note("the disk of " + host + " has room again");
+      host.disk().unfill();
+      host.start();
+    };
+  }
+
+  private SimNetwork.Fault cutOneWay(List<? extends Machine<?>> side) {
+    var rest = group.machines().stream().filter(other -> !side.contains(other)).toList();
+    return dice.oneIn(2) ? network.cutOneWay(side, rest) : network.cutOneWay(rest, side);
+  }
+
+  private SimNetwork.Fault cutCluster(String cluster) {
+    String other = dice.pick(plan.exposed());
+    return other.equals(cluster) || dice.oneIn(2)
+        ? group.isolate(dice.oneIn(3) ? group.site(cluster, other) : group.site(cluster))
+        : network.cut(group.site(cluster), group.site(other));
+  }
+}

@@ -1,0 +1,123 @@
+package io.tenure.sim.run;
+
+import java.util.List;
+import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.rpc.Async;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Write;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+
+/** One strand of a game server's work: it claims an object, uses it, lets it go, and repeats. */
+final class Player {
+  private final Workload load;
+  private final SimClient client;
+  private final World world;
+  private final Dice dice;
+
+  Player(Workload load, SimClient client) {
+    this.load = load;
+    this.client = client;
+    world = load.group().world();
+    dice = load.dice();
+  }
+
+  void next() {
+    later(dice.millis(100, 4000), this::claim);
+  }
+
+  private void claim() {
+    Async<Holding> claimed;
+    if (dice.oneIn(6)) {
+      claimed = client.mint(load.catalog().anyClass());
+      claimed.whenDone(
+          holding -> load.catalog().minted(new Catalog.Name(holding.className(), holding.id())),
+          refusal -> {});
+    } else {
+      Catalog.Name name = load.catalog().pick();
+      claimed = client.activate(name.className(), name.id(), anyClaim(name));
+    }
+    claimed.whenDone(this::hold, refusal -> next());
+  }
+
+  private Claim anyClaim(Catalog.Name name) {
+    Claim claim = dice.pick(List.of(Claim.FAIL, Claim.FAIL, Claim.WAIT, Claim.TAKE));
+    claim = claim.equals(Claim.FAIL) ? claim : claim.upTo(Duration.ofSeconds(dice.oneIn(2) ? 2 : 15));
+    claim = name.id().startsWith("~") || dice.oneIn(4) ? claim : claim.orCreate();
+    return load.acceptsLoss() && dice.oneIn(4) ? claim.acceptingLoss() : claim;
+  }
+
+  private void hold(Holding holding) {
+    // A few owners are slow and deaf, so that objects must be taken from them.
+    boolean stubborn = dice.oneIn(12);
+    if (!stubborn) {
+      holding.onWanted(() -> client.release(holding));
+    }
+    if (dice.oneIn(8)) {
+      client.session().whenDone(session -> haunt(holding, session), refusal -> {});
+    }
+    use(holding, dice.between(0, 4), stubborn ? 8000 : 600);
+  }
+
+  private void use(Holding holding, int steps, int longestPauseMs) {
+    later(
+        dice.millis(longestPauseMs / 30.0, longestPauseMs),
+        () -> {
+          if (steps == 0 || !holding.isOwned()) {
+            boolean delete = dice.oneIn(holding.id().startsWith("~") ? 3 : 12);
+            (delete ? client.delete(holding) : client.release(holding)).always(this::next);
+          } else {
+            Async<?> step = dice.oneIn(4) ? client.read(holding) : write(holding);
+            step.always(() -> use(holding, steps - 1, longestPauseMs));
+          }
+        });
+  }
+
+  private Async<?> write(Holding holding) {
+    ByteString state = load.copies().stamp(dice.oneIn(20) ? dice.between(0, 9000) : 0);
+    return client
+        .write(holding, state)
+        .map(
+            written -> {
+              load.copies().acknowledged(holding.className(), state);
+              return written;
+            });
+  }
+
+  /** Later, and whatever became of the grant, uses its epoch as a client with no lease would. */
+  private void haunt(Holding holding, long session) {
+    later(
+        dice.millis(200, 30_000),
+        () -> {
+          var proof =
+              Hold.newBuilder()
+                  .setClassName(holding.className())
+                  .setId(holding.id())
+                  .setSession(session)
+                  .setEpoch(holding.epoch());
+          var write =
+              Write.newBuilder()
+                  .setHold(proof)
+                  .setVersion(holding.contents().getVersion() + 1)
+                  .setState(load.copies().stamp(0));
+          var request = Request.newBuilder();
+          client.raw(
+              dice.pick(load.group().hosts(client.machine().cluster())),
+              dice.oneIn(3) ? request.setRead(proof) : request.setWrite(write));
+        });
+  }
+
+  private void later(Duration delay, Runnable step) {
+    world.after(
+        delay,
+        () -> {
+          if (!load.stopped()) {
+            client.machine().submit(step);
+          }
+        });
+  }
+}

@@ -1,0 +1,153 @@
+package io.tenure.sim.run;
+
+import io.tenure.check.Call;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Seat;
+import io.tenure.sim.group.BrokenInvariant;
+import io.tenure.sim.group.ConfigurationWatch;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Crash;
+import io.tenure.sim.world.World;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: form a group, load it and break it, heal it, demand service, and check every call. */
+public final class SeededRun {
+  /** How long after healing full service is due. The load goes on for the first half. */
+  private static final Duration RECOVERY = Duration.ofSeconds(30);
+
+  /** Far more than any sound run takes; past it, something is spinning. */
+  private static final long MAX_EVENTS = 10_000_000;
+
+  private final long seed;
+  private final Dice dice;
+  private final Plan plan;
+  private final World world;
+  private final SimGroup group;
+
+  /**
+   * Prepares a run.
+   *
+   * @param allowed the troubles among which the seed may choose
+   */
+  public SeededRun(long seed, Set<Trouble> allowed) {
+    this.seed = seed;
+    dice = new Dice(new SplittableRandom(~seed));
+    plan = Plan.roll(dice, allowed);
+    world = new World(seed);
+    world.limitEvents(MAX_EVENTS);
+    group = new SimGroup(world, plan.settings());
+  }
+
+  public SimGroup group() {
+    return group;
+  }
+
+  public Outcome run() {
+    Outcome.Failure failure = failureOf(this::play);
+    // A wrong answer is the graver failure, and often the cause of the other.
+    Outcome.Failure wrong = failureOf(() -> group.check(steadyClusters()));
+    long fingerprint = world.fingerprint();
+    for (Call call : group.history()) {
+      fingerprint = fingerprint * 31 + call.epoch() + call.state() + call.endUs();
+      if (!call.outcome().equals(Call.PENDING)) {
+        world.count(("call_" + call.op() + "_" + call.outcome()).toLowerCase(Locale.ROOT));
+      }
+    }
+    return new Outcome(
+        seed,
+        plan.describe(),
+        wrong != null ? wrong : failure,
+        world.nowNanos() / 1_000_000,
+        world.events(),
+        group.history().size(),
+        Long.toHexString(fingerprint),
+        world.probes());
+  }
+
+  private void play() {
+    world.trace().note(plan.describe());
+    build();
+    var load = new Workload(group, dice, plan);
+    var faults = new Faults(group, dice, plan);
+    var operators = new Operators(group, dice, plan);
+    load.start();
+    faults.start();
+    operators.start();
+    world.runFor(plan.span());
+
+    operators.stop();
+    faults.heal();
+    load.heal();
+    world.runFor(RECOVERY.dividedBy(2));
+    load.stop();
+    world.runFor(RECOVERY.dividedBy(2));
+    world.trace().note("full service is due");
+    new Audit(group, load).run();
+  }
+
+  private void build() {
+    world.drift(plan.allows(Trouble.CLOCKS) ? World.MAX_DRIFT : 0);
+    for (Plan.Site site : plan.sites()) {
+      for (String earlier : group.clusters()) {
+        world.network().roundTrip(site.name(), earlier, dice.millis(15, 340));
+      }
+      group.addCluster(site.name(), site.hosts(), site.racks());
+    }
+    // On a small disk the store's segments are small too, so that a short run compacts them.
+    long capacity = dice.pick(List.of(16L, 32L, 1024L)) << 20;
+    group.hosts().forEach(host -> host.disk().capacity(capacity));
+    group.init(plan.shards());
+    group.found(plan.joined(), plan.classes());
+  }
+
+  /**
+   * Those that were never removed and that no fault touched. A fault in another cluster may still
+   * cost them their standing if, at any time, fewer than three were joined.
+   */
+  private String[] steadyClusters() {
+    List<Configuration> decided = group.configurations().decided();
+    var steady = new ArrayList<>(group.clusters());
+    if (plan.troubles().stream().anyMatch(Trouble::isFault)) {
+      steady.removeAll(plan.exposed());
+      if (decided.stream().skip(1).anyMatch(one -> ConfigurationWatch.joined(one).size() < 3)) {
+        steady.clear();
+      }
+    }
+    for (Seat seat : decided.getLast().getSeatsList()) {
+      if (seat.getRemovedVersion() != 0) {
+        steady.remove(seat.getCluster());
+      }
+    }
+    return steady.toArray(String[]::new);
+  }
+
+  private static Outcome.@Nullable Failure failureOf(Runnable work) {
+    try {
+      work.run();
+      return null;
+    } catch (BrokenInvariant broken) {
+      return new Outcome.Failure(broken.name(), String.valueOf(broken.getMessage()));
+    } catch (RuntimeException | AssertionError bug) {
+      Throwable cause = bug instanceof Crash && bug.getCause() != null ? bug.getCause() : bug;
+      var trace = new StringWriter();
+      cause.printStackTrace(new PrintWriter(trace));
+      String where =
+          Arrays.stream(cause.getStackTrace())
+              .filter(frame -> frame.getClassName().startsWith("io.tenure"))
+              .filter(frame -> !frame.getClassName().endsWith(".World"))
+              .map(frame -> " in " + frame.getFileName() + " " + frame.getMethodName())
+              .findFirst()
+              .orElse("");
+      return new Outcome.Failure(cause.getClass().getSimpleName() + where, bug.getMessage() + "\n" + trace);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.tenure.sim.run;
+
+/** What may go wrong in a run. Each seed allows only some, so that no kind drowns out the rest. */
+public enum Trouble {
+  KILL,
+  POWER_LOSS,
+  CLUSTER_POWER_LOSS,
+  PAUSE,
+  LOSS,
+  DUPLICATION,
+  REORDERING,
+  HOST_CUT,
+  ONE_WAY_CUT,
+  CLUSTER_CUT,
+  SLOW_DISK,
+  LOW_DISK,
+  FULL_DISK,
+  CORRUPTION,
+  WIPE,
+  ROLL_BACK,
+  CLONE,
+  CLOCKS,
+  GAME_SERVERS,
+  MEMBERSHIP,
+  CLASS_CHANGES,
+  ABANDON;
+
+  /** Whether it is something that breaks, and not an operator's doing. */
+  boolean isFault() {
+    return compareTo(MEMBERSHIP) < 0;
+  }
+}

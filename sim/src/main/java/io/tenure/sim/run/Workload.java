@@ -1,0 +1,108 @@
+package io.tenure.sim.run;
+
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Game servers in every cluster, joined or not, that compete for a few objects. */
+final class Workload {
+  private final SimGroup group;
+  private final Dice dice;
+  private final Plan plan;
+  private final Catalog catalog;
+  private final CopyWatch copies;
+  private final List<SimClient> servers = new ArrayList<>();
+  private boolean healed;
+  private boolean stopped;
+
+  Workload(SimGroup group, Dice dice, Plan plan) {
+    this.group = group;
+    this.dice = dice;
+    this.plan = plan;
+    catalog = new Catalog(dice, plan);
+    copies = new CopyWatch(group);
+  }
+
+  void start() {
+    for (String cluster : group.clusters()) {
+      for (int count = dice.between(1, 2); count > 0; count--) {
+        launch(cluster);
+      }
+    }
+    if (plan.allows(Trouble.GAME_SERVERS)) {
+      harass();
+    }
+  }
+
+  void heal() {
+    healed = true;
+    servers.forEach(server -> server.machine().resume());
+  }
+
+  /** Every game server ends its session, and so lets go of everything. */
+  void stop() {
+    stopped = true;
+    servers.forEach(SimClient::close);
+  }
+
+  private void launch(String cluster) {
+    SimClient server = group.client(cluster);
+    servers.add(server);
+    for (int count = dice.between(1, 3); count > 0; count--) {
+      new Player(this, server).next();
+    }
+  }
+
+  private void harass() {
+    group.world().after(dice.millis(1000, 15_000), this::strike);
+  }
+
+  private void strike() {
+    if (healed) {
+      return;
+    }
+    String cluster = dice.pick(plan.exposed());
+    SimClient server = dice.pick(servers.stream().filter(one -> one.machine().cluster().equals(cluster)).toList());
+    Machine<?> machine = server.machine();
+    group.world().count("fault_game_server");
+    switch (dice.between(0, 2)) {
+      case 0 -> {
+        machine.kill();
+        servers.remove(server);
+        launch(cluster);
+      }
+      case 1 -> {
+        machine.pause();
+        group.world().after(dice.millis(1000, 30_000), machine::resume);
+      }
+      default -> group.world().after(dice.millis(1000, 30_000), group.isolate(List.of(machine))::heal);
+    }
+    harass();
+  }
+
+  SimGroup group() {
+    return group;
+  }
+
+  Dice dice() {
+    return dice;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  CopyWatch copies() {
+    return copies;
+  }
+
+  boolean stopped() {
+    return stopped;
+  }
+
+  boolean acceptsLoss() {
+    return group.configurations().latest().getEra() > 0;
+  }
+}

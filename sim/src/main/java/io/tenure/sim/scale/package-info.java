@@ -1,0 +1,2 @@
+/** Timed scenarios on groups of thousands of simulated hosts. */
+package io.tenure.sim.scale;
