@@ -44,13 +44,17 @@ public final class TraceProvider implements SLF4JServiceProvider {
   public void initialize() {}
 
   private static final class TraceLogger extends LegacyAbstractLogger {
+    /** A library's lines would drown the hosts' own, so they wait for the debug level. */
+    private final boolean library;
+
     TraceLogger(String fullName) {
+      library = !fullName.startsWith("io.tenure.");
       name = fullName.substring(fullName.lastIndexOf('.') + 1);
     }
 
-    private static boolean shows(Level level) {
+    private boolean shows(Level level) {
       Trace trace = Trace.attached();
-      return trace != null && trace.shows(level);
+      return trace != null && trace.shows(level) && (!library || trace.shows(Level.DEBUG));
     }
 
     @Override
