@@ -23,7 +23,13 @@ public record Report(
                         promise,
                         promise.meaning(),
                         count == 0 ? "" : " (objects: " + count + ")")));
-    examples.forEach(example -> text.append('\n').append(example.describe()).append('\n'));
+    examples.forEach(
+        example ->
+            text.append('\n')
+                .append(example.promise())
+                .append(": ")
+                .append(example.describe())
+                .append('\n'));
     String verdict = passed ? "every promise held" : "promises were broken";
     return text + "\n%d calls on %d objects: %s".formatted(calls, objects, verdict);
   }

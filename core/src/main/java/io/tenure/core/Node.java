@@ -44,7 +44,8 @@ public final class Node {
     shards = new Replication(ports, messenger, controller, roster, store);
     layout = new Layout(ports, messenger, controller, roster, group, shards.map(), shards.health());
     shards.setPolicy(layout.hostPolicy());
-    gateway = new ObjectService(ports, settings, messenger, controller, roster, group, sessions, shards);
+    gateway =
+        new ObjectService(ports, settings, messenger, controller, roster, group, sessions, shards);
   }
 
   /** Comes after construction, since every ledger must be registered before the log is applied. */

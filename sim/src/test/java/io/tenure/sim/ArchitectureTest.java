@@ -30,7 +30,11 @@ class ArchitectureTest {
           List.of("shard"),
           List.of("layout"),
           List.of("record"),
-List.of("ownership", "directory"), List.of("move"), List.of("handover"), List.of("catalog"), List.of("gateway"));
+          List.of("ownership", "directory"),
+          List.of("move"),
+          List.of("handover"),
+          List.of("catalog"),
+          List.of("gateway"));
 
   private static final Set<String> UNSEEDED =
       Set.of(

@@ -42,7 +42,12 @@ final class ScenarioOptions {
   boolean timerOnly;
 
   boolean asked() {
-    return name != null || clusters != null || hosts != null || rtt != null || lossPercent != 0 || timerOnly;
+    return name != null
+        || clusters != null
+        || hosts != null
+        || rtt != null
+        || lossPercent != 0
+        || timerOnly;
   }
 
   void run(World world, Output out) {
@@ -51,19 +56,33 @@ final class ScenarioOptions {
     }
     RoundTrips table = rtt == null ? RoundTrips.azure() : RoundTrips.read(rtt);
     int count = clusters == null ? 14 : clusters;
-    require("--clusters", count, 2, table.names().size(), "the regions in the table of round trips");
+    require(
+        "--clusters", count, 2, table.names().size(), "the regions in the table of round trips");
     int size = hosts == null ? 4 * count : hosts;
-    require("--hosts", size, 3 * count, Math.min(MAX_HOSTS, MAX_CLUSTER_HOSTS * count), "three to a thousand a cluster");
+    require(
+        "--hosts",
+        size,
+        3 * count,
+        Math.min(MAX_HOSTS, MAX_CLUSTER_HOSTS * count),
+        "three to a thousand a cluster");
     require("--loss", lossPercent, 0, 20, "a percentage");
     List<String> names = table.names().subList(0, count);
     for (String one : names) {
       for (String other : names) {
-        world.network().roundTrip(one, other, Duration.ofNanos((long) (table.millis(one, other) * 1e6)));
+        world
+            .network()
+            .roundTrip(one, other, Duration.ofNanos((long) (table.millis(one, other) * 1e6)));
       }
     }
     Settings usual = Settings.DEFAULTS;
     var settings =
-        new Settings(usual.gossipInterval(), usual.sessionTtl(), usual.hostLease(), usual.standing(), usual.isolationLimit(), !timerOnly);
+        new Settings(
+            usual.gossipInterval(),
+            usual.sessionTtl(),
+            usual.hostLease(),
+            usual.standing(),
+            usual.isolationLimit(),
+            !timerOnly);
     out.progress("forming " + count + " clusters of " + size + " hosts in all");
     AddCluster.Timing timing = new AddCluster(world, settings).run(names, size, lossPercent / 100);
     out.print(

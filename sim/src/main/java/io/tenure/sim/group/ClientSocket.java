@@ -1,9 +1,9 @@
 package io.tenure.sim.group;
 
-import io.tenure.core.port.Address;
 import io.tenure.client.port.Connection;
 import io.tenure.core.Node;
 import io.tenure.core.gateway.Caller;
+import io.tenure.core.port.Address;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;

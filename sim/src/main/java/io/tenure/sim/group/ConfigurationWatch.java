@@ -65,7 +65,9 @@ public final class ConfigurationWatch {
       throw new BrokenInvariant("CHANGE_ONLY_ADDS_OR_REMOVES", was + " became " + is);
     }
     for (Machine<Node> other : hosts) {
-      if (other.running() && reached.getOrDefault(other, 0L) < previous && other.get().group().active()) {
+      if (other.running()
+          && reached.getOrDefault(other, 0L) < previous
+          && other.get().group().active()) {
         throw new BrokenInvariant(
             "NO_CHANGE_PAST_AN_ACTIVE_HOST",
             "version " + next.getVersion() + " was decided while " + other + " lacked the last");

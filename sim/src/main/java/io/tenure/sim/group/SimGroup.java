@@ -1,9 +1,5 @@
 package io.tenure.sim.group;
 
-import java.nio.ByteBuffer;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import io.tenure.sim.world.SimNetwork;
 import io.tenure.check.Call;
 import io.tenure.check.Checker;
 import io.tenure.check.Report;
@@ -11,9 +7,9 @@ import io.tenure.check.Violation;
 import io.tenure.client.Options;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
+import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
@@ -21,7 +17,9 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -108,26 +107,37 @@ public final class SimGroup {
       }
     }
     formed.forEach(world::await);
-    clusters.values().forEach(members -> members.forEach(host -> world.runUntil(() -> host.get().roster().admitted())));
+    clusters
+        .values()
+        .forEach(
+            members ->
+                members.forEach(host -> world.runUntil(() -> host.get().roster().admitted())));
   }
 
   /** Makes the first configuration, and returns once the joined clusters serve. */
   public void found(List<String> joined, List<ClassSpec> classes) {
-    world.await(persist(() -> node(joined.getFirst()).group().operator().found(joined, classes, "test")));
+    world.await(
+        persist(() -> node(joined.getFirst()).group().operator().found(joined, classes, "test")));
     awaitServing();
   }
 
   /** Runs until each running host of the joined clusters is active and each shard has a primary. */
   public void awaitServing() {
     for (String cluster : ConfigurationWatch.joined(configurations.latest())) {
-if (!world.pollWithin(PATIENCE, () -> serves(cluster))) { throw new BrokenInvariant("STARTS_SERVING", cluster + " has an inactive host or an unserved shard");}}
+      if (!world.pollWithin(PATIENCE, () -> serves(cluster))) {
+        throw new BrokenInvariant(
+            "STARTS_SERVING", cluster + " has an inactive host or an unserved shard");
+      }
+    }
   }
 
   /** Asks once, at the given host. */
   public Async<ChangeOutcome> inject(Machine<Node> host, Change change) {
     var outcome = new Async<ChangeOutcome>();
     var request = new ChangeRequest(change, null, "", "test", false);
-    host.submit(() -> Async.attempt(() -> host.get().group().operator().change(request)).forwardTo(outcome));
+    host.submit(
+        () ->
+            Async.attempt(() -> host.get().group().operator().change(request)).forwardTo(outcome));
     return outcome;
   }
 
@@ -143,7 +153,8 @@ if (!world.pollWithin(PATIENCE, () -> serves(cluster))) { throw new BrokenInvari
 
   public SimClient client(String cluster, Duration timeout) {
     var options = Options.of(seeds(cluster).stream().map(Address::text).toList());
-    var client = new SimClient(this, cluster, "game" + (clients.size() + 1), options.withTimeout(timeout));
+    var client =
+        new SimClient(this, cluster, "game" + (clients.size() + 1), options.withTimeout(timeout));
     clients.add(client);
     return client;
   }
@@ -210,7 +221,9 @@ if (!world.pollWithin(PATIENCE, () -> serves(cluster))) { throw new BrokenInvari
 
   /** Cuts the machines off from all others that exist now. */
   public SimNetwork.Fault isolate(List<? extends Machine<?>> side) {
-    return world.network().cut(side, machines().stream().filter(other -> !side.contains(other)).toList());
+    return world
+        .network()
+        .cut(side, machines().stream().filter(other -> !side.contains(other)).toList());
   }
 
   public ConfigurationWatch configurations() {
@@ -235,7 +248,15 @@ if (!world.pollWithin(PATIENCE, () -> serves(cluster))) { throw new BrokenInvari
   private Node boot(Ports ports) {
     Address address = ports.self().address();
     Machine<Node> host =
-        byAddress.compute(address, (key, known) -> known != null && known.address().equals(key) ? known : hosts.stream().filter(moved -> moved.address().equals(key)).findFirst().orElseThrow());
+        byAddress.compute(
+            address,
+            (key, known) ->
+                known != null && known.address().equals(key)
+                    ? known
+                    : hosts.stream()
+                        .filter(moved -> moved.address().equals(key))
+                        .findFirst()
+                        .orElseThrow());
     var seeds = new ArrayList<>(seeds(host.cluster()));
     clusters.keySet().stream()
         .filter(other -> !other.equals(host.cluster()))
@@ -253,12 +274,16 @@ if (!world.pollWithin(PATIENCE, () -> serves(cluster))) { throw new BrokenInvari
   }
 
   private Machine<Node> anyHost(String cluster) {
-    return hosts(cluster).stream().filter(host -> host.running() && !host.paused()).findFirst().orElseThrow();
+    return hosts(cluster).stream()
+        .filter(host -> host.running() && !host.paused())
+        .findFirst()
+        .orElseThrow();
   }
 
   private boolean serves(String cluster) {
     var running = hosts(cluster).stream().filter(Machine::running).map(Machine::get).toList();
-    long shards = (configurations.latest().getClassesCount() + 1L) * node(cluster).controller().shardCount();
+    long shards =
+        (configurations.latest().getClassesCount() + 1L) * node(cluster).controller().shardCount();
     return running.stream().allMatch(node -> node.group().active())
         && running.stream().mapToInt(node -> node.shards().primaries().size()).sum() >= shards;
   }

@@ -40,7 +40,8 @@ final class Audit {
       visits.add(visit(load.dice().pick(clients), name, Claim.FAIL));
     }
     for (SimClient client : clients) {
-      var name = new Catalog.Name(load.catalog().anyClass(), "new-in-" + client.machine().cluster());
+      var name =
+          new Catalog.Name(load.catalog().anyClass(), "new-in-" + client.machine().cluster());
       visits.add(visit(client, name, Claim.FAIL.orCreate()));
     }
     demand("FULL_SERVICE", Async.all(visits));
@@ -59,7 +60,12 @@ final class Audit {
           throw new BrokenInvariant(
               "EVERY_HOST_ACTIVE",
               "%s has version %d of %d; active: %b; admitted: %b"
-                  .formatted(host, view.configuration().getVersion(), version, view.active(), host.get().roster().admitted()));
+                  .formatted(
+                      host,
+                      view.configuration().getVersion(),
+                      version,
+                      view.active(),
+                      host.get().roster().admitted()));
         }
       }
     }
@@ -77,7 +83,13 @@ final class Audit {
     for (var chain : view.configuration().getChainsList()) {
       for (var list : chain.getListsList().subList(0, chain.getListsCount() - 1)) {
         if (!list.getAbandoned() && !view.finished(chain, list)) {
-          lists.add("table %d subject %d list %d %s".formatted(chain.getTable(), chain.getSubject(), list.getIndex(), list.getMembersList()));
+          lists.add(
+              "table %d subject %d list %d %s"
+                  .formatted(
+                      chain.getTable(),
+                      chain.getSubject(),
+                      list.getIndex(),
+                      list.getMembersList()));
         }
       }
     }
@@ -100,7 +112,9 @@ final class Audit {
               if (gone || (refusal.code() == ErrorCode.LOST && load.acceptsLoss())) {
                 return Async.DONE;
               }
-              throw new Refusal(refusal.code(), refusal.reason() + " (" + name + " from " + client.machine() + ")");
+              throw new Refusal(
+                  refusal.code(),
+                  refusal.reason() + " (" + name + " from " + client.machine() + ")");
             });
   }
 

@@ -60,11 +60,16 @@ final class CopyWatch {
       racks.computeIfAbsent(host.cluster(), first -> new HashSet<>()).add(group.tags(host));
     }
     int needed = replicas;
-    if (racks.values().stream().filter(inCluster -> inCluster.size() >= needed).count() < clusters) {
+    if (racks.values().stream().filter(inCluster -> inCluster.size() >= needed).count()
+        < clusters) {
       throw new BrokenInvariant(
           "SAVED_MEANS_PLACED",
           "a write to %s needs %d racks in each of %d clusters, and was synced only by %s"
-              .formatted(className, replicas, clusters, holders.stream().map(Machine::toString).sorted().toList()));
+              .formatted(
+                  className,
+                  replicas,
+                  clusters,
+                  holders.stream().map(Machine::toString).sorted().toList()));
     }
   }
 

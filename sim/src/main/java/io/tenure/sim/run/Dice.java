@@ -21,6 +21,7 @@ record Dice(RandomGenerator random) {
 
   /** Even on a log scale, since races hide at every order of magnitude. */
   Duration millis(double least, double most) {
-    return Duration.ofNanos((long) (1e6 * least * StrictMath.pow(most / least, random.nextDouble())));
+    return Duration.ofNanos(
+        (long) (1e6 * least * StrictMath.pow(most / least, random.nextDouble())));
   }
 }

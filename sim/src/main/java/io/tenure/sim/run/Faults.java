@@ -36,7 +36,10 @@ final class Faults {
     this.plan = plan;
     world = group.world();
     network = world.network();
-    kinds = plan.troubles().stream().filter(kind -> kind.isFault() && kind != Trouble.GAME_SERVERS).toList();
+    kinds =
+        plan.troubles().stream()
+            .filter(kind -> kind.isFault() && kind != Trouble.GAME_SERVERS)
+            .toList();
     plan.exposed().forEach(cluster -> forgetful.put(cluster, dice.pick(group.hosts(cluster))));
   }
 
@@ -81,7 +84,8 @@ final class Faults {
         host.kill();
         yield host::start;
       }
-      case POWER_LOSS -> powerOff(group.hosts(cluster).stream().filter(other -> sameRack(host, other)).toList());
+      case POWER_LOSS ->
+          powerOff(group.hosts(cluster).stream().filter(other -> sameRack(host, other)).toList());
       case CLUSTER_POWER_LOSS -> powerOff(group.hosts(cluster));
       case PAUSE -> {
         host.pause();
@@ -90,7 +94,11 @@ final class Faults {
       case LOSS -> spoil("loss", network::loss, dice.pick(List.of(0.01, 0.05, 0.2)));
       case DUPLICATION -> spoil("duplication", network::duplication, 0.1);
       case REORDERING -> spoil("reordering", network::reordering, dice.pick(List.of(0.02, 0.3)));
-      case HOST_CUT -> (dice.oneIn(2) ? group.isolate(List.of(host)) : network.cut(List.of(host), List.of(victim(cluster))))::heal;
+      case HOST_CUT ->
+          (dice.oneIn(2)
+                  ? group.isolate(List.of(host))
+                  : network.cut(List.of(host), List.of(victim(cluster))))
+              ::heal;
       case ONE_WAY_CUT -> cutOneWay(dice.oneIn(2) ? List.of(host) : group.site(cluster))::heal;
       case CLUSTER_CUT -> cutCluster(cluster)::heal;
       case SLOW_DISK -> {
@@ -101,7 +109,8 @@ final class Faults {
       }
       case LOW_DISK -> fill(host, 900 << 10);
       case FULL_DISK -> fill(host, 0);
-      case CORRUPTION, WIPE, ROLL_BACK, CLONE -> forget(kind, forgetful.getOrDefault(cluster, host));
+      case CORRUPTION, WIPE, ROLL_BACK, CLONE ->
+          forget(kind, forgetful.getOrDefault(cluster, host));
       case CLOCKS -> {
         host.stepWallClock(Duration.ofHours(dice.between(-9000, 9000)));
         yield () -> {};
@@ -144,7 +153,10 @@ final class Faults {
     List<Machine<Node>> hosts = group.hosts(cluster);
     Machine<Node> any = dice.pick(hosts);
     return dice.oneIn(3)
-        ? hosts.stream().filter(host -> host.running() && host.get().controller().leading()).findFirst().orElse(any)
+        ? hosts.stream()
+            .filter(host -> host.running() && host.get().controller().leading())
+            .findFirst()
+            .orElse(any)
         : any;
   }
 

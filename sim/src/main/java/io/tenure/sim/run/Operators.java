@@ -73,10 +73,13 @@ final class Operators {
         options.add(new Change.Add(dice.oneIn(4) ? spare : List.of(dice.pick(spare))));
       }
       if (joined.size() > 1) {
-        options.add(new Change.Retire(some(joined), true, dice.oneIn(3) ? dice.pick(joined) : null));
+        options.add(
+            new Change.Retire(some(joined), true, dice.oneIn(3) ? dice.pick(joined) : null));
       }
       if (dice.oneIn(4)) {
-        options.add(new Change.Inject(group.clusters().stream().filter(name -> !dice.oneIn(3)).toList(), true, null));
+        options.add(
+            new Change.Inject(
+                group.clusters().stream().filter(name -> !dice.oneIn(3)).toList(), true, null));
       }
     }
     if (plan.allows(Trouble.CLASS_CHANGES)) {

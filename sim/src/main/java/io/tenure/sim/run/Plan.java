@@ -49,7 +49,8 @@ record Plan(
       sites.add(new Site(name, hosts, dice.between(3, hosts)));
     }
     List<String> all = sites.stream().map(Site::name).toList();
-    List<String> joined = all.subList(0, Math.max(1, all.size() - dice.pick(List.of(0, 0, 1, 1, 2))));
+    List<String> joined =
+        all.subList(0, Math.max(1, all.size() - dice.pick(List.of(0, 0, 1, 1, 2))));
     var troubles = EnumSet.noneOf(Trouble.class);
     int rarity = dice.pick(List.of(2, 3, 6));
     for (Trouble trouble : Trouble.values()) {
@@ -64,7 +65,8 @@ record Plan(
       troubles.removeAll(EnumSet.of(Trouble.LOSS, Trouble.DUPLICATION, Trouble.REORDERING));
     }
     var inventory =
-        new ClassSpec(CHANGING, dice.oneIn(5) ? 2 : 3, false, List.of("at most 1 per rack", DISK_RULE));
+        new ClassSpec(
+            CHANGING, dice.oneIn(5) ? 2 : 3, false, List.of("at most 1 per rack", DISK_RULE));
     Settings usual = Settings.DEFAULTS;
     // The usual hour before a cluster may be abandoned would outlast every run.
     var settings =

@@ -1,6 +1,5 @@
 package io.tenure.sim.run;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
@@ -11,6 +10,7 @@ import io.tenure.protocol.wire.Write;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.List;
 
 /** One strand of a game server's work: it claims an object, uses it, lets it go, and repeats. */
 final class Player {
@@ -46,7 +46,8 @@ final class Player {
 
   private Claim anyClaim(Catalog.Name name) {
     Claim claim = dice.pick(List.of(Claim.FAIL, Claim.FAIL, Claim.WAIT, Claim.TAKE));
-    claim = claim.equals(Claim.FAIL) ? claim : claim.upTo(Duration.ofSeconds(dice.oneIn(2) ? 2 : 15));
+    claim =
+        claim.equals(Claim.FAIL) ? claim : claim.upTo(Duration.ofSeconds(dice.oneIn(2) ? 2 : 15));
     claim = name.id().startsWith("~") || dice.oneIn(4) ? claim : claim.orCreate();
     return load.acceptsLoss() && dice.oneIn(4) ? claim.acceptingLoss() : claim;
   }

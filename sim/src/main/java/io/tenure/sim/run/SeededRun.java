@@ -147,7 +147,8 @@ public final class SeededRun {
               .map(frame -> " in " + frame.getFileName() + " " + frame.getMethodName())
               .findFirst()
               .orElse("");
-      return new Outcome.Failure(cause.getClass().getSimpleName() + where, bug.getMessage() + "\n" + trace);
+      return new Outcome.Failure(
+          cause.getClass().getSimpleName() + where, bug.getMessage() + "\n" + trace);
     }
   }
 }

@@ -1,15 +1,14 @@
 package io.tenure.sim.run;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Callable;
 import java.util.Collections;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -34,10 +33,14 @@ public final class Sweep {
 
     public String describe() {
       var text = new StringBuilder("%-44s %9s %12s\n".formatted("PATH", "SEEDS", "TIMES"));
-      probes.forEach((name, reach) -> text.append("%-44s %9d %12d\n".formatted(name, reach.seeds(), reach.times())));
+      probes.forEach(
+          (name, reach) ->
+              text.append("%-44s %9d %12d\n".formatted(name, reach.seeds(), reach.times())));
       failures.forEach(
           (name, kind) ->
-              text.append("\nFAILED %s, %d times; seeds %s\n  %s\n".formatted(name, kind.count(), kind.seeds(), kind.example())));
+              text.append(
+                  "\nFAILED %s, %d times; seeds %s\n  %s\n"
+                      .formatted(name, kind.count(), kind.seeds(), kind.example())));
       return text
           + "\n%d seeds, %d failed; %d events and %d calls in %d simulated seconds"
               .formatted(seeds, failed, events, calls, simulatedSeconds);
@@ -118,7 +121,10 @@ public final class Sweep {
         (name, bySeed) ->
             kinds.put(
                 name,
-                new Kind(bySeed.size(), bySeed.keySet().stream().limit(SEEDS_LISTED).toList(), bySeed.firstEntry().getValue())));
+                new Kind(
+                    bySeed.size(),
+                    bySeed.keySet().stream().limit(SEEDS_LISTED).toList(),
+                    bySeed.firstEntry().getValue())));
     long failed = kinds.values().stream().mapToLong(Kind::count).sum();
     return new Summary(seeds, failed, events, calls, simulatedMs / 1000, kinds, probes);
   }

@@ -64,7 +64,8 @@ final class Workload {
       return;
     }
     String cluster = dice.pick(plan.exposed());
-    SimClient server = dice.pick(servers.stream().filter(one -> one.machine().cluster().equals(cluster)).toList());
+    SimClient server =
+        dice.pick(servers.stream().filter(one -> one.machine().cluster().equals(cluster)).toList());
     Machine<?> machine = server.machine();
     group.world().count("fault_game_server");
     switch (dice.between(0, 2)) {
@@ -77,7 +78,8 @@ final class Workload {
         machine.pause();
         group.world().after(dice.millis(1000, 30_000), machine::resume);
       }
-      default -> group.world().after(dice.millis(1000, 30_000), group.isolate(List.of(machine))::heal);
+      default ->
+          group.world().after(dice.millis(1000, 30_000), group.isolate(List.of(machine))::heal);
     }
     harass();
   }

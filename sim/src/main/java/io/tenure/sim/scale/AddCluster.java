@@ -28,7 +28,12 @@ public final class AddCluster {
    * @param packets sent between the request and then, heartbeats included
    */
   public record Timing(
-      int clusters, int hosts, double acceptedMs, double spreadMs, double settledMs, long packets) {}
+      int clusters,
+      int hosts,
+      double acceptedMs,
+      double spreadMs,
+      double settledMs,
+      long packets) {}
 
   private final World world;
   private final SimGroup group;
@@ -49,14 +54,19 @@ public final class AddCluster {
       group.addCluster(clusters.get(index), size, Math.min(size, RACKS));
     }
     group.init(SHARDS);
-    group.found(clusters.subList(0, clusters.size() - 1), List.of(SimGroup.INVENTORY, SimGroup.ESCROW));
+    group.found(
+        clusters.subList(0, clusters.size() - 1), List.of(SimGroup.INVENTORY, SimGroup.ESCROW));
     world.runFor(WARM_UP);
 
     world.network().loss(loss);
     long asked = world.nowNanos();
     long sentBefore = world.network().sent();
     var answeredAt = new long[1];
-    var answer = group.persist(() -> group.inject(group.hosts().getFirst(), new Change.Add(List.of(clusters.getLast()))));
+    var answer =
+        group.persist(
+            () ->
+                group.inject(
+                    group.hosts().getFirst(), new Change.Add(List.of(clusters.getLast()))));
     answer.always(() -> answeredAt[0] = world.nowNanos());
     world.runUntil(() -> group.configurations().latest().getVersion() == 2 || answer.isDone());
     long accepted = world.nowNanos();
@@ -64,7 +74,13 @@ public final class AddCluster {
     long settled = whenAll(node -> node.group().settled());
     long packets = world.network().sent() - sentBefore;
     world.await(answer);
-    return new Timing(clusters.size(), hosts, millis(answeredAt[0] - asked), millis(spread - accepted), millis(settled - accepted), packets);
+    return new Timing(
+        clusters.size(),
+        hosts,
+        millis(answeredAt[0] - asked),
+        millis(spread - accepted),
+        millis(settled - accepted),
+        packets);
   }
 
   /** Waits for each host in turn, which is exact for a condition that stays true. */

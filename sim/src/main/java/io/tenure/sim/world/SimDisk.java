@@ -107,13 +107,13 @@ public final class SimDisk {
 
   /** Rolls the disk back, or makes it a copy of another. The machine must be down. */
   public void restore(Snapshot snapshot) {
- tampered = true;
+    tampered = true;
     files = snapshot.copy();
   }
 
   /** The machine must be down. */
   public void wipe() {
- tampered = true;
+    tampered = true;
     files = new Snapshot();
   }
 
@@ -137,14 +137,14 @@ public final class SimDisk {
 
   /** Flips a bit of a file, so that a small one fails its checksum. False if it holds no data. */
   public boolean corrupt(String name) {
- tampered = true;
+    tampered = true;
     Pages pages = files.large.get(name);
     return pages == null ? files.small.remove(name) != null : pages.corrupt(random);
   }
 
   /** Flips the lowest bit of one byte of a large file. */
   public void corrupt(String name, long offset) {
- tampered = true;
+    tampered = true;
     var one = ByteBuffer.allocate(1);
     Pages pages = files.large.computeIfAbsent(name, absent -> new Pages());
     pages.read(offset, one);

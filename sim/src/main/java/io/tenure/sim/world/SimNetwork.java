@@ -127,7 +127,10 @@ public final class SimNetwork {
    * only to a cut or a machine without power.
    */
   public void stream(Machine<?> from, Machine<?> to, Runnable arrival, Runnable lost) {
-    world.schedule(inOrder(link(from, to)), null, () -> (isCut(from, to) || !to.powered() ? lost : arrival).run());
+    world.schedule(
+        inOrder(link(from, to)),
+        null,
+        () -> (isCut(from, to) || !to.powered() ? lost : arrival).run());
   }
 
   void plugIn(Machine<?> machine) {

@@ -74,13 +74,20 @@ public final class Trace {
 
   void packet(Peer from, Packet packet) {
     if (shows(Level.TRACE)) {
-      received(from.toString(), packet.call() == 0 ? "" : "#" + packet.call() % 10_000, packet.body());
+      received(
+          from.toString(), packet.call() == 0 ? "" : "#" + packet.call() % 10_000, packet.body());
     }
   }
 
   private void received(String from, String call, Message body) {
     String text = TextFormat.printer().emittingSingleLine(true).printToString(body);
-    line("<- %s %s%s %s".formatted(from, body.getClass().getSimpleName(), call, text.substring(0, Math.min(text.length(), MAX_PACKET_CHARS))));
+    line(
+        "<- %s %s%s %s"
+            .formatted(
+                from,
+                body.getClass().getSimpleName(),
+                call,
+                text.substring(0, Math.min(text.length(), MAX_PACKET_CHARS))));
   }
 
   void line(String text) {
