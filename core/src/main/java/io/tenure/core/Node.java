@@ -42,7 +42,9 @@ public final class Node {
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
     store = new LogStore(ports);
     shards = new Replication(ports, messenger, controller, roster, store);
-    layout = new Layout(ports, messenger, controller, roster, group, shards.map(), shards.health());
+    layout =
+        new Layout(
+            ports, messenger, controller, roster, group, shards, shards.map(), shards.health());
     shards.setPolicy(layout.hostPolicy());
     gateway =
         new ObjectService(ports, settings, messenger, controller, roster, group, sessions, shards);
