@@ -5,6 +5,7 @@ import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Courier;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.protocol.Ids;
 
 /** The directory as its users see it, from any host. */
 public final class Directory {
@@ -21,6 +22,23 @@ public final class Directory {
   /** An object's name in the directory, which serves all classes. */
   public static String name(int table, String id) {
     return table + "/" + id;
+  }
+
+  /** The class of a name in the directory. */
+  public static int tableOf(String name) {
+    return Integer.parseInt(name.substring(0, name.indexOf('/')));
+  }
+
+  public static String idOf(String name) {
+    return name.substring(name.indexOf('/') + 1);
+  }
+
+  /** The seat where a search for the object starts; 0 if it was never created. */
+  public Async<Integer> firstHome(int table, String id) {
+    return atlas
+        .minted(id)
+        .map(minted -> Async.of(Ids.seatOf(minted.session())))
+        .orElseGet(() -> resolve(name(table, id), 0).map(DirectoryEntry::getFirstHome));
   }
 
   /**

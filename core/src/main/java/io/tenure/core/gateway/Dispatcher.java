@@ -13,6 +13,7 @@ import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ForwardedCall;
 import io.tenure.core.wire.ObjectClass;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Request;
@@ -102,7 +103,7 @@ final class Dispatcher implements Gateway {
       throw new Refusal(ErrorCode.OVERLOADED, "this host has too many calls open", 200);
     }
     ObjectClass objectClass = atlas.objectClass(target.className());
-    ShardId shard = desks.shardOf(objectClass.getTable(), target.id());
+    ShardId shard = desks.shardOf(objectClass.getTable(), Ids.hash(target.id()));
     Desk desk = desks.at(shard);
     if (desk == null) {
       return forward(desks.elsewhere(shard, caller instanceof Forwarded), caller, request);

@@ -35,10 +35,18 @@ import io.tenure.core.shard.Shards;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import java.util.List;
+import java.util.function.Function;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.catalog.Inspector;
+import io.tenure.core.catalog.Pages;
+import io.tenure.core.catalog.Restorer;
 
 /** Everything above the shards, wired together from the bottom up. */
 public final class ObjectService implements Gateway {
   private final Dispatcher dispatcher;
+  private final Inspector inspector;
+  private final Pages pages;
+  private final Restorer restorer;
   private final DrainTally tally;
   private final Drainer drainer;
   private final Housekeeper housekeeper;
@@ -51,7 +59,8 @@ public final class ObjectService implements Gateway {
       Roster roster,
       Group group,
       Sessions sessions,
-      Shards shards) {
+      Shards shards,
+ Function<ShardId, List<String>> placement) {
     var atlas = new Atlas(group, controller, ports.self().cluster());
     var desks = new Desks(ports, controller, group, shards);
     var courier = new Courier(messenger, atlas, desks);
@@ -68,7 +77,7 @@ public final class ObjectService implements Gateway {
     new Acceptor(atlas).serve(courier);
 
     var arrivals = new Arrivals(ports.probe(), atlas, courier, records, directory);
-    var survey = new Survey(atlas, courier, records, owners);
+    var survey = new Survey(atlas, courier, records, owners, placement);
     var salvage = new Salvage(ports.probe(), atlas, records, directory, survey);
     new Departures(atlas, records, grants, owners, waiters, arrivals, salvage).serve(courier);
     var activations =
@@ -81,6 +90,10 @@ public final class ObjectService implements Gateway {
     tally = new DrainTally(messenger, controller, atlas);
     drainer = new Drainer(ports, settings, atlas, shards, desks, chores, tally);
     housekeeper = new Housekeeper(ports.scheduler(), atlas, shards, desks, chores);
+
+    inspector = new Inspector(atlas, directory, survey);
+    pages = new Pages(ports, atlas, desks, courier);
+    restorer = new Restorer(atlas, courier, records, directory);
 
     dispatcher =
         new Dispatcher(
@@ -100,6 +113,18 @@ public final class ObjectService implements Gateway {
   @Override
   public Async<Response> handle(Caller caller, Request request) {
     return dispatcher.handle(caller, request);
+  }
+
+  public Inspector inspector() {
+    return inspector;
+  }
+
+  public Pages pages() {
+    return pages;
+  }
+
+  public Restorer restorer() {
+    return restorer;
   }
 
   /** This cluster's part in the handovers under way. Known to the controller's leader only. */

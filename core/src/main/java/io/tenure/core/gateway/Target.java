@@ -1,6 +1,7 @@
 package io.tenure.core.gateway;
 
 import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
@@ -17,14 +18,7 @@ import java.nio.charset.StandardCharsets;
  */
 record Target(String className, String id, long session) {
   Target {
-    if (id.isEmpty()) {
-      throw new Refusal(ErrorCode.INVALID, "an object's id may not be empty");
-    }
-    if (id.length() * 3 > Limits.ID_BYTES
-        && id.getBytes(StandardCharsets.UTF_8).length > Limits.ID_BYTES) {
-      throw new Refusal(
-          ErrorCode.TOO_LARGE, "an object's id is at most " + Limits.ID_BYTES + " bytes of UTF-8");
-    }
+    Refusals.checkId(id);
   }
 
   static Target of(Request request, Atlas atlas) {
@@ -42,10 +36,7 @@ record Target(String className, String id, long session) {
         yield new Target(call.getClassName(), id, call.getSession());
       }
       case WRITE -> {
-        if (request.getWrite().getState().size() > Limits.STATE_BYTES) {
-          throw new Refusal(
-              ErrorCode.TOO_LARGE, "a state is at most " + Limits.STATE_BYTES + " bytes");
-        }
+Refusals.checkState(request.getWrite().getState().size());
         yield of(request.getWrite().getHold());
       }
       case READ -> of(request.getRead());

@@ -64,22 +64,13 @@ public final class Salvage {
               }
               return sightings.latest().isPresent()
                   ? Async.of(sightings.lead())
-                  : firstHome(desk.table(), errand.getId()).map(Lead::firstHome);
+                  : directory.firstHome(desk.table(), errand.getId()).map(Lead::firstHome);
             })
         .then(
             lead ->
                 lead.seat() == errand.getSubject()
                     ? markLost(desk, errand, lead, version)
                     : Async.of(pointer(lead)));
-  }
-
-  private Async<Integer> firstHome(int table, String id) {
-    return atlas
-        .minted(id)
-        .map(minted -> Async.of(Ids.seatOf(minted.session())))
-        .orElseGet(
-            () ->
-                directory.resolve(Directory.name(table, id), 0).map(DirectoryEntry::getFirstHome));
   }
 
   private Async<ErrandAnswer> markLost(Desk desk, Errand errand, Lead lead, long version) {

@@ -16,6 +16,9 @@ import io.tenure.protocol.wire.IfOwned;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Peek;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every seat what it has on a name, for when the trail of pointers is broken. */
@@ -27,6 +30,7 @@ public final class Survey {
   private final Atlas atlas;
   private final Courier courier;
   private final Owners owners;
+  private final Function<ShardId, List<String>> placement;
 
   /** One seat's answer, or why there is none. */
   public record Sighting(int seat, ErrandAnswer answer, @Nullable Refusal refusal) {
@@ -49,37 +53,58 @@ public final class Survey {
     }
   }
 
-  public Survey(Atlas atlas, Courier courier, SeatRecords records, Owners owners) {
+  /**
+   * @param placement says where a shard's replicas are, and why
+   */
+  public Survey(
+      Atlas atlas, Courier courier, SeatRecords records, Owners owners,
+      Function<ShardId, List<String>> placement) {
     this.atlas = atlas;
     this.courier = courier;
     this.owners = owners;
+    this.placement = placement;
     courier.serve(
         Errand.KindCase.PEEK,
         (desk, errand) ->
-            records.current(desk, errand.getSubject(), errand.getId(), IfOwned.FAIL, this::peek));
+            records.current(
+                desk, errand.getSubject(), errand.getId(), IfOwned.FAIL,
+                record -> answer(record, errand.getPeek())));
   }
 
-  public Async<Sightings> ask(int table, String id) {
-    return Async.all(atlas.chains(table).stream().map(c -> ask(table, c.getSubject(), id)).toList())
+  public Async<Sightings> ask(int table, String id, Peek peek) {
+    return Async.all(
+            atlas.chains(table).stream()
+                .map(chain -> ask(Courier.errand(table, chain.getSubject(), id).setPeek(peek)))
+                .toList())
         .map(Sightings::new);
   }
 
-  private Async<Sighting> ask(int table, int seat, String id) {
+  Async<Sightings> ask(int table, String id) {
+    return ask(table, id, Peek.getDefaultInstance());
+  }
+
+  private Async<Sighting> ask(Errand.Builder errand) {
+    int seat = errand.getSubject();
     return courier
-        .askHolder(Courier.errand(table, seat, id).setPeek(Empty.getDefaultInstance()))
+        .askHolder(errand)
         .handle(
             answer -> Async.of(new Sighting(seat, answer, null)),
             refusal -> Async.of(new Sighting(seat, Courier.DONE, refusal)));
   }
 
-  private Async<ErrandAnswer> peek(SeatRecord record) {
+  private Async<ErrandAnswer> answer(SeatRecord record, Peek peek) {
     Sessions.Session owner = owners.of(record);
     var answer =
         ErrandAnswer.newBuilder()
             .setHead(record.head().toBuilder().setOwned(owner != null))
             .setOwnerLabel(owner == null ? "" : owner.label())
-            .setVersion(atlas.version())
-            .build();
-    return record.desk().confirm().map(confirmed -> answer);
+            .setVersion(atlas.version());
+    if (peek.getState()) {
+      answer.setBody(record.body());
+    }
+    if (peek.getPlacement() && record.head().getKind() == Head.Kind.HELD) {
+      answer.addAllPlacement(placement.apply(record.desk().primary().shard()));
+    }
+    return record.desk().confirm().map(confirmed -> answer.build());
   }
 }

@@ -39,12 +39,16 @@ public final class Grants {
     if (tombstone.getLost()) {
       return claim.getAcceptLoss()
           ? null
-          : new Refusal(
-              ErrorCode.LOST,
-              "the object was lost with an abandoned cluster; acceptLoss starts it again, empty");
+          : lost();
     }
     return claim.getCreate() && atlas.minted(claim.getId()).isEmpty() ? null : notFound();
   }
+
+  public static Refusal lost() {
+ return new Refusal(
+              ErrorCode.LOST,
+              "the object was lost with an abandoned cluster; acceptLoss starts it again, empty");
+}
 
   public static Refusal notFound() {
     return new Refusal(ErrorCode.NOT_FOUND, "there is no such object");

@@ -8,6 +8,7 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Seat;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.EnumMap;
 import java.util.Map;
@@ -109,7 +110,8 @@ public final class Courier {
     if (handler == null || !atlas.isOurs(errand.getToSeat())) {
       throw Refusals.unavailable("the request reached a host that it was not meant for");
     }
-    ShardId shard = desks.shardOf(errand.getTable(), errand.getId());
+    long hash = errand.hasPage() ? errand.getPage().getHash() : Ids.hash(errand.getId());
+    ShardId shard = desks.shardOf(errand.getTable(), hash);
     Desk desk = desks.at(shard);
     if (desk != null) {
       return handler.apply(desk, errand);

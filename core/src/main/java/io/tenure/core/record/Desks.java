@@ -26,8 +26,12 @@ public final class Desks {
     this.shards = shards;
   }
 
-  public ShardId shardOf(int table, String id) {
-    return new ShardId(table, Ids.shard(Ids.hash(id), controller.shardCount()));
+  public ShardId shardOf(int table, long hash) {
+    return new ShardId(table, Ids.shard(hash, controller.shardCount()));
+  }
+
+  public int shardCount() {
+    return controller.shardCount();
   }
 
   /** Null unless this host serves the shard. */

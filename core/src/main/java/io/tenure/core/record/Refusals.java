@@ -3,8 +3,10 @@ package io.tenure.core.record;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.Limits;
+import java.nio.charset.StandardCharsets;
 
-/** What a failed step means for the client's call that it was part of. */
+/** The refusals that several protocols share. */
 public final class Refusals {
   private Refusals() {}
 
@@ -14,6 +16,23 @@ public final class Refusals {
         refusal ->
             Async.refused(
                 refusal.code() == ErrorCode.UNKNOWN ? unavailable(refusal.reason()) : refusal));
+  }
+
+  public static void checkId(String id) {
+    if (id.isEmpty()) {
+      throw new Refusal(ErrorCode.INVALID, "an object's id may not be empty");
+    }
+    if (id.length() * 3 > Limits.ID_BYTES
+        && id.getBytes(StandardCharsets.UTF_8).length > Limits.ID_BYTES) {
+      throw new Refusal(
+          ErrorCode.TOO_LARGE, "an object's id is at most " + Limits.ID_BYTES + " bytes of UTF-8");
+    }
+  }
+
+  public static void checkState(int bytes) {
+    if (bytes > Limits.STATE_BYTES) {
+      throw new Refusal(ErrorCode.TOO_LARGE, "a state is at most " + Limits.STATE_BYTES + " bytes");
+    }
   }
 
   public static Refusal unavailable(String why) {

@@ -1,0 +1,165 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
+import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.core.catalog.Pages;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * Meets every object of a class once, on a live group. It reads one range of hashes from all the
+ * clusters, then looks up the names that it saw only pointers to.
+ */
+final class Census {
+  private static final int RANGES_AT_ONCE = 16;
+  private static final int LOOKUPS_AT_ONCE = 16;
+
+  private final HostClient host;
+  private final String className;
+  private final boolean states;
+  private final Consumer<ObjectInfo> found;
+  private final Set<String> stranded = ConcurrentHashMap.newKeySet();
+  private final Map<String, String> unreachable = new ConcurrentSkipListMap<>();
+  private final AtomicInteger unreadable = new AtomicInteger();
+
+  /** {@code found} is called from several threads. */
+  Census(HostClient host, String className, boolean states, Consumer<ObjectInfo> found) {
+    this.host = host;
+    this.className = HostClient.encode(className);
+    this.states = states;
+    this.found = found;
+  }
+
+  /**
+   * Reads the class.
+   *
+   * @param withDirectory also look for names that only the directory knows, as stranded ones may be
+   */
+  void run(boolean withDirectory, Consumer<String> progress) {
+    int ranges = sources().shards();
+    var workers = new Workers(RANGES_AT_ONCE);
+    for (long range = 0; range < ranges; range++) {
+      long from = Math.ceilDiv(range * Pages.HASH_END, ranges);
+      long to = Math.ceilDiv((range + 1) * Pages.HASH_END, ranges);
+      workers.run(() -> readRange(from, to));
+      if (withDirectory) {
+        workers.run(() -> readDirectory(from, to));
+      }
+      progress.accept(range * 100 / ranges + "% read");
+    }
+    workers.finish();
+  }
+
+  Set<String> stranded() {
+    return stranded;
+  }
+
+  /** Refuses to call the census whole if part of the class could not be read. */
+  void requireWhole() {
+    if (!unreachable.isEmpty() || !stranded.isEmpty() || unreadable.get() > 0) {
+      throw CommandFailure.refused(
+          "incomplete: %d objects are stranded, %d others could not be read, and these clusters did not answer: %s"
+              .formatted(stranded.size(), unreadable.get(), unreachable));
+    }
+  }
+
+  private Pages.Sources sources() {
+    return host.get("/v1/catalog/" + className, Pages.Sources.class);
+  }
+
+  private void readRange(long from, long to) {
+    var seen = new HashSet<String>();
+    var named = new LinkedHashSet<String>();
+    Pages.Sources sources = sources();
+    String stamp;
+    do {
+      stamp = sources.stamp();
+      for (Pages.Source source : sources.objects()) {
+        read(
+            source,
+            from,
+            to,
+            "&states=" + states,
+            object -> {
+              if (object.home() == null) {
+                named.add(object.id());
+              } else if (seen.add(object.id()) && !object.deleted()) {
+                found.accept(object);
+              }
+            });
+      }
+      sources = sources();
+    } while (!sources.stamp().equals(stamp));
+    named.removeAll(seen);
+    lookUp(named, found);
+  }
+
+  private void readDirectory(long from, long to) {
+    var named = new LinkedHashSet<String>();
+    for (Pages.Source source : sources().directory()) {
+      read(source, from, to, "&directory", object -> named.add(object.id()));
+    }
+    lookUp(named, reachable -> {});
+  }
+
+  private void read(Pages.Source source, long from, long to, String options, Consumer<ObjectInfo> each) {
+    String path = "/v1/catalog/%s/page?seat=%d&end=%d%s".formatted(className, source.seat(), to, options);
+    try {
+      for (long hash = from; hash < to && !unreachable.containsKey(source.cluster()); ) {
+        String shard = path + "&hash=" + hash;
+        hash = Backoff.retrying(() -> readShard(shard, each));
+      }
+    } catch (CommandFailure failure) {
+      if (!Backoff.isPassing(failure.code())) {
+        throw failure;
+      }
+      unreachable.put(source.cluster(), String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private long readShard(String path, Consumer<ObjectInfo> each) {
+    String cursor = "0";
+    while (true) {
+      Pages.Page page = host.get(path + "&cursor=" + cursor, Pages.Page.class);
+      page.objects().forEach(each);
+      cursor = page.cursor();
+      if (cursor.equals("0")) {
+        return page.nextHash();
+      }
+    }
+  }
+
+  private void lookUp(Set<String> ids, Consumer<ObjectInfo> each) {
+    var workers = new Workers(LOOKUPS_AT_ONCE);
+    ids.forEach(id -> workers.run(() -> lookUp(id, each)));
+    workers.finish();
+  }
+
+  private void lookUp(String id, Consumer<ObjectInfo> each) {
+    String path = "/v1/objects/%s/%s?state=%b".formatted(className, HostClient.encode(id), states);
+    try {
+      // With a cluster known to be out of reach, waiting for each of its objects would take hours.
+      each.accept(
+          unreachable.isEmpty()
+              ? Backoff.retrying(() -> host.get(path, ObjectInfo.class))
+              : host.get(path, ObjectInfo.class));
+    } catch (CommandFailure failure) {
+      ErrorCode code = failure.code();
+      if (code == null) {
+        throw failure;
+      } else if (code == ErrorCode.STRANDED) {
+        stranded.add(id);
+      } else if (code != ErrorCode.NOT_FOUND && code != ErrorCode.LOST) {
+        unreadable.incrementAndGet();
+      }
+    }
+  }
+}

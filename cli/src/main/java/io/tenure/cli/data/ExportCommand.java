@@ -1,0 +1,82 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostOption;
+import io.tenure.cli.Output;
+import io.tenure.cli.Subcommand;
+import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.host.api.CatalogRoutes.Saved;
+import io.tenure.host.json.Json;
+import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code tenure export}. The file gets its name only once it is whole and synced. */
+@Command(name = "export", description = "Saves a class's objects as JSON Lines, from a live group.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ExportCommand implements Subcommand, Runnable {
+  @Mixin HostOption host;
+  @Mixin Output out;
+
+  @Parameters(index = "0", paramLabel = "CLASS")
+  String className;
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "A file that does not exist yet.")
+  Path file;
+
+  private long objects;
+
+  private record Report(long objects, String file) {}
+
+  @Override
+  public void run() {
+    if (Files.exists(file)) {
+      throw CommandFailure.badInput(file + " exists already; name a new file");
+    }
+    Path partial = file.resolveSibling(file.getFileName() + ".partial");
+    try {
+      write(partial);
+      Files.move(partial, file);
+    } catch (IOException | UncheckedIOException failure) {
+      throw CommandFailure.refused("cannot write " + file + ": " + failure.getMessage());
+    }
+    out.print(new Report(objects, file.toString()), () -> objects + " objects saved to " + file);
+  }
+
+  private void write(Path partial) throws IOException {
+    try (var disk = new FileOutputStream(partial.toFile());
+        var lines = new BufferedOutputStream(disk, 1 << 20)) {
+      var census = new Census(host.client(), className, true, object -> append(lines, object));
+      census.run(false, new Ticker(out::progress));
+      lines.flush();
+      disk.getFD().sync();
+      census.requireWhole();
+    } catch (CommandFailure failure) {
+      if (objects == 0) {
+        Files.delete(partial);
+      } else {
+        out.progress("The " + objects + " objects that were read are in " + partial);
+      }
+      throw failure;
+    }
+  }
+
+  private synchronized void append(OutputStream lines, ObjectInfo object) {
+    String state = Objects.requireNonNull(object.state());
+    try {
+      lines.write(Json.write(new Saved(object.id(), state, object.version(), object.home())));
+      lines.write('\n');
+      objects++;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostOption;
+import io.tenure.cli.Output;
+import io.tenure.cli.Subcommand;
+import io.tenure.host.api.CatalogRoutes.Saved;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tenure import}: checks the whole file, loads it, then reads it back against the group. */
+@Command(
+    name = "import",
+    description = "Creates a class's objects from JSON Lines. Never overwrites; safe to repeat.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ImportCommand implements Subcommand, Callable<Integer> {
+  @Mixin HostOption host;
+  @Mixin Output out;
+
+  @Parameters(index = "0", paramLabel = "CLASS")
+  String className;
+
+  @Parameters(
+      index = "1",
+      paramLabel = "FILE",
+      description = "Lines of {id, state, version?, home?}, with the state in base64.")
+  Path file;
+
+  @Option(
+      names = "--home",
+      paramLabel = "CLUSTER",
+      description = "Create all objects here. Default: each line's home, else the host's cluster.")
+  @Nullable String home;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      defaultValue = "100000",
+      description = "At most this many objects a second. Default: ${DEFAULT-VALUE}.")
+  long rate;
+
+  @Option(
+      names = "--from-line",
+      paramLabel = "N",
+      description = "Resume at this line, which a run that stopped has printed.")
+  long fromLine;
+
+  private long total;
+
+  @Override
+  public Integer call() {
+    if (rate < 1) {
+      throw CommandFailure.badInput("--rate must be at least 1");
+    }
+    if (!Files.isRegularFile(file)) {
+      throw CommandFailure.badInput(file + " is not a file");
+    }
+    var progress = new Ticker(out::progress);
+    BackupReader.read(
+        file,
+        (object, line) -> {
+          total += line >= fromLine ? 1 : 0;
+          progress.accept("checking line " + line);
+        });
+    Loader.Tally loaded = pass("loading");
+    // Sent again, each object is compared with what its home has, which also finds an id that the
+    // file gives twice with different states.
+    Loader.Tally verified = pass("verifying");
+    var report =
+        new Loader.Tally(
+            loaded.created(),
+            Math.max(0, total - loaded.created() - verified.kept()),
+            verified.kept(),
+            verified.examples());
+    out.print(report, () -> describe(report));
+    return report.kept() == 0 ? 0 : CommandFailure.REFUSED;
+  }
+
+  private Loader.Tally pass(String doing) {
+    var loader = new Loader(host.client(), className, rate);
+    var progress = new Ticker(out::progress);
+    try {
+      BackupReader.read(
+          file,
+          (object, line) -> {
+            if (line >= fromLine) {
+              loader.add(homed(object), line);
+              progress.accept(doing + " " + total + " objects; done before line " + loader.firstOpenLine());
+            }
+          });
+      return loader.finish();
+    } catch (CommandFailure failure) {
+      out.progress("Stopped. To go on, run it again with --from-line " + loader.firstOpenLine());
+      throw failure;
+    }
+  }
+
+  private Saved homed(Saved object) {
+    return home == null ? object : new Saved(object.id(), object.state(), object.version(), home);
+  }
+
+  private static String describe(Loader.Tally tally) {
+    String summary =
+        "%d created and verified, %d were there already".formatted(tally.created(), tally.identical());
+    return tally.kept() == 0
+        ? summary
+        : "%s\n%d were left alone, since they differ, were deleted or have moved: %s"
+            .formatted(summary, tally.kept(), String.join(", ", tally.examples()));
+  }
+}

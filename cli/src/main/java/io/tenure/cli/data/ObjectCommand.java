@@ -1,0 +1,108 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
+import io.tenure.cli.HostOption;
+import io.tenure.cli.Output;
+import io.tenure.cli.Subcommand;
+import io.tenure.core.catalog.ObjectInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tenure object}. */
+@Command(
+    name = "object",
+    description = "Looks at objects without claiming them.",
+    subcommands = {ObjectCommand.Show.class, ObjectCommand.Listing.class})
+public final class ObjectCommand implements Subcommand {
+  @Command(name = "show", description = "An object's home, owner, epoch, version and replicas.")
+  @SuppressWarnings("NullAway.Init") // picocli sets the fields.
+  static final class Show implements Runnable {
+    @Mixin HostOption host;
+    @Mixin Output out;
+
+    @Parameters(paramLabel = "CLASS/ID")
+    String name;
+
+    @Option(names = "--state", description = "Also print the state, in base64.")
+    boolean state;
+
+    @Override
+    public void run() {
+      int slash = name.indexOf('/');
+      if (slash < 1 || slash == name.length() - 1) {
+        throw CommandFailure.badInput("name the object as CLASS/ID, such as inventory/player-1");
+      }
+      String path =
+          "/v1/objects/%s/%s?placement&state=%b"
+              .formatted(
+                  HostClient.encode(name.substring(0, slash)),
+                  HostClient.encode(name.substring(slash + 1)),
+                  state);
+      ObjectInfo object = host.client().get(path, ObjectInfo.class);
+      out.print(object, () -> Output.table(rows(object)));
+    }
+
+    private static List<List<?>> rows(ObjectInfo object) {
+      var rows = new ArrayList<List<?>>();
+      rows.add(List.of("home", String.valueOf(object.home())));
+      rows.add(List.of("owner", Objects.requireNonNullElse(object.owner(), "none")));
+      rows.add(List.of("epoch", String.valueOf(object.epoch())));
+      rows.add(List.of("version", object.version()));
+      String label = "replicas";
+      for (String line : Objects.requireNonNullElse(object.placement(), List.<String>of())) {
+        rows.add(List.of(label, line));
+        label = "";
+      }
+      if (object.state() != null) {
+        rows.add(List.of("state", object.state()));
+      }
+      return rows;
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "A class's objects, a line each and in no order: id, home and version.")
+  @SuppressWarnings("NullAway.Init") // picocli sets the fields.
+  static final class Listing implements Runnable {
+    @Mixin HostOption host;
+    @Mixin Output out;
+
+    @Parameters(paramLabel = "CLASS")
+    String className;
+
+    @Option(
+        names = "--stranded",
+        description = "Only those of retired dark clusters, as far as the others know of them.")
+    boolean stranded;
+
+    private record Stranded(String id, boolean stranded) {}
+
+    @Override
+    public void run() {
+      var census = new Census(host.client(), className, false, stranded ? reachable -> {} : this::print);
+      census.run(stranded, new Ticker(out::progress));
+      if (!stranded) {
+        census.requireWhole();
+        return;
+      }
+      new TreeSet<>(census.stranded()).forEach(id -> out.print(new Stranded(id, true), () -> id));
+      out.progress(
+          census.stranded().size()
+              + " stranded objects are known. Minted ids that never left their cluster are not.");
+    }
+
+    private synchronized void print(ObjectInfo object) {
+      out.print(
+          object,
+          () -> object.id().replace('\n', ' ') + "  " + object.home() + "  " + object.version());
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.tenure.core.catalog;
+
+import io.tenure.core.directory.Directory;
+import io.tenure.core.move.Survey;
+import io.tenure.core.ownership.Grants;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.Peek;
+import io.tenure.protocol.wire.ErrorCode;
+
+/** Looks an object up by asking every seat. It neither claims nor moves it. */
+public final class Inspector {
+  private final Atlas atlas;
+  private final Directory directory;
+  private final Survey survey;
+
+  public Inspector(Atlas atlas, Directory directory, Survey survey) {
+    this.atlas = atlas;
+    this.directory = directory;
+    this.survey = survey;
+  }
+
+  /** Refused as a claim would be: {@code NOT_FOUND}, {@code STRANDED}, {@code LOST} and so on. */
+  public Async<ObjectInfo> show(String className, String id, boolean state, boolean placement) {
+    Refusals.checkId(id);
+    int table = atlas.objectClass(className).getTable();
+    Peek peek = Peek.newBuilder().setState(state).setPlacement(placement).build();
+    return survey
+        .ask(table, id, peek)
+        .then(
+            sightings ->
+                sightings
+                    .latest()
+                    .map(latest -> Async.of(describe(table, id, peek, sightings, latest)))
+                    .orElseGet(
+                        () ->
+                            directory
+                                .firstHome(table, id)
+                                .then(
+                                    first -> {
+checkAnswered(table, first, sightings);
+throw Grants.notFound();
+})));
+  }
+
+  private ObjectInfo describe(
+      int table, String id, Peek peek, Survey.Sightings sightings, Survey.Sighting latest) {
+    ErrandAnswer answer = latest.answer();
+    Head head = latest.head();
+    if (head.getKind() == Head.Kind.MOVED) {
+      checkAnswered(table, head.getMovedTo(), sightings);
+      if (head.getCarrying() == Head.Kind.NONE) {
+        throw Refusals.unavailable("the object is on its way between clusters");
+      }
+      // While the receiver has nothing newer, the state that is carried for it is the object.
+      head = head.toBuilder().setKind(head.getCarrying()).build();
+    }
+    if (head.getKind() == Head.Kind.DELETED) {
+      throw head.getLost() ? Grants.lost() : Grants.notFound();
+    }
+    int holder = Atlas.holder(Atlas.current(atlas.chain(table, latest.seat())));
+    return ObjectInfo.of(
+        id,
+        atlas.seat(holder).getCluster(),
+        head,
+        head.getOwned() ? answer.getOwnerLabel() : null,
+        peek.getState() ? answer.getBody() : null,
+        peek.getPlacement() ? answer.getPlacementList() : null);
+  }
+
+  /** Refuses unless the seat's having no such object can be believed. */
+  private void checkAnswered(int table, int seat, Survey.Sightings sightings) {
+    for (Survey.Sighting sighting : sightings.all()) {
+      if (sighting.seat() == seat && sighting.refusal() != null) {
+        throw sighting.refusal();
+      }
+    }
+    ListChain chain = atlas.findChain(table, seat);
+    if (chain != null && Atlas.current(chain).getAfterLoss()) {
+      throw Grants.lost();
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.tenure.core.catalog;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.record.Epochs;
+import io.tenure.core.wire.Head;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object as it was when its home was asked.
+ *
+ * @param home null where a listing knows only the name
+ * @param owner the owning session's label, if there is one and it was asked for
+ * @param state in base64, if asked for
+ * @param placement where the replicas are and why, if asked for
+ */
+public record ObjectInfo(
+    String id,
+    boolean deleted,
+    @Nullable String home,
+    @Nullable String owner,
+    @Nullable String epoch,
+    long version,
+    @Nullable String state,
+    @Nullable List<String> placement) {
+
+  static ObjectInfo nameOnly(String id) {
+    return new ObjectInfo(id, false, null, null, null, 0, null, null);
+  }
+
+  static ObjectInfo of(
+      String id,
+      String home,
+      Head head,
+      @Nullable String owner,
+      @Nullable ByteString state,
+      @Nullable List<String> placement) {
+    return new ObjectInfo(
+        id,
+        head.getKind() == Head.Kind.DELETED,
+        home,
+        owner,
+        Long.toString(Epochs.of(head)),
+        head.getVersion(),
+        state == null ? null : Base64.getEncoder().encodeToString(state.toByteArray()),
+        placement);
+  }
+}

@@ -1,0 +1,93 @@
+package io.tenure.core.catalog;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.directory.Directory;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Courier;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.RestoreOutcome;
+import io.tenure.core.wire.Seat;
+import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.IfOwned;
+import org.jspecify.annotations.Nullable;
+
+/** Creates an object with a given state and no owner. A name that was ever used is left alone. */
+public final class Restorer {
+  private final Atlas atlas;
+  private final Courier courier;
+  private final Directory directory;
+
+  public Restorer(Atlas atlas, Courier courier, SeatRecords records, Directory directory) {
+    this.atlas = atlas;
+    this.courier = courier;
+    this.directory = directory;
+    courier.serve(
+        Errand.KindCase.RESTORE,
+        (desk, errand) ->
+            records
+                .current(
+                    desk,
+                    errand.getSubject(),
+                    errand.getId(),
+                    IfOwned.FAIL,
+                    record -> create(record, errand.getRestore()))
+                .map(outcome -> ErrandAnswer.newBuilder().setRestored(outcome).build()));
+  }
+
+  /**
+   * Safe to repeat.
+   *
+   * @param home the cluster to create it in; null for this one
+   */
+  public Async<RestoreOutcome> restore(
+      String className, @Nullable String home, String id, long version, ByteString state) {
+    Refusals.checkId(id);
+    Refusals.checkState(state.size());
+    int table = atlas.objectClass(className).getTable();
+    int seat = home == null ? atlas.ownSeat() : seatOf(home);
+    if (atlas.minted(id).isPresent()) {
+      return Async.of(RestoreOutcome.RESTORE_KEPT);
+    }
+    var contents = Contents.newBuilder().setVersion(version).setState(state);
+    return directory
+        .resolve(Directory.name(table, id), seat)
+        .then(
+            entry ->
+                courier.askHolder(Courier.errand(table, entry.getFirstHome(), id).setRestore(contents)))
+        .map(ErrandAnswer::getRestored);
+  }
+
+  private int seatOf(String cluster) {
+    return atlas.group().configuration().getSeatsList().stream()
+        .filter(seat -> seat.getCluster().equals(cluster) && seat.getRemovedVersion() == 0)
+        .map(Seat::getId)
+        .findAny()
+        .orElseThrow(
+            () ->
+                new Refusal(
+                    ErrorCode.NOT_JOINED,
+                    "cluster " + cluster + " is not joined; name a home that is, with --home"));
+  }
+
+  private static Async<RestoreOutcome> create(SeatRecord record, Contents contents) {
+    Head head = record.head();
+    if (head.getKind() == Head.Kind.NONE && !record.list().getAfterLoss()) {
+      var fresh =
+          Head.newBuilder().setKind(Head.Kind.HELD).setGeneration(1).setVersion(contents.getVersion());
+      return record.change(fresh, contents.getState()).map(done -> RestoreOutcome.RESTORE_CREATED);
+    }
+    boolean same = head.getKind() == Head.Kind.HELD && record.body().equals(contents.getState());
+    return record
+        .desk()
+        .confirm()
+        .map(confirmed -> same ? RestoreOutcome.RESTORE_IDENTICAL : RestoreOutcome.RESTORE_KEPT);
+  }
+}

@@ -1,0 +1,131 @@
+package io.tenure.host.api;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.core.Node;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.PageRequest;
+import io.tenure.core.wire.RestoreOutcome;
+import io.tenure.host.http.Call;
+import io.tenure.host.http.Role;
+import io.tenure.host.http.RouteSet;
+import io.tenure.host.http.Router;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Looking up, listing and importing objects. */
+public final class CatalogRoutes implements RouteSet {
+  public static final int MAX_BATCH = 1_000;
+
+  /**
+   * One line of a backup.
+   *
+   * @param state in base64
+   * @param version 1 if absent
+   */
+  public record Saved(String id, String state, @Nullable Long version, @Nullable String home) {
+    public Saved {
+      if (version != null && (version < 0 || version > 1L << 53)) {
+        throw new IllegalArgumentException("version must be between 0 and 2^53");
+      }
+    }
+
+    public byte[] bytes() {
+      try {
+        return Base64.getDecoder().decode(state);
+      } catch (IllegalArgumentException malformed) {
+        throw new Refusal(ErrorCode.INVALID, "state is not base64: " + malformed.getMessage());
+      }
+    }
+  }
+
+  /** The body of an import. */
+  public record Batch(List<Saved> objects) {}
+
+  /** What became of one object of a batch; {@code error} and {@code message} go with a refusal. */
+  public record Outcome(Result result, @Nullable ErrorCode error, @Nullable String message) {}
+
+  /** {@code KEPT}: the name has or had another state, which was left alone. */
+  public enum Result {
+    CREATED,
+    IDENTICAL,
+    KEPT,
+    REFUSED
+  }
+
+  /** In the order of the batch. */
+  public record Outcomes(List<Outcome> outcomes) {}
+
+  @Override
+  public void addTo(Router router, Node node) {
+    router.get(
+        "/v1/objects/{class}/{id}",
+        Role.OPERATOR,
+        call ->
+            node.gateway()
+                .inspector()
+                .show(call.path("class"), call.path("id"), call.flag("state"), call.flag("placement")));
+    router.get(
+        "/v1/catalog/{class}",
+        Role.OPERATOR,
+        call -> Async.of(node.gateway().pages().sources(call.path("class"))));
+    router.get("/v1/catalog/{class}/page", Role.OPERATOR, call -> page(node, call));
+    router.post(
+        "/v1/catalog/{class}", Role.OPERATOR, Batch.class, (call, batch) -> load(node, call, batch));
+  }
+
+  private static Async<?> page(Node node, Call call) {
+    var request =
+        PageRequest.newBuilder()
+            .setHash(number(call, "hash"))
+            .setEndHash(number(call, "end"))
+            .setCursor(number(call, "cursor"))
+            .setStates(call.flag("states"));
+    int seat = Math.clamp(number(call, "seat"), 0, Integer.MAX_VALUE);
+    return node.gateway()
+        .pages()
+        .read(call.path("class"), seat, call.flag("directory"), request.build());
+  }
+
+  private static long number(Call call, String name) {
+    try {
+      return Long.parseLong(String.valueOf(call.query(name)));
+    } catch (NumberFormatException absentOrMalformed) {
+      throw new Refusal(ErrorCode.INVALID, name + " must be given as a whole number");
+    }
+  }
+
+  private static Async<Outcomes> load(Node node, Call call, Batch batch) {
+    if (batch.objects().size() > MAX_BATCH) {
+      throw new Refusal(ErrorCode.TOO_LARGE, "a batch is at most " + MAX_BATCH + " objects");
+    }
+    return Async.all(batch.objects().stream().map(o -> load(node, call.path("class"), o)).toList())
+        .map(Outcomes::new);
+  }
+
+  private static Async<Outcome> load(Node node, String className, Saved object) {
+    return Async.attempt(
+            () ->
+                node.gateway()
+                    .restorer()
+                    .restore(
+                        className,
+                        object.home(),
+                        object.id(),
+                        object.version() == null ? 1 : object.version(),
+                        UnsafeByteOperations.unsafeWrap(object.bytes())))
+        .handle(
+            outcome -> Async.of(new Outcome(result(outcome), null, null)),
+            refusal -> Async.of(new Outcome(Result.REFUSED, refusal.code(), refusal.reason())));
+  }
+
+  private static Result result(RestoreOutcome outcome) {
+    return switch (outcome) {
+      case RESTORE_CREATED -> Result.CREATED;
+      case RESTORE_IDENTICAL -> Result.IDENTICAL;
+      case RESTORE_KEPT, UNRECOGNIZED -> Result.KEPT;
+    };
+  }
+}
