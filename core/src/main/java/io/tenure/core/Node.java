@@ -47,7 +47,8 @@ public final class Node {
             ports, messenger, controller, roster, group, shards, shards.map(), shards.health());
     shards.setPolicy(layout.hostPolicy());
     gateway =
-        new ObjectService(ports, settings, messenger, controller, roster, group, sessions, shards);
+        new ObjectService(
+            ports, settings, messenger, controller, roster, group, sessions, shards, layout);
   }
 
   /** Comes after construction, since every ledger must be registered before the log is applied. */

@@ -41,10 +41,6 @@ public final class Ids {
     return session & ((1L << POSITION_BITS) - 1);
   }
 
-  public static String mint(long session, long request) {
-    return "~" + session + "-" + Long.toUnsignedString(request);
-  }
-
   /** How every id that a session mints begins. It names the group, so backups restore elsewhere. */
   public static String mintPrefix(long group, long session) {
     return "~" + groupTag(group) + "-" + session + "-";

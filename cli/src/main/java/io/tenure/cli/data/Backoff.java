@@ -15,7 +15,9 @@ final class Backoff {
   private int failures;
 
   static boolean isPassing(@Nullable ErrorCode code) {
-    return code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED || code == ErrorCode.UNKNOWN;
+    return code == ErrorCode.UNAVAILABLE
+        || code == ErrorCode.OVERLOADED
+        || code == ErrorCode.UNKNOWN;
   }
 
   static <T> T retrying(Supplier<T> call) {
@@ -37,7 +39,8 @@ final class Backoff {
       return false;
     }
     long ms = 40L << failures;
-    LockSupport.parkNanos(Duration.ofMillis(ThreadLocalRandom.current().nextLong(ms / 2, ms)).toNanos());
+    LockSupport.parkNanos(
+        Duration.ofMillis(ThreadLocalRandom.current().nextLong(ms / 2, ms)).toNanos());
     return true;
   }
 }

@@ -110,8 +110,10 @@ final class Census {
     lookUp(named, reachable -> {});
   }
 
-  private void read(Pages.Source source, long from, long to, String options, Consumer<ObjectInfo> each) {
-    String path = "/v1/catalog/%s/page?seat=%d&end=%d%s".formatted(className, source.seat(), to, options);
+  private void read(
+      Pages.Source source, long from, long to, String options, Consumer<ObjectInfo> each) {
+    String path =
+        "/v1/catalog/%s/page?seat=%d&end=%d%s".formatted(className, source.seat(), to, options);
     try {
       for (long hash = from; hash < to && !unreachable.containsKey(source.cluster()); ) {
         String shard = path + "&hash=" + hash;

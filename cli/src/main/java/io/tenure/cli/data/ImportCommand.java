@@ -91,7 +91,8 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
           (object, line) -> {
             if (line >= fromLine) {
               loader.add(homed(object), line);
-              progress.accept(doing + " " + total + " objects; done before line " + loader.firstOpenLine());
+              progress.accept(
+                  doing + " " + total + " objects; done before line " + loader.firstOpenLine());
             }
           });
       return loader.finish();
@@ -107,7 +108,8 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
 
   private static String describe(Loader.Tally tally) {
     String summary =
-        "%d created and verified, %d were there already".formatted(tally.created(), tally.identical());
+        "%d created and verified, %d were there already"
+            .formatted(tally.created(), tally.identical());
     return tally.kept() == 0
         ? summary
         : "%s\n%d were left alone, since they differ, were deleted or have moved: %s"

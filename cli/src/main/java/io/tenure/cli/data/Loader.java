@@ -8,9 +8,9 @@ import io.tenure.host.api.CatalogRoutes.Outcomes;
 import io.tenure.host.api.CatalogRoutes.Result;
 import io.tenure.host.api.CatalogRoutes.Saved;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.EnumMap;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 
@@ -91,7 +91,8 @@ final class Loader {
     var backoff = new Backoff();
     for (List<Saved> left = objects; !left.isEmpty(); ) {
       var body = new Batch(left);
-      List<Outcome> outcomes = Backoff.retrying(() -> host.post(path, body, Outcomes.class)).outcomes();
+      List<Outcome> outcomes =
+          Backoff.retrying(() -> host.post(path, body, Outcomes.class)).outcomes();
       var again = new ArrayList<Saved>();
       for (int i = 0; i < left.size(); i++) {
         Outcome outcome = outcomes.get(i);

@@ -24,6 +24,8 @@ public final class ObjectCommand implements Subcommand {
   @Command(name = "show", description = "An object's home, owner, epoch, version and replicas.")
   @SuppressWarnings("NullAway.Init") // picocli sets the fields.
   static final class Show implements Runnable {
+    private static final int MAX_HOSTS = 20;
+
     @Mixin HostOption host;
     @Mixin Output out;
 
@@ -46,7 +48,17 @@ public final class ObjectCommand implements Subcommand {
                   HostClient.encode(name.substring(slash + 1)),
                   state);
       ObjectInfo object = host.client().get(path, ObjectInfo.class);
-      out.print(object, () -> Output.table(rows(object)));
+      out.print(object, () -> Output.table(rows(object)) + "\n" + places(object));
+    }
+
+    private static String places(ObjectInfo object) {
+      List<ObjectInfo.Place> places = Objects.requireNonNull(object.placement());
+      var rows = new ArrayList<List<?>>(List.of(List.of("HOST", "REPLICA", "WHY")));
+      places.stream()
+          .limit(MAX_HOSTS)
+          .forEach(p -> rows.add(List.of(p.host(), p.replica(), p.why())));
+      int more = places.size() - MAX_HOSTS;
+      return Output.table(rows) + (more > 0 ? "and " + more + " more, which --json lists" : "");
     }
 
     private static List<List<?>> rows(ObjectInfo object) {
@@ -55,11 +67,6 @@ public final class ObjectCommand implements Subcommand {
       rows.add(List.of("owner", Objects.requireNonNullElse(object.owner(), "none")));
       rows.add(List.of("epoch", String.valueOf(object.epoch())));
       rows.add(List.of("version", object.version()));
-      String label = "replicas";
-      for (String line : Objects.requireNonNullElse(object.placement(), List.<String>of())) {
-        rows.add(List.of(label, line));
-        label = "";
-      }
       if (object.state() != null) {
         rows.add(List.of("state", object.state()));
       }
@@ -87,7 +94,8 @@ public final class ObjectCommand implements Subcommand {
 
     @Override
     public void run() {
-      var census = new Census(host.client(), className, false, stranded ? reachable -> {} : this::print);
+      var census =
+          new Census(host.client(), className, false, stranded ? reachable -> {} : this::print);
       census.run(stranded, new Ticker(out::progress));
       if (!stranded) {
         census.requireWhole();

@@ -6,12 +6,10 @@ import io.tenure.core.ownership.Grants;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Peek;
-import io.tenure.protocol.wire.ErrorCode;
 
 /** Looks an object up by asking every seat. It neither claims nor moves it. */
 public final class Inspector {
@@ -43,9 +41,9 @@ public final class Inspector {
                                 .firstHome(table, id)
                                 .then(
                                     first -> {
-checkAnswered(table, first, sightings);
-throw Grants.notFound();
-})));
+                                      checkAnswered(table, first, sightings);
+                                      throw Grants.notFound();
+                                    })));
   }
 
   private ObjectInfo describe(

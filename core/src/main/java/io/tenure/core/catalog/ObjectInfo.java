@@ -3,6 +3,7 @@ package io.tenure.core.catalog;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.HostNote;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,10 @@ public record ObjectInfo(
     @Nullable String epoch,
     long version,
     @Nullable String state,
-    @Nullable List<String> placement) {
+    @Nullable List<Place> placement) {
+
+  /** One host of the home cluster: which replica it has, if any, and why. */
+  public record Place(String host, String replica, String why) {}
 
   static ObjectInfo nameOnly(String id) {
     return new ObjectInfo(id, false, null, null, null, 0, null, null);
@@ -35,7 +39,7 @@ public record ObjectInfo(
       Head head,
       @Nullable String owner,
       @Nullable ByteString state,
-      @Nullable List<String> placement) {
+      @Nullable List<HostNote> placement) {
     return new ObjectInfo(
         id,
         head.getKind() == Head.Kind.DELETED,
@@ -44,6 +48,10 @@ public record ObjectInfo(
         Long.toString(Epochs.of(head)),
         head.getVersion(),
         state == null ? null : Base64.getEncoder().encodeToString(state.toByteArray()),
-        placement);
+        placement == null
+            ? null
+            : placement.stream()
+                .map(note -> new Place(note.getHost(), note.getReplica(), note.getWhy()))
+                .toList());
   }
 }

@@ -23,9 +23,9 @@ import io.tenure.core.wire.PageAnswer;
 import io.tenure.core.wire.PageRequest;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.ArrayList;
 import java.util.stream.Stream;
 
 /**
@@ -115,7 +115,9 @@ public final class Pages {
     int table = atlas.objectClass(className).getTable();
     String cluster = atlas.seat(seat).getCluster();
     return courier
-        .ask(seat, Errand.newBuilder().setTable(directory ? ShardId.DIRECTORY : table).setPage(request))
+        .ask(
+            seat,
+            Errand.newBuilder().setTable(directory ? ShardId.DIRECTORY : table).setPage(request))
         .map(
             answer ->
                 new Page(
@@ -134,7 +136,12 @@ public final class Pages {
   private static ObjectInfo describe(PageAnswer.Listed listed, String cluster, boolean states) {
     return listed.hasHead()
         ? ObjectInfo.of(
-            listed.getId(), cluster, listed.getHead(), null, states ? listed.getState() : null, null)
+            listed.getId(),
+            cluster,
+            listed.getHead(),
+            null,
+            states ? listed.getState() : null,
+            null)
         : ObjectInfo.nameOnly(listed.getId());
   }
 

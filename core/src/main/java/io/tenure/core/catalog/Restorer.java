@@ -61,7 +61,8 @@ public final class Restorer {
         .resolve(Directory.name(table, id), seat)
         .then(
             entry ->
-                courier.askHolder(Courier.errand(table, entry.getFirstHome(), id).setRestore(contents)))
+                courier.askHolder(
+                    Courier.errand(table, entry.getFirstHome(), id).setRestore(contents)))
         .map(ErrandAnswer::getRestored);
   }
 
@@ -81,7 +82,10 @@ public final class Restorer {
     Head head = record.head();
     if (head.getKind() == Head.Kind.NONE && !record.list().getAfterLoss()) {
       var fresh =
-          Head.newBuilder().setKind(Head.Kind.HELD).setGeneration(1).setVersion(contents.getVersion());
+          Head.newBuilder()
+              .setKind(Head.Kind.HELD)
+              .setGeneration(1)
+              .setVersion(contents.getVersion());
       return record.change(fresh, contents.getState()).map(done -> RestoreOutcome.RESTORE_CREATED);
     }
     boolean same = head.getKind() == Head.Kind.HELD && record.body().equals(contents.getState());

@@ -1,6 +1,10 @@
 package io.tenure.core.gateway;
 
 import io.tenure.core.Settings;
+import io.tenure.core.catalog.Inspector;
+import io.tenure.core.catalog.Pages;
+import io.tenure.core.catalog.Placements;
+import io.tenure.core.catalog.Restorer;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
@@ -13,6 +17,7 @@ import io.tenure.core.handover.Heir;
 import io.tenure.core.handover.Housekeeper;
 import io.tenure.core.handover.LooseEnds;
 import io.tenure.core.handover.Predecessor;
+import io.tenure.core.layout.Layout;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.move.Departures;
@@ -35,11 +40,6 @@ import io.tenure.core.shard.Shards;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import java.util.List;
-import java.util.function.Function;
-import io.tenure.core.shard.ShardId;
-import io.tenure.core.catalog.Inspector;
-import io.tenure.core.catalog.Pages;
-import io.tenure.core.catalog.Restorer;
 
 /** Everything above the shards, wired together from the bottom up. */
 public final class ObjectService implements Gateway {
@@ -60,7 +60,7 @@ public final class ObjectService implements Gateway {
       Group group,
       Sessions sessions,
       Shards shards,
- Function<ShardId, List<String>> placement) {
+      Layout layout) {
     var atlas = new Atlas(group, controller, ports.self().cluster());
     var desks = new Desks(ports, controller, group, shards);
     var courier = new Courier(messenger, atlas, desks);
@@ -77,7 +77,7 @@ public final class ObjectService implements Gateway {
     new Acceptor(atlas).serve(courier);
 
     var arrivals = new Arrivals(ports.probe(), atlas, courier, records, directory);
-    var survey = new Survey(atlas, courier, records, owners, placement);
+    var survey = new Survey(atlas, courier, records, owners, new Placements(layout));
     var salvage = new Salvage(ports.probe(), atlas, records, directory, survey);
     new Departures(atlas, records, grants, owners, waiters, arrivals, salvage).serve(courier);
     var activations =

@@ -11,7 +11,6 @@ import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
-import java.nio.charset.StandardCharsets;
 
 /**
  * The object and session that a call is about, once the call has been found to be within limits.
@@ -36,7 +35,7 @@ record Target(String className, String id, long session) {
         yield new Target(call.getClassName(), id, call.getSession());
       }
       case WRITE -> {
-Refusals.checkState(request.getWrite().getState().size());
+        Refusals.checkState(request.getWrite().getState().size());
         yield of(request.getWrite().getHold());
       }
       case READ -> of(request.getRead());

@@ -11,11 +11,9 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Head;
-import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.IfOwned;
 
 /**

@@ -8,17 +8,17 @@ import io.tenure.core.record.SeatRecords;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Head;
-import io.tenure.protocol.wire.Empty;
+import io.tenure.core.wire.HostNote;
+import io.tenure.core.wire.Peek;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import io.tenure.core.shard.ShardId;
-import io.tenure.core.wire.Peek;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every seat what it has on a name, for when the trail of pointers is broken. */
@@ -30,7 +30,7 @@ public final class Survey {
   private final Atlas atlas;
   private final Courier courier;
   private final Owners owners;
-  private final Function<ShardId, List<String>> placement;
+  private final Function<ShardId, Async<List<HostNote>>> placement;
 
   /** One seat's answer, or why there is none. */
   public record Sighting(int seat, ErrandAnswer answer, @Nullable Refusal refusal) {
@@ -57,8 +57,11 @@ public final class Survey {
    * @param placement says where a shard's replicas are, and why
    */
   public Survey(
-      Atlas atlas, Courier courier, SeatRecords records, Owners owners,
-      Function<ShardId, List<String>> placement) {
+      Atlas atlas,
+      Courier courier,
+      SeatRecords records,
+      Owners owners,
+      Function<ShardId, Async<List<HostNote>>> placement) {
     this.atlas = atlas;
     this.courier = courier;
     this.owners = owners;
@@ -67,7 +70,10 @@ public final class Survey {
         Errand.KindCase.PEEK,
         (desk, errand) ->
             records.current(
-                desk, errand.getSubject(), errand.getId(), IfOwned.FAIL,
+                desk,
+                errand.getSubject(),
+                errand.getId(),
+                IfOwned.FAIL,
                 record -> answer(record, errand.getPeek())));
   }
 
@@ -102,9 +108,14 @@ public final class Survey {
     if (peek.getState()) {
       answer.setBody(record.body());
     }
-    if (peek.getPlacement() && record.head().getKind() == Head.Kind.HELD) {
-      answer.addAllPlacement(placement.apply(record.desk().primary().shard()));
-    }
-    return record.desk().confirm().map(confirmed -> answer.build());
+    Async<List<HostNote>> notes =
+        peek.getPlacement() && record.head().getKind() == Head.Kind.HELD
+            ? placement.apply(record.desk().primary().shard())
+            : Async.of(List.of());
+    return record
+        .desk()
+        .confirm()
+        .then(confirmed -> notes)
+        .map(all -> answer.addAllPlacement(all).build());
   }
 }

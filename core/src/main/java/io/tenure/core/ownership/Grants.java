@@ -37,18 +37,16 @@ public final class Grants {
   /** Why a claim may not start an object afresh at this tombstone or blank, or null if it may. */
   public @Nullable Refusal barToCreating(Head tombstone, Activate claim) {
     if (tombstone.getLost()) {
-      return claim.getAcceptLoss()
-          ? null
-          : lost();
+      return claim.getAcceptLoss() ? null : lost();
     }
     return claim.getCreate() && atlas.minted(claim.getId()).isEmpty() ? null : notFound();
   }
 
   public static Refusal lost() {
- return new Refusal(
-              ErrorCode.LOST,
-              "the object was lost with an abandoned cluster; acceptLoss starts it again, empty");
-}
+    return new Refusal(
+        ErrorCode.LOST,
+        "the object was lost with an abandoned cluster; acceptLoss starts it again, empty");
+  }
 
   public static Refusal notFound() {
     return new Refusal(ErrorCode.NOT_FOUND, "there is no such object");

@@ -2,8 +2,8 @@ package io.tenure.core.record;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.wire.ErrorCode;
 import java.nio.charset.StandardCharsets;
 
 /** The refusals that several protocols share. */

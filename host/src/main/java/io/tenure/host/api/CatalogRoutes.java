@@ -66,14 +66,21 @@ public final class CatalogRoutes implements RouteSet {
         call ->
             node.gateway()
                 .inspector()
-                .show(call.path("class"), call.path("id"), call.flag("state"), call.flag("placement")));
+                .show(
+                    call.path("class"),
+                    call.path("id"),
+                    call.flag("state"),
+                    call.flag("placement")));
     router.get(
         "/v1/catalog/{class}",
         Role.OPERATOR,
         call -> Async.of(node.gateway().pages().sources(call.path("class"))));
     router.get("/v1/catalog/{class}/page", Role.OPERATOR, call -> page(node, call));
     router.post(
-        "/v1/catalog/{class}", Role.OPERATOR, Batch.class, (call, batch) -> load(node, call, batch));
+        "/v1/catalog/{class}",
+        Role.OPERATOR,
+        Batch.class,
+        (call, batch) -> load(node, call, batch));
   }
 
   private static Async<?> page(Node node, Call call) {
