@@ -3,6 +3,7 @@ package io.tenure.core.shard;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Objects;
@@ -44,6 +45,10 @@ final class Admission {
       objections.put(table, objection);
     }
     return objection;
+  }
+
+  @Nullable String breach(int table, ShardTerm term) {
+    return policy().breach(table, term);
   }
 
   HostPolicy.@Nullable Reservation reserve(ShardState shard, long bytes) {

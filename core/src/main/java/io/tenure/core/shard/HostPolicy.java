@@ -3,6 +3,7 @@ package io.tenure.core.shard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
 import org.jspecify.annotations.Nullable;
 
 /** A host's last word on what it holds, since what the controller knows of it is stale. */
@@ -12,6 +13,14 @@ public interface HostPolicy {
    * there is one, the host's copy does not count toward a saved write. Asked for every batch.
    */
   @Nullable String objection(int table);
+
+  /**
+   * The strict rule that a term's counted members break together, by their tags on the roster; null
+   * if none. A tag or a rule may change a moment before the planner moves the shard.
+   */
+  default @Nullable String breach(int table, ShardTerm term) {
+    return null;
+  }
 
   /**
    * Asks to start copying records onto this host. Shards ask fewest copies first, a few at a time,

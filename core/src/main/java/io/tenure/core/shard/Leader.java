@@ -145,6 +145,10 @@ final class Leader {
               .formatted(replica.id, counted, term.getReplicas()),
           200);
     }
+    String breach = host.admission().breach(replica.id.table(), term);
+    if (breach != null) {
+      return new Refusal(ErrorCode.RULES_UNMET, breach, 200);
+    }
     String own = host.admission().objection(replica.id.table());
     if (!own.isEmpty() && !term.getMembers(0).getLeaving()) {
       return objected(term.getMembers(0), own);

@@ -80,7 +80,7 @@ public final class Replication implements Shards {
     return replicas.all().size();
   }
 
-  /** The cluster's shards that refuse all requests, in order. */
+  @Override
   public List<Outage> unavailable() {
     var outages = new ArrayList<Outage>();
     for (ShardState state : map.states()) {

@@ -16,6 +16,9 @@ public interface Shards {
   /** Why a shard has no primary, for an error message. */
   String whyUnavailable(ShardId shard);
 
+  /** The cluster's shards that refuse all requests, in order. */
+  List<Outage> unavailable();
+
   List<Primary> primaries();
 
   /** Told of each shard that this host starts to serve. */
