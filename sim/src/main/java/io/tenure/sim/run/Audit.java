@@ -6,6 +6,7 @@ import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.BrokenInvariant;
 import io.tenure.sim.group.ConfigurationWatch;
@@ -46,9 +47,15 @@ final class Audit {
     }
     demand("FULL_SERVICE", Async.all(visits));
     requireHandoverDone();
-    var added = new ClassSpec("added", 3, false, List.of());
+    var classes = new ArrayList<ClassSpec>();
+    for (ObjectClass form : group.configurations().latest().getClassesList()) {
+      classes.add(
+          new ClassSpec(
+              form.getName(), form.getReplicas(), form.getSurvivesCluster(), form.getRulesList()));
+    }
+    classes.add(new ClassSpec("added", 3, false, List.of()));
     var host = load.dice().pick(group.hosts(load.dice().pick(joined)));
-    demand("CONFIGURATION_NOT_STUCK", group.inject(host, new Change.ApplyClasses(List.of(added))));
+    demand("CONFIGURATION_NOT_STUCK", group.inject(host, new Change.ApplyClasses(classes)));
   }
 
   private void requireActiveHosts() {
@@ -59,13 +66,13 @@ final class Audit {
         if (!view.active() || view.configuration().getVersion() != version) {
           throw new BrokenInvariant(
               "EVERY_HOST_ACTIVE",
-              "%s has version %d of %d; active: %b; admitted: %b"
+              "%s has version %d of %d; active: %b; problem: %s"
                   .formatted(
                       host,
                       view.configuration().getVersion(),
                       version,
                       view.active(),
-                      host.get().roster().admitted()));
+                      host.get().controller().problem()));
         }
       }
     }

@@ -83,7 +83,7 @@ final class Operators {
       }
     }
     if (plan.allows(Trouble.CLASS_CHANGES)) {
-      options.add(new Change.ApplyClasses(List.of(reshaped())));
+      options.add(new Change.ApplyClasses(List.of(reshaped(), SimGroup.ESCROW)));
     }
     if (plan.allows(Trouble.ABANDON)) {
       latest.getSeatsList().stream()
