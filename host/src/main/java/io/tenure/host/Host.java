@@ -100,7 +100,11 @@ public final class Host {
     ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));
     router.get("/v1/counters", Role.OPERATOR, _ -> Async.of(counters.snapshot()));
 
+    if (spec.lab() != null && spec.lab().frozenDiskReadings()) {
+      node.controller().freezeDiskReading();
+    }
     node.start();
+    tcp.serve(listener, node.gateway());
     httpListener.accept(connection -> HttpConnection.setUp(loop, router, connection));
   }
 

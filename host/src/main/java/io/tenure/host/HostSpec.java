@@ -4,6 +4,7 @@ import io.tenure.core.Settings;
 import io.tenure.core.port.Address;
 import io.tenure.host.lab.LabConditions;
 import io.tenure.host.net.Endpoints;
+import io.tenure.placement.Site;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,8 +35,6 @@ public record HostSpec(
     @Nullable LabConditions lab) {
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
-  private static final List<String> BUILT_IN_TAGS =
-      List.of("cluster", "host", "ip", "freedisk", "shards");
 
   public HostSpec {
     checkName("cluster", cluster);
@@ -64,7 +63,7 @@ public record HostSpec(
     tags.forEach(
         (tag, value) -> {
           checkName("tag", tag);
-          if (BUILT_IN_TAGS.contains(tag)) {
+          if (Site.BUILT_IN.contains(tag)) {
             throw new IllegalArgumentException("the tag " + tag + " is built in and cannot be set");
           }
           if (value.isBlank() || value.length() > 256) {

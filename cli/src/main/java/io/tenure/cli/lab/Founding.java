@@ -1,16 +1,24 @@
 package io.tenure.cli.lab;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tenure.cli.CommandFailure;
+import io.tenure.core.controller.ClusterController.Member;
+import io.tenure.core.layout.LayoutStatus;
+import io.tenure.host.api.config.ChangeBodies;
+import io.tenure.host.status.Status;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Does what an operator does with new hosts: forms each cluster, then the group. Each step is taken
  * through a cluster's first host, so in a lab of several machines just one of them takes it.
+ *
+ * @param hosts those on this machine
  */
 record Founding(
     Topology topology, List<LabHost> hosts, Patience patience, Consumer<String> progress) {
@@ -18,54 +26,116 @@ record Founding(
   void run() {
     List<LabHost> firsts = hosts.stream().filter(host -> host.name().equals("h1")).toList();
     progress.accept("Forming the clusters");
-    firsts.forEach(host -> once(host, "/v1/cluster/init", init(host.cluster())));
+    firsts.parallelStream().forEach(host -> once(host, "/v1/cluster/init", init(host.cluster())));
+    // Shards placed on the first hosts to arrive would only have to move again.
+    firsts.forEach(host -> await(host, () -> absentHosts(status(host), host.cluster())));
+
     progress.accept("Joining " + String.join(", ", topology.joined()));
     firsts.stream()
         .filter(host -> host.cluster().equals(topology.joined().getFirst()))
         .forEach(host -> once(host, "/v1/config", firstConfiguration()));
-    progress.accept("Waiting until every host serves");
-    hosts.stream()
-        .filter(host -> topology.joined().contains(host.cluster()))
-        .forEach(host -> await(host, () -> host.client().get("/health", Map.class)));
+
+    progress.accept("Waiting until the group serves");
+    hosts.stream().limit(1).forEach(host -> await(host, () -> unready(status(host))));
+    hosts.forEach(host -> await(host, () -> unhealthy(host)));
   }
 
   private Object init(String cluster) {
-    Integer own = Objects.requireNonNull(topology.clusters().get(cluster)).shards();
+    Integer own = requireNonNull(topology.clusters().get(cluster)).shards();
     Integer shards = own != null ? own : topology.shards();
     return shards == null ? Map.of() : Map.of("shards", shards);
   }
 
   private Object firstConfiguration() {
-    return Map.of(
-        "clusters",
-        topology.joined(),
-        "after",
-        0,
-        "classes",
-        Objects.requireNonNullElse(topology.classes(), Map.of()));
+    return new ChangeBodies.Inject(
+        topology.joined(), 0L, "lab up", false, null, topology.classes(), false);
+  }
+
+  private @Nullable String absentHosts(Status status, String cluster) {
+    Status.Cluster found =
+        status.clusters().stream()
+            .filter(each -> each.name().equals(cluster))
+            .findAny()
+            .orElseThrow();
+    long up = found.hosts().stream().filter(Member::up).count();
+    long voters = found.hosts().stream().filter(Member::voter).count();
+    int wanted = requireNonNull(topology.clusters().get(cluster)).hosts();
+    return up >= wanted && voters >= found.votersWanted()
+        ? null
+        : "%d of %d hosts are in %s, and %d vote".formatted(up, wanted, cluster, voters);
+  }
+
+  private @Nullable String unready(Status status) {
+    List<String> known = status.clusters().stream().map(Status.Cluster::name).toList();
+    if (status.version() == 0 || !known.containsAll(topology.clusters().keySet())) {
+      return "it has configuration " + status.version() + " and has heard of " + known;
+    }
+    for (Status.Cluster cluster : status.clusters()) {
+      if (cluster.state().equals("joined") && !placed(cluster.layout())) {
+        return "the shards of " + cluster.name() + " are not all open";
+      }
+    }
+    return status.settled() ? null : "the configuration waits for " + status.lagging();
+  }
+
+  private static boolean placed(@Nullable LayoutStatus layout) {
+    return layout != null
+        && !layout.classes().isEmpty()
+        && layout.classes().stream()
+            .allMatch(each -> each.conforming() + each.relaxed() + each.unmet() == each.shards());
+  }
+
+  /** Which clusters are joined may have changed since the file founded the group. */
+  private static @Nullable String unhealthy(LabHost host) {
+    return obstacleUnless(ErrorCode.NOT_JOINED, () -> host.client().get("/health", Map.class));
   }
 
   /** A conflict means that it has been done: by an attempt that timed out, or an earlier run. */
   private void once(LabHost host, String path, Object body) {
-    await(host, () -> host.client().post(path, body, Map.class));
+    await(
+        host,
+        () -> obstacleUnless(ErrorCode.CONFLICT, () -> host.client().post(path, body, Map.class)));
   }
 
-  private void await(LabHost host, Runnable call) {
-    patience.await(() -> obstacle(host, call));
-  }
-
-  private static @Nullable String obstacle(LabHost host, Runnable call) {
+  private static @Nullable String obstacleUnless(ErrorCode harmless, Runnable call) {
     try {
       call.run();
-      return null;
+    } catch (CommandFailure failure) {
+      if (failure.code() != harmless) {
+        throw failure;
+      }
+    }
+    return null;
+  }
+
+  private static Status status(LabHost host) {
+    return host.client().get("/v1/status", Status.class);
+  }
+
+  private void await(LabHost host, Supplier<@Nullable String> obstacle) {
+    patience.await(
+        () -> {
+          String found = refusalOr(obstacle);
+          if (found == null) {
+            return null;
+          }
+          for (LabHost each : hosts) {
+            if (HostProcess.find(each).isEmpty()) {
+              throw CommandFailure.refused(each.id() + " has stopped; see " + each.log());
+            }
+          }
+          return host.id() + ": " + found;
+        });
+  }
+
+  private static @Nullable String refusalOr(Supplier<@Nullable String> obstacle) {
+    try {
+      return obstacle.get();
     } catch (CommandFailure failure) {
       if (failure.status() == CommandFailure.BAD_INPUT) {
         throw failure;
       }
-      if (HostProcess.find(host).isEmpty()) {
-        throw CommandFailure.refused(host.id() + " has stopped; see " + host.log());
-      }
-      return failure.code() == ErrorCode.CONFLICT ? null : host.id() + ": " + failure.getMessage();
+      return failure.getMessage();
     }
   }
 }

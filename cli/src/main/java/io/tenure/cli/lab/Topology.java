@@ -2,10 +2,12 @@ package io.tenure.cli.lab;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tenure.cli.config.ClassFile;
 import io.tenure.cli.file.Size;
 import io.tenure.cli.file.StrictFile;
 import io.tenure.cli.host.SettingsFile;
 import io.tenure.host.HostSpec;
+import io.tenure.host.api.config.ClassEntry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +21,7 @@ record Topology(
     List<String> joined,
     @Nullable String rtt,
     @Nullable SettingsFile settings,
-    @Nullable Map<String, Map<String, Object>> classes,
+    @Nullable Map<String, ClassEntry> classes,
     @Nullable Integer shards,
     @Nullable Size quota,
     @Nullable Size heap,
@@ -122,6 +124,7 @@ record Topology(
     if (heap != null && heap.bytes() < 32 << 20) {
       throw StrictFile.fault(file, "heap must be at least 32MiB", "heap");
     }
+    ClassFile.checked(file, requireNonNullElse(classes, Map.of()), "classes");
     SettingsFile.resolve(settings, file);
   }
 

@@ -1,0 +1,147 @@
+package io.tenure.cli.status;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tenure.cli.Output;
+import io.tenure.cli.layout.LayoutText;
+import io.tenure.core.config.GroupStatus;
+import io.tenure.core.controller.ClusterController.Member;
+import io.tenure.core.layout.LayoutStatus;
+import io.tenure.host.status.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** A line for each cluster, and then only what needs an operator's eye. */
+final class StatusText {
+  private static final int MAX_LISTED = 12;
+
+  private StatusText() {}
+
+  static String of(Status status, boolean all) {
+    var text = new StringBuilder(headline(status)).append('\n');
+    if (status.problem() != null) {
+      text.append(status.problem()).append('\n');
+    }
+    if (!status.clusters().isEmpty()) {
+      text.append('\n').append(overview(status.clusters()));
+    }
+    status
+        .clusters()
+        .forEach(cluster -> text.append(section(cluster.name(), details(cluster, all))));
+    List<GroupStatus.Handover> moving =
+        status.unfinished().stream().filter(list -> !status.stranded().contains(list)).toList();
+    return text.append(section("The change waits for", list(status.lagging(), all)))
+        .append(section("Being handed over", handovers(moving, all)))
+        .append(section("Stranded", handovers(status.stranded(), all)))
+        .append(section("Would not yet survive a cluster's loss", list(status.unprotected(), all)))
+        .append(section("Safe to switch off", list(status.safeToSwitchOff(), all)))
+        .toString();
+  }
+
+  private static String headline(Status status) {
+    if (status.version() == 0) {
+      return status.host() + " has no configuration yet; see `tenure config inject --help`";
+    }
+    return "Configuration %d, %s (asked at %s)"
+        .formatted(status.version(), status.settled() ? "settled" : "pending", status.host());
+  }
+
+  private static String overview(List<Status.Cluster> clusters) {
+    var rows = new ArrayList<List<?>>();
+    rows.add(List.of("CLUSTER", "STATE", "VERSION", "HOSTS UP", "LEADER", "RTT", "SHARDS"));
+    for (Status.Cluster cluster : clusters) {
+      List<Member> hosts = cluster.hosts();
+      long up = hosts.stream().filter(Member::up).count();
+      rows.add(
+          List.of(
+              cluster.name(),
+              cluster.state() + (cluster.dark() ? ", DARK" : ""),
+              cluster.dark() ? "-" : cluster.version(),
+              cluster.dark()
+                  ? "-"
+                  : hosts.isEmpty() ? cluster.hostCount() : up + "/" + hosts.size(),
+              Objects.requireNonNullElse(cluster.leader(), "-"),
+              cluster.roundTripMs() == null ? "-" : cluster.roundTripMs() + " ms",
+              cluster.layout() == null ? "-" : shards(cluster.layout())));
+    }
+    return Output.table(rows);
+  }
+
+  private static String shards(LayoutStatus layout) {
+    int total = layout.classes().stream().mapToInt(LayoutStatus.ClassStatus::shards).sum();
+    int good = layout.classes().stream().mapToInt(LayoutStatus.ClassStatus::conforming).sum();
+    return total == 0 ? "-" : good + "/" + total + " conform";
+  }
+
+  private static String details(Status.Cluster cluster, boolean all) {
+    var text = new StringBuilder(list(cluster.notes(), true));
+    if (all) {
+      text.append(Output.table(cluster.hosts().stream().map(StatusText::row).toList()));
+    } else {
+      text.append(
+          list(
+              cluster.hosts().stream()
+                  .filter(host -> !host.up())
+                  .map(host -> host.name() + " is down (" + host.address() + ")")
+                  .toList(),
+              false));
+    }
+    LayoutStatus layout = cluster.layout();
+    if (layout != null && (all || !atRest(layout))) {
+      text.append(LayoutText.status(layout));
+    }
+    List<String> progress =
+        cluster.handover().stream()
+            .map(
+                p ->
+                    "handing over %s: %d of %d shards"
+                        .formatted(p.keeps(), p.shardsDone(), p.shards()))
+            .toList();
+    return text.append(list(progress, all)).toString();
+  }
+
+  private static List<String> row(Member host) {
+    return List.of(
+        host.name(),
+        host.address(),
+        host.up() ? "up" : "DOWN",
+        host.voter() ? "voter" : "",
+        new TreeMap<>(host.tags())
+            .entrySet().stream().map(Objects::toString).collect(joining(" ")));
+  }
+
+  private static boolean atRest(LayoutStatus layout) {
+    return layout.classes().stream().allMatch(each -> each.conforming() == each.shards())
+        && layout.drains().isEmpty()
+        && !layout.pace().paused();
+  }
+
+  private static String handovers(List<GroupStatus.Handover> lists, boolean all) {
+    return list(
+        lists.stream()
+            .map(
+                each ->
+                    "%s: from %s to %s%s"
+                        .formatted(
+                            each.what(),
+                            String.join("+", each.from()),
+                            String.join("+", each.to()),
+                            each.waitsFor().isEmpty()
+                                ? ""
+                                : "; waits for " + String.join(", ", each.waitsFor())))
+            .toList(),
+        all);
+  }
+
+  private static String list(List<String> lines, boolean all) {
+    int shown = all ? lines.size() : Math.min(lines.size(), MAX_LISTED);
+    return lines.stream().limit(shown).map(line -> line + "\n").collect(joining())
+        + (shown < lines.size() ? "and " + (lines.size() - shown) + " more; see --all\n" : "");
+  }
+
+  private static String section(String title, String body) {
+    return body.isEmpty() ? "" : "\n" + title + ":\n" + body.indent(2);
+  }
+}

@@ -1,0 +1,2 @@
+/** The {@code status} command. */
+package io.tenure.cli.status;

@@ -1,0 +1,165 @@
+package io.tenure.host.api;
+
+import static io.tenure.host.api.GameCalls.unsigned;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.core.Node;
+import io.tenure.core.rpc.Done;
+import io.tenure.host.http.Call;
+import io.tenure.host.http.Role;
+import io.tenure.host.http.RouteSet;
+import io.tenure.host.http.Router;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.IfOwned;
+import io.tenure.protocol.wire.Mint;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Write;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An owner's calls: activate, mint, write, read, release and delete. */
+@SuppressWarnings("ArrayRecordComponent") // The records are only carried, never compared.
+public final class ObjectRoutes implements RouteSet {
+  private static final String OBJECT = "/v1/objects/{class}/{id}/";
+
+  enum Choice {
+    FAIL,
+    WAIT,
+    TAKE
+  }
+
+  record Claim(
+      String session,
+      String request,
+      boolean create,
+      @Nullable Choice ifOwned,
+      @Nullable Integer waitMs,
+      boolean acceptLoss) {
+    Claim {
+      if (waitMs != null && waitMs < 0) {
+        throw new IllegalArgumentException("waitMs must not be negative");
+      }
+    }
+  }
+
+  record NewObject(String session, String request) {}
+
+  record Proof(String session, String epoch) {}
+
+  record Save(String session, String epoch, String version, byte[] state) {}
+
+  record Granted(
+      @Nullable String id,
+      String epoch,
+      long version,
+      byte[] state,
+      boolean created,
+      boolean needsStanding) {}
+
+  record Saved(long version, boolean relaxed) {}
+
+  record State(long version, byte[] state) {}
+
+  @Override
+  public void addTo(Router router, Node node) {
+    var calls = new GameCalls(node.gateway());
+    router.post(
+        OBJECT + "activate",
+        Role.GAME_SERVER,
+        Claim.class,
+        (call, body) -> calls.send(call, activate(call, body)).map(ObjectRoutes::granted));
+    router.post(
+        "/v1/objects/{class}",
+        Role.GAME_SERVER,
+        NewObject.class,
+        (call, body) -> calls.send(call, mint(call, body)).map(ObjectRoutes::granted));
+    router.post(
+        OBJECT + "write",
+        Role.GAME_SERVER,
+        Save.class,
+        (call, body) ->
+            calls
+                .send(call, write(call, body))
+                .map(Response::getWritten)
+                .map(written -> new Saved(written.getVersion(), written.getRelaxed())));
+    router.post(
+        OBJECT + "read",
+        Role.GAME_SERVER,
+        Proof.class,
+        (call, body) ->
+            calls
+                .send(call, Request.newBuilder().setRead(hold(call, body)))
+                .map(Response::getContents)
+                .map(read -> new State(read.getVersion(), read.getState().toByteArray())));
+    router.post(
+        OBJECT + "release",
+        Role.GAME_SERVER,
+        Proof.class,
+        (call, body) ->
+            calls
+                .send(call, Request.newBuilder().setRelease(hold(call, body)))
+                .map(_ -> Done.DONE));
+    router.post(
+        OBJECT + "delete",
+        Role.GAME_SERVER,
+        Proof.class,
+        (call, body) ->
+            calls.send(call, Request.newBuilder().setDelete(hold(call, body))).map(_ -> Done.DONE));
+  }
+
+  private static Request.Builder activate(Call call, Claim claim) {
+    Choice choice = Objects.requireNonNullElse(claim.ifOwned(), Choice.FAIL);
+    return Request.newBuilder()
+        .setActivate(
+            Activate.newBuilder()
+                .setClassName(call.path("class"))
+                .setId(call.path("id"))
+                .setSession(unsigned("session", claim.session()))
+                .setRequest(unsigned("request", claim.request()))
+                .setCreate(claim.create())
+                .setIfOwned(IfOwned.valueOf(choice.name()))
+                // On the wire zero means the longest wait, which is not what 0 here asks for.
+                .setWaitMs(claim.waitMs() == null ? 0 : Math.max(1, claim.waitMs()))
+                .setAcceptLoss(claim.acceptLoss()));
+  }
+
+  private static Request.Builder mint(Call call, NewObject body) {
+    return Request.newBuilder()
+        .setMint(
+            Mint.newBuilder()
+                .setClassName(call.path("class"))
+                .setSession(unsigned("session", body.session()))
+                .setRequest(unsigned("request", body.request())));
+  }
+
+  private static Request.Builder write(Call call, Save save) {
+    return Request.newBuilder()
+        .setWrite(
+            Write.newBuilder()
+                .setHold(hold(call, new Proof(save.session(), save.epoch())))
+                .setVersion(unsigned("version", save.version()))
+                .setState(UnsafeByteOperations.unsafeWrap(save.state())));
+  }
+
+  private static Hold.Builder hold(Call call, Proof proof) {
+    return Hold.newBuilder()
+        .setClassName(call.path("class"))
+        .setId(call.path("id"))
+        .setSession(unsigned("session", proof.session()))
+        .setEpoch(unsigned("epoch", proof.epoch()));
+  }
+
+  private static Granted granted(Response response) {
+    Grant grant = response.getGrant();
+    return new Granted(
+        grant.getId().isEmpty() ? null : grant.getId(),
+        Long.toUnsignedString(grant.getEpoch()),
+        grant.getVersion(),
+        grant.getState().toByteArray(),
+        grant.getCreated(),
+        grant.getNeedsStanding());
+  }
+}

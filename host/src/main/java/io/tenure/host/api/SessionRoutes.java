@@ -1,0 +1,81 @@
+package io.tenure.host.api;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tenure.core.Node;
+import io.tenure.core.rpc.Done;
+import io.tenure.host.http.Call;
+import io.tenure.host.http.Role;
+import io.tenure.host.http.RouteSet;
+import io.tenure.host.http.Router;
+import io.tenure.protocol.wire.Lease;
+import io.tenure.protocol.wire.OpenSession;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.SessionRef;
+import io.tenure.protocol.wire.Tenancy;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Opening, renewing and closing a game server's session. */
+public final class SessionRoutes implements RouteSet {
+  record Open(@Nullable String label) {}
+
+  record Opened(String session, int ttlMs, int standingMs) {}
+
+  record Renewed(int ttlMs, int standingMs, List<Notice> wanted, List<Notice> revoked) {}
+
+  record Notice(@JsonProperty("class") String className, String id, String epoch) {}
+
+  @Override
+  public void addTo(Router router, Node node) {
+    var calls = new GameCalls(node.gateway());
+    router.post(
+        "/v1/sessions",
+        Role.GAME_SERVER,
+        Open.class,
+        (call, body) -> {
+          var open =
+              OpenSession.newBuilder().setLabel(Objects.requireNonNullElse(body.label(), ""));
+          return calls
+              .send(call, Request.newBuilder().setOpenSession(open))
+              .map(response -> opened(response.getLease()));
+        });
+    router.post(
+        "/v1/sessions/{session}/renew",
+        Role.GAME_SERVER,
+        call ->
+            calls
+                .send(call, Request.newBuilder().setRenew(session(call)))
+                .map(response -> renewed(response.getLease())));
+    router.delete(
+        "/v1/sessions/{session}",
+        Role.GAME_SERVER,
+        call ->
+            calls
+                .send(call, Request.newBuilder().setCloseSession(session(call)))
+                .map(_ -> Done.DONE));
+  }
+
+  private static SessionRef.Builder session(Call call) {
+    return SessionRef.newBuilder().setSession(GameCalls.unsigned("session", call.path("session")));
+  }
+
+  private static Opened opened(Lease lease) {
+    return new Opened(
+        Long.toUnsignedString(lease.getSession()), lease.getTtlMs(), lease.getStandingMs());
+  }
+
+  private static Renewed renewed(Lease lease) {
+    return new Renewed(
+        lease.getTtlMs(),
+        lease.getStandingMs(),
+        notices(lease.getWantedList()),
+        notices(lease.getRevokedList()));
+  }
+
+  private static List<Notice> notices(List<Tenancy> tenancies) {
+    return tenancies.stream()
+        .map(t -> new Notice(t.getClassName(), t.getId(), Long.toUnsignedString(t.getEpoch())))
+        .toList();
+  }
+}

@@ -1,0 +1,28 @@
+package io.tenure.host.api;
+
+import io.tenure.core.Node;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.host.http.Role;
+import io.tenure.host.http.RouteSet;
+import io.tenure.host.http.Router;
+import io.tenure.host.status.Reporter;
+
+/** Readiness, and the state of the whole group. */
+public final class StatusRoutes implements RouteSet {
+  record Health(boolean ready, String host) {}
+
+  @Override
+  public void addTo(Router router, Node node) {
+    var reporter = new Reporter(node);
+    var ready = new Health(true, node.ports().self().toString());
+    router.get("/v1/status", Role.ANYONE, _ -> reporter.status());
+    router.get(
+        "/health",
+        Role.ANYONE,
+        _ -> {
+          Refusal problem = reporter.problem();
+          return problem == null ? Async.of(ready) : Async.refused(problem);
+        });
+  }
+}

@@ -1,0 +1,108 @@
+package io.tenure.host.status;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.Node;
+import io.tenure.core.controller.ClusterController;
+import io.tenure.core.handover.DrainTally.Progress;
+import io.tenure.core.layout.LayoutStatus;
+import io.tenure.core.port.Address;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterDescription;
+import io.tenure.core.wire.DescribeCluster;
+import io.tenure.core.wire.Seat;
+import io.tenure.host.json.Json;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** Describes this cluster to whoever asks, and asks other clusters to describe themselves. */
+final class Describer {
+  private static final long LEADER_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CLUSTER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** What only a cluster's own hosts know. {@code notes} says why a part is missing. */
+  record Inside(
+      ClusterController.Status controller,
+      @Nullable LayoutStatus layout,
+      List<Progress> handover,
+      List<String> notes) {
+
+    static Inside unknown(List<String> notes) {
+      var nobody = new ClusterController.Status(false, null, List.of(), 0, List.of(), null);
+      return new Inside(nobody, null, List.of(), notes);
+    }
+  }
+
+  private final Node node;
+
+  Describer(Node node) {
+    this.node = node;
+    node.messenger()
+        .serve(
+            DescribeCluster.class,
+            Messenger.Scope.GROUP,
+            (_, request) ->
+                (request.getForwarded() ? asKnownHere() : own()).map(Describer::encode));
+  }
+
+  /** As its leader knows it, since only the leader follows the handover. Never refused. */
+  Async<Inside> own() {
+    Address leader = node.controller().leader();
+    return leader == null || node.controller().leading()
+        ? asKnownHere()
+        : ask(leader, true, LEADER_NANOS).recover(_ -> asKnownHere());
+  }
+
+  /** Through a second contact if the first is silent. Never refused. */
+  Async<Inside> other(Seat seat) {
+    return throughContact(seat)
+        .recover(_ -> throughContact(seat))
+        .recover(
+            refusal -> Async.of(Inside.unknown(List.of("gave no details: " + refusal.reason()))));
+  }
+
+  private Async<Inside> throughContact(Seat seat) {
+    Address contact = node.group().contact(seat);
+    if (contact == null) {
+      return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "none of its hosts is known here"));
+    }
+    Async<Inside> answer = ask(contact, false, CLUSTER_NANOS);
+    answer.whenDone(_ -> {}, _ -> node.group().contacted(seat, contact, false));
+    return answer;
+  }
+
+  private Async<Inside> ask(Address host, boolean forwarded, long timeoutNanos) {
+    var request = DescribeCluster.newBuilder().setForwarded(forwarded).build();
+    return node.messenger()
+        .call(host, request, ClusterDescription.class, timeoutNanos)
+        .map(Describer::decode);
+  }
+
+  private Async<Inside> asKnownHere() {
+    return Async.attempt(() -> node.layout().status())
+        .handle(
+            layout -> inside(layout, List.of()),
+            refusal -> inside(null, List.of("its shards are not shown: " + refusal.reason())));
+  }
+
+  private Async<Inside> inside(@Nullable LayoutStatus layout, List<String> notes) {
+    return Async.of(
+        new Inside(node.controller().status(), layout, node.gateway().handoverProgress(), notes));
+  }
+
+  private static ClusterDescription encode(Inside inside) {
+    return ClusterDescription.newBuilder().setJson(ByteString.copyFrom(Json.write(inside))).build();
+  }
+
+  private static Inside decode(ClusterDescription description) {
+    try {
+      return Json.bind(Json.TOLERANT, description.getJson().toByteArray(), Inside.class);
+    } catch (JacksonException foreign) {
+      throw new Refusal(ErrorCode.UNKNOWN, "its answer is unreadable: " + Json.explain(foreign));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.tenure.host.status;
+
+import io.tenure.core.Node;
+import io.tenure.core.config.GroupStatus;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Seat;
+import io.tenure.host.status.Describer.Inside;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Says whether this host is ready, and how the whole group stands. */
+public final class Reporter {
+  private final Node node;
+  private final Describer describer;
+
+  /** Made before the node starts, as it answers other hosts too. */
+  public Reporter(Node node) {
+    this.node = node;
+    describer = new Describer(node);
+  }
+
+  /** Why this host grants nothing; null if it is ready. */
+  public @Nullable Refusal problem() {
+    if (node.group().active()) {
+      return null;
+    }
+    String outside = node.controller().problem();
+    if (outside != null) {
+      return new Refusal(ErrorCode.UNAVAILABLE, outside);
+    }
+    return new Refusal(
+        node.group().seat() == null ? ErrorCode.NOT_JOINED : ErrorCode.UNAVAILABLE,
+        node.ports().self() + " grants nothing: " + node.group().whyInactive());
+  }
+
+  public Async<Status> status() {
+    return node.group()
+        .operator()
+        .status()
+        .then(
+            group ->
+                Async.all(withOwn(group.clusters()).map(this::describe).toList())
+                    .map(clusters -> compose(group, clusters)));
+  }
+
+  /** A cluster that was never joined is found only through its leader, and it may have none. */
+  private Stream<GroupStatus.Cluster> withOwn(List<GroupStatus.Cluster> found) {
+    String own = node.ports().self().cluster();
+    if (found.stream().anyMatch(cluster -> cluster.name().equals(own))) {
+      return found.stream();
+    }
+    var leaderless = new GroupStatus.Cluster(own, "unjoined", true, 0, 0, 0, null, List.of());
+    return Stream.concat(found.stream(), Stream.of(leaderless));
+  }
+
+  private Status compose(GroupStatus group, List<Status.Cluster> clusters) {
+    Refusal problem = problem();
+    return new Status(
+        node.ports().self().toString(),
+        problem == null ? null : problem.reason(),
+        group.version(),
+        group.settled(),
+        clusters,
+        group.lagging(),
+        group.unfinished(),
+        group.stranded(),
+        group.unprotected(),
+        group.safeToSwitchOff());
+  }
+
+  private Async<Status.Cluster> describe(GroupStatus.Cluster cluster) {
+    return inside(cluster)
+        .map(
+            inside ->
+                new Status.Cluster(
+                    cluster.name(),
+                    cluster.state(),
+                    cluster.dark(),
+                    cluster.version(),
+                    cluster.hosts(),
+                    cluster.hostsUpToDate(),
+                    cluster.roundTripMs(),
+                    Stream.concat(cluster.notes().stream(), inside.notes().stream()).toList(),
+                    inside.controller().leader(),
+                    inside.controller().votersWanted(),
+                    inside.controller().hosts(),
+                    inside.layout(),
+                    inside.handover()));
+  }
+
+  private Async<Inside> inside(GroupStatus.Cluster cluster) {
+    if (cluster.name().equals(node.ports().self().cluster())) {
+      return describer.own();
+    }
+    for (Seat seat : node.group().configuration().getSeatsList().reversed()) {
+      if (seat.getCluster().equals(cluster.name()) && !cluster.dark()) {
+        return describer.other(seat);
+      }
+    }
+    return Async.of(Inside.unknown(List.of()));
+  }
+}
