@@ -26,6 +26,10 @@ record Cost(int leaving, int breaches, int copying, long miss, long load)
     return new Cost(leaving, breaches + more, copying, miss, load);
   }
 
+  Cost withoutLoad() {
+    return new Cost(leaving, breaches, copying, miss, 0);
+  }
+
   /** Whether nothing but balance could be better. */
   boolean flawless() {
     return leaving == 0 && breaches == 0 && copying == 0;

@@ -1,6 +1,7 @@
 package io.tenure.placement;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Under any one shared rule, taking the cheapest hosts first is exact. That gives a bound for
  * each rule, and usually the answer too: when one rule's layout suits the rest, nothing is cheaper.
- * Only when rules pull against each other does the search branch, over a {@link Shortlist}.
+ * Only when rules pull against each other does the search branch: first briefly over all hosts,
+ * which mostly settles it, and otherwise to the end over a {@link Shortlist}.
+ *
+ * <p>Proving that no layout is a shade better balanced can cost far more than everything else, and
+ * the {@link Balancer} mends balance anyway. So that proof alone is given up after a while.
  */
 final class Search {
   /** Hosts and what they cost together. */
@@ -26,11 +31,17 @@ final class Search {
   private record Offer(Candidate host, Cost cost) {}
 
   private static final int FORBIDDEN = -1;
+  private static final int BRIEF_STEPS = 60;
+  // Enough to be exact on a few dozen hosts; with more hosts, one replica matters less.
+  private static final int BALANCE_STEPS_TIMES_HOSTS = 100_000;
 
   private final List<Rule> shared;
   private final int size;
   private final List<Candidate> chosen = new ArrayList<>();
   private @Nullable Found best;
+  private long steps;
+  private long stepLimit = BRIEF_STEPS;
+  private long balanceSteps = Long.MAX_VALUE;
 
   private Search(List<Rule> shared, int size) {
     this.shared = shared;
@@ -38,22 +49,35 @@ final class Search {
   }
 
   /** Null if no {@code size} of the candidates, which come cheapest first, meet the strict caps. */
-  static @Nullable Found cheapest(List<Rule> shared, Iterable<Candidate> candidates, int size) {
+  static @Nullable Found cheapest(List<Rule> shared, Collection<Candidate> candidates, int size) {
     var search = new Search(shared, size);
     if (search.undecided(candidates, Cost.NONE)) {
-      search.branch(Shortlist.of(candidates, shared.size(), size), Cost.NONE);
+      search.explore(new ArrayList<>(candidates));
     }
     return search.best;
   }
 
+  private void explore(List<Candidate> candidates) {
+    balanceSteps = BALANCE_STEPS_TIMES_HOSTS / candidates.size();
+    branch(candidates, Cost.NONE);
+    if (steps >= stepLimit && undecided(candidates, Cost.NONE)) {
+      stepLimit = Long.MAX_VALUE;
+      branch(Shortlist.of(candidates, shared.size(), size), Cost.NONE);
+    }
+  }
+
   private void branch(List<Candidate> pool, Cost spent) {
     var tried = new ArrayList<Candidate>();
-    for (int i = 0; i < pool.size() && undecided(pool.subList(i, pool.size()), spent); i++) {
+    for (int i = 0; i < pool.size() && steps < stepLimit; i++) {
       Candidate next = pool.get(i);
       int breaches = breachesAdded(next);
       if (breaches == FORBIDDEN || tried.stream().anyMatch(next::sameGroupsAs)) {
         continue;
       }
+      if (!undecided(pool.subList(i, pool.size()), spent)) {
+        return;
+      }
+      steps++;
       tried.add(next);
       chosen.add(next);
       Cost cost = spent.plus(next.cost).plusBreaches(breaches);
@@ -80,11 +104,16 @@ final class Search {
       Cost beyondForced = relaxation.rest().cost().plusBreaches(-relaxation.forced());
       bound = bound == null || beyondForced.compareTo(bound) > 0 ? beyondForced : bound;
       forced += relaxation.forced();
-      if (best != null && best.cost().compareTo(spent.plus(bound).plusBreaches(forced)) <= 0) {
+      if (!worthFinding(spent.plus(bound).plusBreaches(forced))) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean worthFinding(Cost cost) {
+    return best == null
+        || cost.compareTo(steps < balanceSteps ? best.cost() : best.cost().withoutLoad()) < 0;
   }
 
   private @Nullable Relaxation relax(int rule, Iterable<Candidate> pool) {
@@ -93,8 +122,10 @@ final class Search {
     var offers = new ArrayList<Offer>();
     int overCap = 0;
     for (Candidate host : pool) {
-      if (shared.isEmpty() || hasRoom(rule, host)) {
-        offers.add(new Offer(host, host.cost));
+      if (forbidden(host, start)) {
+        continue;
+      }
+      if (shared.isEmpty() || hasRoom(rule, host, chosen.size())) { offers.add(new Offer(host, host.cost));
         chosen.add(host);
         if (chosen.size() == size) {
           break;
@@ -140,7 +171,7 @@ final class Search {
   private int breachesAdded(Candidate host) {
     int breaches = 0;
     for (int rule = 0; rule < shared.size(); rule++) {
-      if (!hasRoom(rule, host)) {
+      if (!hasRoom(rule, host, chosen.size())) {
         if (shared.get(rule).strict()) {
           return FORBIDDEN;
         }
@@ -150,11 +181,21 @@ final class Search {
     return breaches;
   }
 
-  private boolean hasRoom(int rule, Candidate host) {
+  /** Whether the first so many of the chosen hosts shut this one out. */
+  private boolean forbidden(Candidate host, int settled) {
+    for (int rule = 0; settled > 0 && rule < shared.size(); rule++) {
+      if (shared.get(rule).strict() && !hasRoom(rule, host, settled)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasRoom(int rule, Candidate host, int among) {
     int group = host.groups[rule];
     int held = 0;
-    for (Candidate other : chosen) {
-      held += other.groups[rule] == group ? 1 : 0;
+    for (int i = 0; i < among; i++) {
+      held += chosen.get(i).groups[rule] == group ? 1 : 0;
     }
     return group == Candidate.FREE || held < host.caps[rule];
   }

@@ -1,0 +1,110 @@
+package io.tenure.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.placement.Placer.Access;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacerTest {
+  private static final Policy BY_RACK = Policy.parse(3, List.of("at most 1 per rack"));
+  private static final Policy ROOMY = Policy.parse(1, List.of("freedisk > 100B"));
+
+  @Test
+  void aNewRackGetsItsShareAndNothingElseMoves() {
+    Placer placer = Placer.over(BY_RACK, racks(0, 5));
+    List<List<String>> before = Balancer.settle(placer, fill(placer, 800));
+    racks(5, 6).forEach(site -> placer.add(site, 0, Access.OPEN));
+
+    List<List<String>> after = Balancer.settle(placer, before);
+
+    assertThat(racks(0, 6)).allMatch(site -> placer.load(site.name()) == 100);
+    assertThat(IntStream.range(0, 800).filter(i -> !after.get(i).equals(before.get(i)))).hasSize(400);
+    assertThat(Balancer.sweep(placer, after, (_, _) -> true)).isFalse();
+  }
+
+  @Test
+  void aHostSharesItsShardsWithManyOthers() {
+    List<List<String>> layouts = fill(Placer.over(BY_RACK, racks(0, 15)), 2000);
+
+    assertThat(layouts.stream().filter(hosts -> hosts.contains("h0")).flatMap(List::stream).distinct())
+        .hasSizeGreaterThan(40);
+  }
+
+  @Test
+  void balanceNeverBendsARule() {
+    var sites = new ArrayList<>(racks(0, 2));
+    sites.add(Site.of("alone", Map.of("rack", "small")));
+    Placer placer = Placer.over(Policy.parse(3, List.of("prefer at most 1 per rack")), sites);
+
+    assertThat(Balancer.settle(placer, fill(placer, 40))).allMatch(hosts -> hosts.contains("alone"));
+  }
+
+  @Test
+  void aReplicaLeavesBeforeTheThresholdButOnlyForARoomyHost() {
+    assertThat(placeFrom(105, 125)).containsExactly("other");
+    assertThat(placeFrom(105, 115)).containsExactly("holder");
+    assertThat(placeFrom(115, 900)).containsExactly("holder");
+    assertThat(placeFrom(99, 101)).containsExactly("other");
+    assertThat(placeFrom(99, 100)).isNull();
+  }
+
+  /** CockroachDB 94809. */
+  @Test
+  void aDrainBendsAPreferRuleButNoStrictOne() {
+    assertThat(drainOneOfThreeRacks("at most 1 per rack")).contains("h8");
+    assertThat(drainOneOfThreeRacks("prefer at most 1 per rack")).doesNotContain("h8");
+  }
+
+  @Test
+  void aReturningHostIsCheaperThanAnUnfinishedSubstitute() {
+    Placer placer = Placer.over(BY_RACK, racks(0, 4));
+    var copies = new ArrayList<>(Copy.complete(List.of("h0", "h4")));
+    copies.add(new Copy("h8", Copy.State.PARTIAL));
+    copies.add(new Copy("h12", Copy.State.STALE));
+
+    assertThat(placer.place(copies)).containsExactlyInAnyOrder("h0", "h4", "h12");
+  }
+
+  @Test
+  void onlyTheRulesThatClashAreNamed() {
+    Policy policy =
+        Policy.parse(3, List.of("host != h0", "at most 1 per rack", "prefer rack = r0", "rack != r2"));
+
+    assertThat(Explainer.unmet(policy, Placer.over(policy, racks(0, 3)).open()))
+        .startsWith("no 3 of the 12 available hosts meet 'at most 1 per rack' together with 'rack != r2'.");
+  }
+
+  private static List<String> drainOneOfThreeRacks(String rule) {
+    var placer = new Placer(Policy.parse(3, List.of(rule)), 0);
+    racks(0, 2).forEach(site -> placer.add(site, 1, Access.OPEN));
+    racks(2, 3).forEach(site -> placer.add(site, 1, Access.LEAVING));
+    return placer.place(Copy.complete(List.of("h0", "h4", "h8")));
+  }
+
+  private static List<String> placeFrom(int holderFree, int otherFree) {
+    var placer = new Placer(ROOMY, 0.1);
+    placer.add(Site.of("holder", Map.of()).withDisk(holderFree, 1000), 1, Access.OPEN);
+    placer.add(Site.of("other", Map.of()).withDisk(otherFree, 1000), 0, Access.OPEN);
+    return placer.place(Copy.complete(List.of("holder")));
+  }
+
+  private static List<List<String>> fill(Placer placer, int shards) {
+    var layouts = new ArrayList<List<String>>();
+    for (int shard = 0; shard < shards; shard++) {
+      layouts.add(placer.place(List.of()));
+      placer.move(List.of(), layouts.getLast());
+    }
+    return layouts;
+  }
+
+  /** Racks of four hosts. */
+  private static List<Site> racks(int from, int to) {
+    return IntStream.range(from * 4, to * 4)
+        .mapToObj(host -> Site.of("h" + host, Map.of("rack", "r" + host / 4)))
+        .toList();
+  }
+}
