@@ -47,6 +47,7 @@ public final class Placer {
   private final boolean impossible;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final TreeSet<Candidate> offers = new TreeSet<>();
+  private long effort;
 
   /**
    * Starts with no hosts.
@@ -80,8 +81,9 @@ public final class Placer {
     reoffer(host);
   }
 
-  public Policy policy() {
-    return policy;
+  /** How much searching it has done, in steps of some microseconds; the same on every run. */
+  public long effort() {
+    return effort;
   }
 
   /** The best hosts for a shard, or null if the strict rules cannot be met. Changes no load. */
@@ -169,10 +171,11 @@ public final class Placer {
         lent.add(held);
       }
     }
-    Search.Found found = Search.cheapest(appraiser.shared(), offers, size);
+    Search.Outcome outcome = Search.cheapest(appraiser.shared(), offers, size);
+    effort += 1 + outcome.steps();
     lent.forEach(offers::remove);
     offers.addAll(withdrawn);
-    return found;
+    return outcome.best();
   }
 
   /** The layout as it is, if nothing could be better: the answer for nearly every shard. */
@@ -190,7 +193,7 @@ public final class Placer {
       holders.add(held);
     }
     holders.sort(null);
-    Search.Found found = Search.cheapest(appraiser.shared(), holders, size);
+    Search.Found found = Search.cheapest(appraiser.shared(), holders, size).best();
     return found != null && found.cost().flawless() ? found : null;
   }
 

@@ -21,6 +21,9 @@ final class Search {
   /** Hosts and what they cost together. */
   record Found(List<Candidate> hosts, Cost cost) {}
 
+  /** The best layout, or null if there is none, and how often the search had to branch. */
+  record Outcome(@Nullable Found best, long steps) {}
+
   /**
    * The cheapest way to finish under one rule.
    *
@@ -48,13 +51,13 @@ final class Search {
     this.size = size;
   }
 
-  /** Null if no {@code size} of the candidates, which come cheapest first, meet the strict caps. */
-  static @Nullable Found cheapest(List<Rule> shared, Collection<Candidate> candidates, int size) {
+  /** Chooses {@code size} of the candidates, which come cheapest first. */
+  static Outcome cheapest(List<Rule> shared, Collection<Candidate> candidates, int size) {
     var search = new Search(shared, size);
     if (search.undecided(candidates, Cost.NONE)) {
       search.explore(new ArrayList<>(candidates));
     }
-    return search.best;
+    return new Outcome(search.best, search.steps);
   }
 
   private void explore(List<Candidate> candidates) {
@@ -125,7 +128,8 @@ final class Search {
       if (forbidden(host, start)) {
         continue;
       }
-      if (shared.isEmpty() || hasRoom(rule, host, chosen.size())) { offers.add(new Offer(host, host.cost));
+      if (shared.isEmpty() || hasRoom(rule, host, chosen.size())) {
+        offers.add(new Offer(host, host.cost));
         chosen.add(host);
         if (chosen.size() == size) {
           break;

@@ -21,7 +21,8 @@ import net.jqwik.api.constraints.LongRange;
 class BruteForceTest {
   private static final List<String> TAGS = List.of("rack", "zone", "power");
 
-  private record Check(String text, boolean strict, ToLongFunction<List<Site>> breaches, int bound) {}
+  private record Check(
+      String text, boolean strict, ToLongFunction<List<Site>> breaches, int bound) {}
 
   private record Case(List<Site> hosts, int replicas, List<Check> checks, List<String> existing) {
     Policy policy() {
@@ -100,7 +101,8 @@ class BruteForceTest {
     var fresh = new Case(drawn.hosts(), drawn.replicas(), drawn.checks(), List.of());
     List<String> layout = fresh.placer().place(List.of());
     if (layout == null) {
-      assertThat(Explainer.unmet(fresh.policy(), fresh.placer().open())).containsAnyOf("meet '", "as many hosts");
+      assertThat(Explainer.unmet(fresh.policy(), fresh.placer().open()))
+          .containsAnyOf("meet '", "as many hosts");
       return;
     }
     for (Site other : fresh.placer().open()) {
@@ -139,7 +141,10 @@ class BruteForceTest {
           tags.put(TAGS.get(tag), "v" + random.nextInt(values[tag]));
         }
       }
-      hosts.add(Site.of("h" + i, tags).withDisk(random.nextInt(100), 100).withShards(random.nextInt(1, 9)));
+      hosts.add(
+          Site.of("h" + i, tags)
+              .withDisk(random.nextInt(100), 100)
+              .withShards(random.nextInt(1, 9)));
       if (random.nextInt(hostCount) < 2) {
         existing.add("h" + i);
       }
@@ -162,14 +167,30 @@ class BruteForceTest {
     String where = n + " where " + tag + " = " + value;
     return switch (random.nextInt(10)) {
       case 0 -> new Check(prefer + tag + " != " + value, strict, l -> count(l, matches), 0);
-      case 1 -> new Check(prefer + "freedisk > " + bound + "B", strict, l -> count(l, s -> s.freeBytes() <= bound), bound);
-      case 2 -> new Check(prefer + "at least " + where, strict, l -> Math.max(0, n - count(l, matches)), 0);
-      case 3 -> new Check(prefer + "at most " + where, strict, l -> Math.max(0, count(l, matches) - n), 0);
-      case 4 -> new Check(prefer + "exactly " + where, strict, l -> Math.abs(count(l, matches) - n), 0);
-      case 5 -> new Check(prefer + "at most 1 where shards > 4", strict, l -> Math.max(0, count(l, s -> s.shards() > 4) - 1), 0);
+      case 1 ->
+          new Check(
+              prefer + "freedisk > " + bound + "B",
+              strict,
+              l -> count(l, s -> s.freeBytes() <= bound),
+              bound);
+      case 2 ->
+          new Check(
+              prefer + "at least " + where, strict, l -> Math.max(0, n - count(l, matches)), 0);
+      case 3 ->
+          new Check(
+              prefer + "at most " + where, strict, l -> Math.max(0, count(l, matches) - n), 0);
+      case 4 ->
+          new Check(prefer + "exactly " + where, strict, l -> Math.abs(count(l, matches) - n), 0);
+      case 5 ->
+          new Check(
+              prefer + "at most 1 where shards > 4",
+              strict,
+              l -> Math.max(0, count(l, s -> s.shards() > 4) - 1),
+              0);
       default -> {
         int limit = 1 + n / 2;
-        yield new Check(prefer + "at most " + limit + " per " + tag, strict, l -> excess(l, tag, limit), 0);
+        yield new Check(
+            prefer + "at most " + limit + " per " + tag, strict, l -> excess(l, tag, limit), 0);
       }
     };
   }
@@ -184,7 +205,9 @@ class BruteForceTest {
         .collect(Collectors.groupingBy(value -> value, Collectors.counting()))
         .entrySet()
         .stream()
-        .mapToLong(group -> group.getKey().isEmpty() ? group.getValue() : Math.max(0, group.getValue() - limit))
+        .mapToLong(
+            group ->
+                group.getKey().isEmpty() ? group.getValue() : Math.max(0, group.getValue() - limit))
         .sum();
   }
 }

@@ -22,7 +22,8 @@ class PlacerTest {
     List<List<String>> after = Balancer.settle(placer, before);
 
     assertThat(racks(0, 6)).allMatch(site -> placer.load(site.name()) == 100);
-    assertThat(IntStream.range(0, 800).filter(i -> !after.get(i).equals(before.get(i)))).hasSize(400);
+    assertThat(IntStream.range(0, 800).filter(i -> !after.get(i).equals(before.get(i))))
+        .hasSize(400);
     assertThat(Balancer.sweep(placer, after, (_, _) -> true)).isFalse();
   }
 
@@ -30,7 +31,8 @@ class PlacerTest {
   void aHostSharesItsShardsWithManyOthers() {
     List<List<String>> layouts = fill(Placer.over(BY_RACK, racks(0, 15)), 2000);
 
-    assertThat(layouts.stream().filter(hosts -> hosts.contains("h0")).flatMap(List::stream).distinct())
+    assertThat(
+            layouts.stream().filter(hosts -> hosts.contains("h0")).flatMap(List::stream).distinct())
         .hasSizeGreaterThan(40);
   }
 
@@ -40,7 +42,8 @@ class PlacerTest {
     sites.add(Site.of("alone", Map.of("rack", "small")));
     Placer placer = Placer.over(Policy.parse(3, List.of("prefer at most 1 per rack")), sites);
 
-    assertThat(Balancer.settle(placer, fill(placer, 40))).allMatch(hosts -> hosts.contains("alone"));
+    assertThat(Balancer.settle(placer, fill(placer, 40)))
+        .allMatch(hosts -> hosts.contains("alone"));
   }
 
   @Test
@@ -72,10 +75,12 @@ class PlacerTest {
   @Test
   void onlyTheRulesThatClashAreNamed() {
     Policy policy =
-        Policy.parse(3, List.of("host != h0", "at most 1 per rack", "prefer rack = r0", "rack != r2"));
+        Policy.parse(
+            3, List.of("host != h0", "at most 1 per rack", "prefer rack = r0", "rack != r2"));
 
     assertThat(Explainer.unmet(policy, Placer.over(policy, racks(0, 3)).open()))
-        .startsWith("no 3 of the 12 available hosts meet 'at most 1 per rack' together with 'rack != r2'.");
+        .startsWith(
+            "no 3 of the 12 available hosts meet 'at most 1 per rack' together with 'rack != r2'.");
   }
 
   private static List<String> drainOneOfThreeRacks(String rule) {

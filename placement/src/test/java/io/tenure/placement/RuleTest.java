@@ -18,7 +18,9 @@ class RuleTest {
   private static final Site H17 =
       Site.of(
               "h17",
-              Map.of("cluster", "use", "disk", "ssd", "cores", "16", "ram", "64GiB", "os", "1.10", "row", "north 2"))
+              Map.of(
+                  "cluster", "use", "disk", "ssd", "cores", "16", "ram", "64GiB", "os", "1.10",
+                  "row", "north 2"))
           .withDisk(200L << 30, 1000L << 30)
           .withShards(5);
 
@@ -86,7 +88,8 @@ class RuleTest {
           """)
   void aBadRuleIsRefusedAtItsFault(String rule, int column, String problem) {
     assertThatThrownBy(() -> Rule.parse(rule))
-        .isInstanceOfSatisfying(RuleSyntaxException.class, bad -> assertThat(bad.column()).isEqualTo(column))
+        .isInstanceOfSatisfying(
+            RuleSyntaxException.class, bad -> assertThat(bad.column()).isEqualTo(column))
         .hasMessageContaining(problem)
         .hasMessageContaining("at most N per TAG");
   }
@@ -95,7 +98,9 @@ class RuleTest {
   void aTagThatNoHostHasIsFound() {
     Policy policy = Policy.parse(3, List.of("at most 1 per rakc", "freedisk > 1GiB", "rack != r1"));
 
-    assertThat(policy.withUnknownTag(List.of("rack"))).extracting(Rule::tag).containsExactly("rakc");
+    assertThat(policy.withUnknownTag(List.of("rack")))
+        .extracting(Rule::tag)
+        .containsExactly("rakc");
   }
 
   @Property(seed = "1", tries = 5000)
@@ -111,7 +116,25 @@ class RuleTest {
   Arbitrary<String> soup() {
     Arbitrary<String> words =
         Arbitraries.of(
-            "prefer", "at most", "at least", "exactly", "per", "where", "in", "not", "(", ")", ",", "=", ">", "\"", "2", "99999999999", "5%", "freedisk", "disk");
+            "prefer",
+            "at most",
+            "at least",
+            "exactly",
+            "per",
+            "where",
+            "in",
+            "not",
+            "(",
+            ")",
+            ",",
+            "=",
+            ">",
+            "\"",
+            "2",
+            "99999999999",
+            "5%",
+            "freedisk",
+            "disk");
     return Arbitraries.oneOf(words, words, Arbitraries.strings().ofMaxLength(3))
         .list()
         .ofMaxSize(7)

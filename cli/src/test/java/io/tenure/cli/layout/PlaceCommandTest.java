@@ -73,7 +73,8 @@ class PlaceCommandTest {
 
   @Test
   void aBadRuleIsShownWithItsLineAndColumn() throws IOException {
-    assertThat(place("in.yaml", HOSTS + "rules:\n  - rack != 3\n  - at most 1 rack\n")).isEqualTo(2);
+    assertThat(place("in.yaml", HOSTS + "rules:\n  - rack != 3\n  - at most 1 rack\n"))
+        .isEqualTo(2);
 
     assertThat(err.toString()).contains("in.yaml:9: bad rule at column 11", "at most N per TAG");
   }
@@ -88,7 +89,11 @@ class PlaceCommandTest {
   private int place(String name, String input, String... options) throws IOException {
     Path file = Files.writeString(folder.resolve(name), input);
     String[] args =
-        Stream.concat(Stream.of("place", file.toString()), Stream.of(options)).toArray(String[]::new);
-    return Main.commandLine(args).setOut(new PrintWriter(out)).setErr(new PrintWriter(err, true)).execute(args);
+        Stream.concat(Stream.of("place", file.toString()), Stream.of(options))
+            .toArray(String[]::new);
+    return Main.commandLine(args)
+        .setOut(new PrintWriter(out))
+        .setErr(new PrintWriter(err, true))
+        .execute(args);
   }
 }

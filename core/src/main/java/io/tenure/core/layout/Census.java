@@ -4,6 +4,7 @@ import io.tenure.core.layout.LayoutStatus.ClassStatus;
 import io.tenure.core.layout.LayoutStatus.RepairPace;
 import io.tenure.core.layout.LayoutStatus.UnavailableShard;
 import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
@@ -85,7 +86,7 @@ final class Census {
           new UnavailableShard(
               table.name(),
               shard.getPlacement().getIndex(),
-              shards.whyUnavailable(Progress.id(shard))));
+              shards.whyUnavailable(ShardId.of(shard.getPlacement()))));
     }
     return missing;
   }

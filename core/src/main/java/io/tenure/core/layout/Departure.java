@@ -42,7 +42,7 @@ final class Departure {
     return new DrainProgress(target.toString(), List.copyOf(hosts), draining, replicas, stall);
   }
 
-  StopCheck stopCheck() {
+  StopCheck stopCheck(List<String> voters) {
     var reasons = new ArrayList<String>();
     affected.forEach(
         (table, shards) -> {
@@ -62,6 +62,11 @@ final class Departure {
           }
         });
 
+    long left = voters.stream().filter(v -> !hosts.contains(v) && terrain.usable(v)).count();
+    if (left <= voters.size() / 2) {
+      reasons.add(
+          "the controller would have only %s of its %s voters".formatted(left, voters.size()));
+    }
     return new StopCheck(
         target.toString(), List.copyOf(hosts), reasons.isEmpty(), replicas, reasons);
   }

@@ -14,6 +14,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
 import io.tenure.placement.Rule;
 import io.tenure.placement.Site;
 import io.tenure.protocol.wire.ErrorCode;
@@ -44,6 +45,7 @@ final class Gatekeeper implements HostPolicy {
   private final Tables tables;
   private final Orders orders;
   private final Pacer pacer;
+  private final TermJudge terms;
   // By table, the last copy that was turned away and would be again.
   private final Map<Integer, Long> refusedBytes = new TreeMap<>();
   private @Nullable Site self;
@@ -66,6 +68,7 @@ final class Gatekeeper implements HostPolicy {
     pacer = new Pacer(ports.scheduler(), orders.bytesPerSecond());
     orders.onChange(() -> pacer.setRate(orders.bytesPerSecond()));
     roster.onChange(() -> self = null);
+    terms = new TermJudge(roster, tables);
   }
 
   long reservedBytes() {
@@ -80,6 +83,11 @@ final class Gatekeeper implements HostPolicy {
     }
     startNotices();
     return "%s breaks '%s' (%s)".formatted(ports.self(), rule, rule.reading(site(0)));
+  }
+
+  @SuppressWarnings("MissingOverride")
+  public @Nullable String breach(int table, ShardTerm term) {
+    return terms.breach(table, term);
   }
 
   @Override

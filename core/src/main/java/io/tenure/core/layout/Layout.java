@@ -134,7 +134,10 @@ public final class Layout {
   }
 
   public Async<StopCheck> safeToStop(String target) {
-    return terrain().map(now -> new Departure(now, tables.all(), resolve(now, target)).stopCheck());
+    return terrain()
+        .map(
+            now ->
+                new Departure(now, tables.all(), resolve(now, target)).stopCheck(roster.voters()));
   }
 
   /** Sets how fast each host may copy in. Copies under way follow at once. */

@@ -39,6 +39,9 @@ final class Planner {
   // Following up reads every shard, so a large cluster does it less often.
   private static final long FOLLOW_UP_NANOS_PER_SHARD = 50_000;
 
+  // Tens of milliseconds: the leader must get back to its heartbeats.
+  private static final long EFFORT_LIMIT = 8_192;
+
   private final Ports ports;
   private final Controller controller;
   private final Roster roster;
@@ -181,9 +184,13 @@ final class Planner {
     for (Table table : tables.all()) {
       var plan =
           new TablePlan(table, controller.shardCount(), terrain, budget::take, this::mayReturn);
-      plan.conform();
+      boolean whole = plan.conform(EFFORT_LIMIT);
       int conforming = plan.changes().size();
-      plan.balance();
+      if (whole) {
+        plan.balance();
+      } else {
+        wanted = true;
+      }
       log(table, plan, conforming);
       changes.addAll(plan.changes());
     }

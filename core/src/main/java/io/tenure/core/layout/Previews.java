@@ -176,7 +176,7 @@ final class Previews {
 
   private ClassPreview preview(Terrain now, Table table) {
     var plan = new TablePlan(table, controller.shardCount(), now, (_, _) -> true, _ -> false);
-    plan.conform();
+    plan.conform(Long.MAX_VALUE);
     List<ShardPlacement> outcome = plan.outcome();
     int moves = 0;
     for (ShardState shard : now.shards(table.number())) {

@@ -1,6 +1,5 @@
 package io.tenure.core.layout;
 
-import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
@@ -12,10 +11,6 @@ import java.util.stream.Stream;
 /** Reads from a shard's state how far it has got toward its placement. */
 final class Progress {
   private Progress() {}
-
-  static ShardId id(ShardState shard) {
-    return new ShardId(shard.getPlacement().getTable(), shard.getPlacement().getIndex());
-  }
 
   static List<String> hosts(ShardTerm term) {
     return term.getMembersList().stream().map(ShardMember::getHost).toList();

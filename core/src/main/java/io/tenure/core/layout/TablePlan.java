@@ -68,13 +68,25 @@ final class TablePlan {
         .toList();
   }
 
-  /** Creates missing shards, replaces lost and forbidden hosts, and mends what bends a rule. */
-  void conform() {
+  /**
+   * Creates missing shards, replaces lost and forbidden hosts, and mends what bends a rule.
+   *
+   * @param effortLimit how much of the placer's effort the changes may take
+   * @return false if it stopped there, and another plan must go on
+   */
+  boolean conform(long effortLimit) {
+    long effort = 0;
     for (ShardState shard : shards) {
-      if (!beyondReach(shard)) {
-        conform(shard);
+      if (effort > effortLimit) {
+        return false;
+      }
+      long before = placer.effort();
+      // Shards that stay as they are do not count, or the later ones might never be reached.
+      if (!beyondReach(shard) && conform(shard)) {
+        effort += placer.effort() - before;
       }
     }
+    return true;
   }
 
   /** Evens out replicas, and once those are even, primaries. */
@@ -108,7 +120,8 @@ final class TablePlan {
     }
   }
 
-  private void conform(ShardState shard) {
+  /** Returns whether the placement changes. */
+  private boolean conform(ShardState shard) {
     List<String> placed = placed(shard);
     List<String> usable = placed.stream().filter(terrain::usable).toList();
     List<Copy> copies = copies(shard, usable);
@@ -123,6 +136,7 @@ final class TablePlan {
     }
     placer.move(placed, hosts);
     record(shard, hosts.equals(placed) ? placed : primaries.order(shard, hosts), best != null);
+    return changes.containsKey(shard.getPlacement().getIndex());
   }
 
   private boolean improve(ShardState shard, List<String> hosts) {

@@ -27,6 +27,7 @@ final class Tables {
   private final Roster roster;
   private @Nullable List<Table> tables;
   private long version;
+  private long edition;
 
   Tables(Group group, Roster roster) {
     this.group = group;
@@ -34,10 +35,11 @@ final class Tables {
     roster.onChange(() -> tables = null);
   }
 
-  /** Empty until there is a configuration. A table is the same object until it may have changed. */
+  /** Empty until there is a configuration. */
   List<Table> all() {
     if (tables == null || version != group.configuration().getVersion()) {
       version = group.configuration().getVersion();
+      edition++;
       tables = new ArrayList<>();
       if (version > 0) {
         tables.add(directory());
@@ -45,6 +47,12 @@ final class Tables {
       }
     }
     return tables;
+  }
+
+  /** Changes whenever the rules or the roster may have. */
+  long edition() {
+    all();
+    return edition;
   }
 
   @Nullable Table find(int number) {
