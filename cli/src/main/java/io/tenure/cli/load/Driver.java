@@ -1,0 +1,191 @@
+package io.tenure.cli.load;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.client.Callback;
+import io.tenure.client.ClientCore;
+import io.tenure.client.Observer;
+import io.tenure.client.Options;
+import io.tenure.client.net.EventLoop;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** One thread's sites, one in each cluster that the process drives, through the phases of a run. */
+final class Driver implements AutoCloseable {
+  /** Arrivals closer than this start together, or waking would cost more than the calls. */
+  private static final long SHORTEST_PARK_NANOS = 50_000;
+
+  private static final long IDLE_CHECK_NANOS = 20_000_000;
+
+  private final EventLoop loop = new EventLoop(null);
+  private final Workload workload;
+  private final Stripe stripe;
+  private final SplittableRandom arrivals;
+  private final Map<Integer, Traffic> traffic = new LinkedHashMap<>();
+
+  Driver(
+      Workload workload,
+      List<Region> regions,
+      Stripe stripe,
+      Function<String, Observer> observers) {
+    this.workload = workload;
+    this.stripe = stripe;
+    List<String> driven =
+        regions.stream().filter(region -> !region.hosts().isEmpty()).map(Region::name).toList();
+    arrivals = new SplittableRandom(workload.seed << 32 ^ Objects.hash(driven, stripe.number()));
+    var draws = new Draws(workload, arrivals.split());
+    CompletableFuture.runAsync(
+            () -> {
+              for (Region region : regions) {
+                if (driven.contains(region.name())) {
+                  Options options =
+                      Options.of(region.hosts())
+                          .withLabel("load " + stripe.number())
+                          .withObserver(observers.apply(region.name()));
+                  var site = new Site(loop, region, stripe, draws, options);
+                  traffic.put(regions.indexOf(region), new Traffic(site, regions, traffic::get));
+                }
+              }
+            },
+            loop)
+        .join();
+  }
+
+  CompletableFuture<?> connect() {
+    return forEach(at -> all(at.site().servers().stream().map(server -> connect(at, server))));
+  }
+
+  long count(Region.Pool pool) {
+    return traffic.values().stream().mapToLong(at -> at.site().count(pool)).sum();
+  }
+
+  CompletableFuture<?> preload(Region.Pool pool, boolean keep, LongAdder progress) {
+    return forEach(at -> new Preload(at.site(), pool, keep, progress).start());
+  }
+
+  /** Offers the load from {@code startNanos}, and completes when the last visit has ended. */
+  CompletableFuture<?> run(long startNanos, Meter.Timing timing) {
+    var finished = new CompletableFuture<Boolean>();
+    loop.execute(() -> traffic.values().forEach(at -> at.site().meter.measure(timing)));
+    Thread.ofPlatform()
+        .daemon()
+        .name("load-pacer")
+        .uncaughtExceptionHandler((thread, failure) -> finished.completeExceptionally(failure))
+        .start(
+            () -> {
+              parkUntil(startNanos);
+              switch (workload.mode) {
+                case OPEN -> pace(startNanos, timing.toNanos());
+                case CYCLES -> loop.execute(() -> startCycles(timing.toNanos()));
+              }
+              parkUntil(timing.toNanos());
+              loop.execute(() -> whenIdle(finished));
+            });
+    return finished;
+  }
+
+  /** Ends the sessions, and adds what the sites saw. */
+  void finish(Results results) {
+    forEach(
+            at ->
+                all(
+                    Stream.concat(at.site().servers().stream(), at.quitters().stop().stream())
+                        .map(Driver::close)))
+        .thenRunAsync(
+            () ->
+                traffic
+                    .values()
+                    .forEach(at -> results.add(at.site().region.name(), at.site().meter.tally())),
+            loop)
+        .join();
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  /** Arrivals are timed on a thread of their own, as the loop's timers are a millisecond coarse. */
+  private void pace(long startNanos, long endNanos) {
+    List<Traffic> sites = List.copyOf(traffic.values());
+    double[] shares = sites.stream().mapToDouble(at -> at.site().region.share()).toArray();
+    double total = Arrays.stream(shares).sum();
+    double meanGapNanos = 1e9 * stripe.count() / (workload.rate * total);
+    if (workload.takeOverShare > 0) {
+      loop.execute(() -> sites.forEach(at -> at.quitters().start()));
+    }
+    double offset = meanGapNanos * arrivals.nextExponential();
+    while (offset < endNanos - startNanos) {
+      long due = startNanos + (long) offset;
+      int chosen = 0;
+      for (double left = arrivals.nextDouble(total);
+          chosen < shares.length - 1 && left >= shares[chosen];
+          chosen++) {
+        left -= shares[chosen];
+      }
+      Traffic site = sites.get(chosen);
+      parkUntil(due);
+      loop.execute(() -> site.arrive(due));
+      offset += meanGapNanos * arrivals.nextExponential();
+    }
+  }
+
+  private void startCycles(long endNanos) {
+    for (Traffic at : traffic.values()) {
+      int workers = Math.min(stripe.size(workload.concurrency), at.site().versions.length);
+      for (int i = 0; i < workers; i++) {
+        at.cycle(endNanos);
+      }
+    }
+  }
+
+  private void whenIdle(CompletableFuture<Boolean> finished) {
+    if (traffic.values().stream().allMatch(at -> at.open() == 0)) {
+      finished.complete(true);
+    } else {
+      loop.after(IDLE_CHECK_NANOS, () -> whenIdle(finished));
+    }
+  }
+
+  private static void parkUntil(long nanos) {
+    for (long left = nanos - System.nanoTime(); left > 0; left = nanos - System.nanoTime()) {
+      LockSupport.parkNanos(Math.max(left, SHORTEST_PARK_NANOS));
+    }
+  }
+
+  private static CompletableFuture<?> connect(Traffic at, ClientCore server) {
+    var connected = new CompletableFuture<Long>();
+    server.awaitSession(
+        Callback.of(
+            connected::complete,
+            failure ->
+                connected.completeExceptionally(
+                    CommandFailure.refused(
+                        "cluster %s gives no session: %s"
+                            .formatted(at.site().region.name(), failure.getMessage())))));
+    return connected;
+  }
+
+  private static CompletableFuture<?> close(ClientCore server) {
+    var closed = new CompletableFuture<Boolean>();
+    server.close(() -> closed.complete(true));
+    return closed;
+  }
+
+  private CompletableFuture<?> forEach(Function<Traffic, CompletableFuture<?>> work) {
+    return CompletableFuture.completedFuture(traffic.values())
+        .thenComposeAsync(sites -> all(sites.stream().map(work)), loop);
+  }
+
+  static CompletableFuture<?> all(Stream<CompletableFuture<?>> parts) {
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new));
+  }
+}

@@ -1,0 +1,79 @@
+package io.tenure.cli.load;
+
+import io.tenure.client.Holding;
+import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import java.util.concurrent.TimeUnit;
+
+/** Judges and times one driver's calls in one cluster. Only waits due inside the window count. */
+final class Meter {
+  /** A refused call counts as this late, so that refusing cannot improve a percentile. */
+  static final long REFUSED_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final Tally tally = Tally.empty();
+  private Timing timing = new Timing(0, 0, 0);
+
+  /** The measured window, and the second of the Unix epoch at which it starts. */
+  record Timing(long fromNanos, long toNanos, long fromEpochSecond) {
+    boolean covers(long nanos) {
+      return nanos - fromNanos >= 0 && nanos - toNanos < 0;
+    }
+
+    long epochSecond(long nanos) {
+      return fromEpochSecond + TimeUnit.NANOSECONDS.toSeconds(nanos - fromNanos);
+    }
+  }
+
+  Tally tally() {
+    return tally;
+  }
+
+  void measure(Timing timing) {
+    this.timing = timing;
+  }
+
+  void done(Measure measure, long due) {
+    if (timing.covers(due)) {
+      record(measure, due, System.nanoTime() - due);
+      if (measure.activation()) {
+        tally.second(timing.epochSecond(due)).granted++;
+      }
+    }
+  }
+
+  void refused(Measure measure, long due, Failure failure) {
+    if (timing.covers(due)) {
+      record(measure, due, Math.max(REFUSED_NANOS, System.nanoTime() - due));
+      tally.incident(measure.label + " " + failure.getCode());
+      if (measure.activation()) {
+        tally.second(timing.epochSecond(due)).refused++;
+      }
+    }
+    if (failure.getCode() == ErrorCode.WRONG_VERSION) {
+      tally.wrongAnswer("the next version was refused: " + failure.getMessage());
+    }
+  }
+
+  /** A grant must show whole, genuine bytes, no older than a write that was acknowledged. */
+  void checkGrant(Holding holding, long acknowledgedVersion) {
+    Contents contents = holding.contents();
+    long version = contents.getVersion();
+    if (!States.genuine(holding.id(), version, contents.getState())) {
+      wrong(holding, "has bytes that were never written as version " + version);
+    } else if (version < acknowledgedVersion) {
+      wrong(holding, "came back at version " + version + " after " + acknowledgedVersion);
+    }
+  }
+
+  void wrong(Holding holding, String what) {
+    tally.wrongAnswer(holding.className() + "/" + holding.id() + " " + what);
+  }
+
+  private void record(Measure measure, long due, long nanos) {
+    tally.of(measure).record(nanos);
+    if (measure == Measure.LOCAL) {
+      tally.second(timing.epochSecond(due)).local.record(nanos);
+    }
+  }
+}

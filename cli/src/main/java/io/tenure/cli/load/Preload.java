@@ -1,0 +1,125 @@
+package io.tenure.cli.load;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.client.Callback;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** Brings one pool's objects into being and home, many at a time. It overwrites nothing. */
+final class Preload {
+  private static final int TRIES = 5;
+  private static final long PAUSE_NANOS = 500_000_000L;
+
+  /** Creating a name waits for other regions, so it takes many at once to fill a cluster. */
+  private static final int WINDOW = 1_024;
+
+  private final Site site;
+  private final Region.Pool pool;
+  private final boolean keep;
+  private final LongAdder progress;
+  private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+  private int next;
+  private int loaded;
+
+  /** Objects that are kept stay held and are saved now and then, until their client closes. */
+  Preload(Site site, Region.Pool pool, boolean keep, LongAdder progress) {
+    this.site = site;
+    this.pool = pool;
+    this.keep = keep;
+    this.progress = progress;
+  }
+
+  CompletableFuture<Boolean> start() {
+    if (site.count(pool) == 0) {
+      finished.complete(true);
+    }
+    for (int i = 0; i < WINDOW; i++) {
+      loadNext();
+    }
+    return finished;
+  }
+
+  private void loadNext() {
+    if (next < site.count(pool) && !finished.isDone()) {
+      load(site.id(pool, next++), TRIES);
+    }
+  }
+
+  private void load(String id, int triesLeft) {
+    Consumer<Failure> again =
+        failure -> {
+          if (triesLeft > 1 && failure.getCode() != ErrorCode.INVALID) {
+            site.loop.after(PAUSE_NANOS, () -> load(id, triesLeft - 1));
+          } else {
+            finished.completeExceptionally(
+                CommandFailure.refused(
+                    "%s/%s cannot be preloaded: %s: %s"
+                        .formatted(
+                            site.workload.inventoryClass,
+                            id,
+                            failure.getCode(),
+                            failure.getMessage())));
+          }
+        };
+    site.anyServer()
+        .activate(
+            site.workload.inventoryClass,
+            id,
+            Claim.WAIT.orCreate(),
+            Callback.of(holding -> fill(holding, again), again));
+  }
+
+  private void fill(Holding holding, Consumer<Failure> again) {
+    long version = holding.contents().getVersion();
+    if (!States.genuine(holding.id(), version, holding.contents().getState())) {
+      finished.completeExceptionally(
+          CommandFailure.refused(
+              "%s/%s has a state that `load` did not write; give the workload classes of its own"
+                  .formatted(holding.className(), holding.id())));
+    } else if (version > 0) {
+      settle(holding, again);
+    } else {
+      holding.write(
+          States.make(holding.id(), 1, site.draws.inventoryBytes(), site.draws.random()),
+          Callback.of(
+              written -> settle(holding, again),
+              failure -> site.letGo(holding, false, released -> again.accept(failure))));
+    }
+  }
+
+  private void settle(Holding holding, Consumer<Failure> again) {
+    if (keep) {
+      site.watch(holding);
+      saveLater(holding, site.draws.random().nextLong(site.workload.residentSave.toNanos()));
+      counted();
+    } else {
+      holding.release(Callback.of(done -> counted(), again));
+    }
+  }
+
+  private void saveLater(Holding holding, long delayNanos) {
+    site.loop.after(
+        delayNanos,
+        () -> {
+          if (holding.isOwned()) {
+            site.write(
+                holding,
+                site.draws.inventoryBytes(),
+                saved -> saveLater(holding, site.workload.residentSave.toNanos()));
+          }
+        });
+  }
+
+  private void counted() {
+    progress.increment();
+    if (++loaded == site.count(pool)) {
+      finished.complete(true);
+    }
+    loadNext();
+  }
+}

@@ -1,0 +1,46 @@
+package io.tenure.cli.load;
+
+import java.util.List;
+
+/**
+ * A cluster and the objects that start there.
+ *
+ * @param share its part of the traffic and of the objects
+ * @param hosts where its clients connect; empty if this process does not drive it
+ */
+record Region(String name, double share, List<String> hosts) {
+  /** Only travellers roam, so that the rest stay local however long the run. */
+  private static final double TRAVELLER_SHARE = 0.1;
+
+  /** The kinds of preloaded inventories. */
+  enum Pool {
+    HOME("p"),
+    TRAVELLER("t"),
+    RESIDENT("r"),
+    SHARED("s");
+
+    private final String letter;
+
+    Pool(String letter) {
+      this.letter = letter;
+    }
+  }
+
+  String id(Pool pool, int index) {
+    return name + "-" + pool.letter + index;
+  }
+
+  int size(Pool pool, Workload workload) {
+    double objects = workload.objects * share;
+    if (workload.mode == Workload.Mode.CYCLES) {
+      return pool == Pool.HOME ? (int) objects : 0;
+    }
+    return switch (pool) {
+      case HOME -> (int) (objects * (1 - TRAVELLER_SHARE - workload.residentShare));
+      case TRAVELLER -> (int) Math.ceil(objects * TRAVELLER_SHARE);
+      case RESIDENT -> (int) (objects * workload.residentShare);
+      case SHARED ->
+          workload.sharedShare == 0 ? 0 : (int) Math.ceil(workload.sharedObjects * share);
+    };
+  }
+}

@@ -1,0 +1,97 @@
+package io.tenure.cli.load;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
+import io.tenure.cli.lab.Lab;
+import io.tenure.cli.lab.LabHost;
+import io.tenure.client.Options;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** Works out the clusters of a run, their shares, and where their hosts are. */
+final class Regions {
+  /** A group as found from a lab or a host. */
+  record Found(List<String> joined, Map<String, List<String>> hosts) {}
+
+  private record Configuration(List<String> clusters) {}
+
+  private Regions() {}
+
+  static Found inLab(Path folder) {
+    List<LabHost> all = Lab.open(folder).hosts();
+    var hosts = new LinkedHashMap<String, List<String>>();
+    all.forEach(
+        host -> hosts.computeIfAbsent(host.cluster(), _ -> new ArrayList<>()).add(host.address()));
+    LabHost running =
+        all.stream()
+            .filter(host -> host.state().equals("running"))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    CommandFailure.refused("no host runs in " + folder + "; use `tenure lab up`"));
+    List<String> joined = running.client().get("/v1/config", Configuration.class).clusters();
+    return new Found(joined, hosts);
+  }
+
+  static Found through(HostClient host) {
+    return new Found(List.of(), Map.of());
+  }
+
+  /** {@code driven} names the clusters that this process drives; none means all. */
+  static List<Region> of(Workload workload, List<String> driven, Supplier<Found> finder) {
+    Map<String, Workload.Cluster> listed = new LinkedHashMap<>(workload.clusters);
+    boolean complete =
+        !listed.isEmpty()
+            && listed.entrySet().stream()
+                .allMatch(
+                    entry -> entry.getValue().hosts() != null || !drives(driven, entry.getKey()));
+    Found found = complete ? new Found(List.of(), Map.of()) : finder.get();
+    if (listed.isEmpty()) {
+      found.joined().forEach(name -> listed.put(name, new Workload.Cluster(null, null)));
+    }
+    if (listed.isEmpty()) {
+      throw CommandFailure.refused("no cluster is joined; see `tenure config inject`");
+    }
+    if (!listed.keySet().containsAll(driven)) {
+      throw CommandFailure.badInput("--clusters must be among " + listed.keySet());
+    }
+    var weights = new LinkedHashMap<String, Double>();
+    listed.forEach(
+        (name, cluster) ->
+            weights.put(
+                name,
+                Objects.requireNonNullElse(
+                    cluster.share(), Math.pow(workload.clusterRatio, weights.size()))));
+    double total = weights.values().stream().mapToDouble(weight -> weight).sum();
+    var regions = new ArrayList<Region>();
+    listed.forEach(
+        (name, cluster) ->
+            regions.add(
+                new Region(
+                    name,
+                    weights.getOrDefault(name, 0.0) / total,
+                    drives(driven, name) ? hosts(name, cluster, found) : List.of())));
+    return regions;
+  }
+
+  private static boolean drives(List<String> driven, String cluster) {
+    return driven.isEmpty() || driven.contains(cluster);
+  }
+
+  private static List<String> hosts(String name, Workload.Cluster cluster, Found found) {
+    try {
+      return Options.of(
+              Objects.requireNonNullElse(
+                  cluster.hosts(), found.hosts().getOrDefault(name, List.of())))
+          .hosts();
+    } catch (IllegalArgumentException bad) {
+      throw CommandFailure.badInput(
+          "cluster " + name + " needs `hosts` in the workload: " + bad.getMessage());
+    }
+  }
+}

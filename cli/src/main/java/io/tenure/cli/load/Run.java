@@ -1,0 +1,96 @@
+package io.tenure.cli.load;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.load.Region.Pool;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a process's drivers through the phases together, saying how far they are. */
+record Run(Workload workload, List<Driver> drivers, Consumer<String> progress) {
+  private static final int PROGRESS_SECONDS = 5;
+
+  void connect() throws InterruptedException {
+    await(Driver::connect, () -> "Connecting");
+  }
+
+  void preload() throws InterruptedException {
+    load("Preloading", List.of(Pool.values()), false);
+  }
+
+  /** The measured window starts on a whole second, so that the series of processes line up. */
+  void offer(@Nullable Instant startAt) throws InterruptedException {
+    load("Activating the objects held throughout", List.of(Pool.RESIDENT), true);
+    Instant now = Instant.now();
+    long nowNanos = System.nanoTime();
+    if (startAt != null && startAt.isBefore(now)) {
+      throw CommandFailure.refused("--start-at passed before this process was ready, at " + now);
+    }
+    Instant from =
+        (startAt == null ? now : startAt)
+            .plus(workload.warmup)
+            .plusNanos(999_999_999)
+            .truncatedTo(ChronoUnit.SECONDS);
+    long fromNanos = nowNanos + Duration.between(now, from).toNanos();
+    long seconds = workload.duration.toSeconds();
+    var timing =
+        new Meter.Timing(
+            fromNanos, fromNanos + TimeUnit.SECONDS.toNanos(seconds), from.getEpochSecond());
+    progress.accept("Measuring for " + seconds + " s from " + from);
+    await(
+        driver -> driver.run(fromNanos - workload.warmup.toNanos(), timing),
+        () -> {
+          long passed = Duration.between(from, Instant.now()).toSeconds();
+          return passed < 0
+              ? "Measuring starts in " + -passed + " s"
+              : passed < seconds ? passed + " of " + seconds + " s" : "Waiting for the last calls";
+        });
+  }
+
+  Results finish() {
+    Results results = Results.empty();
+    drivers.forEach(driver -> driver.finish(results));
+    return results;
+  }
+
+  private void load(String doing, List<Pool> pools, boolean keep) throws InterruptedException {
+    long total =
+        pools.stream()
+            .mapToLong(pool -> drivers.stream().mapToLong(driver -> driver.count(pool)).sum())
+            .sum();
+    var done = new LongAdder();
+    if (total > 0) {
+      progress.accept(doing + ": " + total);
+    }
+    for (Pool pool : pools) {
+      await(driver -> driver.preload(pool, keep, done), () -> doing + ": " + done + " of " + total);
+    }
+  }
+
+  private void await(Function<Driver, CompletableFuture<?>> phase, Supplier<String> status)
+      throws InterruptedException {
+    CompletableFuture<?> all = Driver.all(drivers.stream().map(phase));
+    while (true) {
+      try {
+        all.get(PROGRESS_SECONDS, TimeUnit.SECONDS);
+        return;
+      } catch (TimeoutException stillGoing) {
+        progress.accept(status.get());
+      } catch (ExecutionException failed) {
+        throw failed.getCause() instanceof CommandFailure expected
+            ? expected
+            : new IllegalStateException(failed);
+      }
+    }
+  }
+}

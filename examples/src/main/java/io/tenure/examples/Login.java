@@ -1,0 +1,43 @@
+package io.tenure.examples;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Owned;
+import io.tenure.client.Tenure;
+
+/** A login that takes a player over from wherever they were, in this region or another. */
+public final class Login {
+  public static final String INVENTORIES = "inventory";
+
+  /** The game's side of a player who is online. Each method runs at most once, and may block. */
+  public interface Presence {
+    /** The player is logging in elsewhere. Stop play and save, within 2 s; release follows. */
+    void saveAndLeave(Owned inventory);
+
+    /** The inventory is no longer this server's. Stop play; what was not saved cannot be. */
+    void disconnect();
+  }
+
+  private Login() {}
+
+  /**
+   * The old server is asked to save and let go. If it has hung or died, its grant is revoked, and
+   * the login takes one session lease longer. Close the result at logout.
+   */
+  public static Owned takeOver(Tenure tenure, String player, Presence presence) {
+    Owned inventory = tenure.activate(INVENTORIES, player, Claim.TAKE.orCreate());
+    try {
+      new Trades(tenure).settle(inventory);
+    } catch (RuntimeException failure) {
+      inventory.close();
+      throw failure;
+    }
+    return inventory
+        .onLost(loss -> presence.disconnect())
+        .onWanted(
+            () -> {
+              try (inventory) {
+                presence.saveAndLeave(inventory);
+              }
+            });
+  }
+}

@@ -1,0 +1,109 @@
+package io.tenure.examples;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Owned;
+import io.tenure.client.Tenure;
+import io.tenure.client.TenureException;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Swaps an item for an item between two players, on any two game servers, without ever duplicating
+ * or losing one. Each player first sets an item aside; one write to an escrow then decides the
+ * trade; each player then {@linkplain #settle settles} by what the escrow says.
+ *
+ * <p>After any exception, and at every login, settle. That is all the recovery there is. One thread
+ * at a time may work on one inventory.
+ */
+public final class Trades {
+  public static final String ESCROWS = "escrow";
+
+  private final Tenure tenure;
+
+  public Trades(Tenure tenure) {
+    this.tenure = tenure;
+  }
+
+  /** Sets the item aside and returns the escrow's id, for the buyer's server to accept. */
+  public String offer(Owned seller, String item, String buyer, String askedItem) {
+    Inventory inventory = Inventory.of(seller.state());
+    if (!inventory.items().contains(item) || buyer.equals(seller.id())) {
+      throw new IllegalArgumentException(seller.id() + " cannot offer " + item + " to " + buyer);
+    }
+    try (Owned escrow = tenure.mint(ESCROWS)) {
+      try {
+        seller.write(inventory.pledge(escrow.id(), item).bytes());
+      } catch (TenureException failure) {
+        // No inventory may name this escrow, and then no settlement would remove it.
+        var unused = escrow.deleteAsync();
+        throw failure;
+      }
+      escrow.write(Escrow.offer(seller.id(), item, buyer, askedItem).bytes());
+      return escrow.id();
+    }
+  }
+
+  /** False if the offer is gone, is not for this player, or asks for an item that they lack. */
+  public boolean accept(Owned buyer, String escrowId) {
+    Inventory inventory = Inventory.of(buyer.state());
+    try (Owned escrow = find(escrowId)) {
+      Escrow terms = escrow == null ? null : Escrow.of(escrow.state()).orElse(null);
+      if (escrow == null
+          || terms == null
+          || terms.agreed()
+          || !terms.buyer().equals(buyer.id())
+          || !inventory.canPledge(escrowId, terms.asked())) {
+        return false;
+      }
+      buyer.write(inventory.pledge(escrowId, terms.asked()).bytes());
+      // The trade happens if, and only if, this write is saved.
+      escrow.write(terms.agree().bytes());
+      return true;
+    }
+  }
+
+  /** Completes the player's agreed trades, and calls off the rest. Safe to repeat. */
+  public void settle(Owned player) {
+    for (String escrowId : Inventory.of(player.state()).pledges().keySet()) {
+      try (Owned escrow = find(escrowId)) {
+        if (escrow != null) {
+          conclude(player, escrow);
+        }
+      }
+      // An agreed escrow lasts until both have collected, so an item still pledged was not traded.
+      player.write(Inventory.of(player.state()).without(escrowId).bytes());
+    }
+  }
+
+  private static void conclude(Owned player, Owned escrow) {
+    Optional<Escrow> agreed = Escrow.of(escrow.state()).filter(Escrow::agreed);
+    if (agreed.isEmpty()) {
+      // Deleted before the item returns, so that nobody can agree afterwards.
+      escrow.delete();
+      return;
+    }
+    Escrow terms = agreed.get();
+    Inventory inventory = Inventory.of(player.state());
+    if (!inventory.collected(escrow.id())) {
+      player.write(inventory.collect(escrow.id(), terms.itemFor(player.id())).bytes());
+    }
+    if (terms.collectedByTheOther(player.id())) {
+      escrow.delete();
+    } else {
+      escrow.write(terms.collectedBy(player.id()).bytes());
+    }
+  }
+
+  /** Null only if the escrow is certainly deleted: an unreachable one is an exception. */
+  private @Nullable Owned find(String escrowId) {
+    try {
+      return tenure.activate(ESCROWS, escrowId, Claim.TAKE);
+    } catch (TenureException failure) {
+      if (failure.code() == ErrorCode.NOT_FOUND) {
+        return null;
+      }
+      throw failure;
+    }
+  }
+}
