@@ -98,7 +98,12 @@ final class Activation extends Call {
     } else {
       slot.vacate();
     }
-    claimant.failed(verdict.getFailure());
+    // A mint is refused if later ones overtook it and are already deleted. A new number mends that.
+    if (claimant.mints() && lastFailure().getCode() == ErrorCode.INVALID && claimant.renumber()) {
+      claimant.submit();
+    } else {
+      claimant.failed(verdict.getFailure());
+    }
   }
 
   private Activate.Builder plain() {

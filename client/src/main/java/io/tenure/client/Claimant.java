@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The application's wish to own an object. It outlives a session that ends while it waits. */
 final class Claimant implements Callback<Session> {
+  private static final int MAX_RENUMBERINGS = 2;
+
   private final Context context;
   private final SessionKeeper keeper;
   private final String className;
@@ -18,6 +20,7 @@ final class Claimant implements Callback<Session> {
   private final long waitEnd;
   private boolean unsure;
   private boolean queued;
+  private int renumberings;
 
   /** With no id, one is minted. */
   Claimant(
@@ -71,6 +74,11 @@ final class Claimant implements Callback<Session> {
 
   void noteUnknown() {
     unsure = true;
+  }
+
+  /** Whether the claim may start again under a new request number; only a few times. */
+  boolean renumber() {
+    return renumberings++ < MAX_RENUMBERINGS;
   }
 
   void submit() {

@@ -35,6 +35,6 @@ record Results(int format, SortedMap<String, Tally> clusters) {
   }
 
   void add(String cluster, Tally tally) {
-    clusters.computeIfAbsent(cluster, unused -> Tally.empty()).add(tally);
+    clusters.computeIfAbsent(cluster, _ -> Tally.empty()).add(tally);
   }
 }

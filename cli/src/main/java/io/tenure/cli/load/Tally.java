@@ -84,11 +84,11 @@ record Tally(
   }
 
   Waits of(Measure measure) {
-    return waits.computeIfAbsent(measure, unused -> new Waits());
+    return waits.computeIfAbsent(measure, _ -> new Waits());
   }
 
   Second second(long epochSecond) {
-    return seconds.computeIfAbsent(epochSecond, unused -> new Second());
+    return seconds.computeIfAbsent(epochSecond, _ -> new Second());
   }
 
   void incident(String what) {
