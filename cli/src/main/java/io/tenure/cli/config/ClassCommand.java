@@ -1,0 +1,106 @@
+package io.tenure.cli.config;
+
+import io.tenure.cli.HostOption;
+import io.tenure.cli.Output;
+import io.tenure.cli.Subcommand;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.layout.ClassEffect;
+import io.tenure.host.api.config.ChangeBodies;
+import io.tenure.host.api.config.ClassEntry;
+import io.tenure.host.api.config.ClassRoutes;
+import io.tenure.host.json.Json;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLWriteFeature;
+
+/** {@code tenure class}. */
+@Command(
+    name = "class",
+    description = "Shows and changes the classes of objects, and their rules.",
+    subcommands = {ClassCommand.Apply.class, ClassCommand.Listing.class})
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ClassCommand implements Subcommand {
+  @Command(name = "apply", description = "Adds and changes classes, from a file that has them all.")
+  static final class Apply implements Runnable {
+    @Parameters(paramLabel = "FILE", description = "YAML or JSON, as `class list --yaml` prints.")
+    Path file;
+
+    @Option(
+        names = "--after",
+        paramLabel = "VERSION",
+        description = "Refuse unless this is still the latest version.")
+    @Nullable Long after;
+
+    @Mixin ChangeOptions change;
+    @Mixin HostOption host;
+    @Mixin Output out;
+
+    @Override
+    public void run() {
+      var body =
+          new ChangeBodies.Classes(ClassFile.read(file), after, change.comment, change.dryRun);
+      var applied = host.client().post("/v1/classes", body, ClassRoutes.Applied.class);
+      change.report(
+          host.client(), applied.configuration(), out, applied, describe(applied.placement()));
+    }
+
+    private static String describe(List<ClassEffect> placement) {
+      var rows = new ArrayList<List<?>>();
+      rows.add(List.of("CLUSTER", "CLASS", "REPLICAS TO MOVE", "RELAXED SHARDS", "RULES"));
+      for (ClassEffect effect : placement) {
+        rows.add(
+            effect.answered()
+                ? List.of(
+                    effect.cluster(),
+                    effect.className(),
+                    effect.replicasToMove(),
+                    effect.relaxedShards(),
+                    effect.feasible()
+                        ? "can be met"
+                        : "CANNOT BE MET: " + String.join("; ", effect.reasons()))
+                : List.of(effect.cluster(), effect.className(), "?", "?", "no answer"));
+      }
+      return placement.isEmpty() ? "" : Output.table(rows);
+    }
+  }
+
+  @Command(name = "list", description = "Lists the classes.")
+  static final class Listing implements Runnable {
+    @Option(names = "--yaml", description = "Print a file for `class apply`.")
+    boolean yaml;
+
+    @Mixin HostOption host;
+    @Mixin Output out;
+
+    @Override
+    public void run() {
+      var listing = host.client().get("/v1/classes", ClassRoutes.Listing.class);
+      out.print(listing, () -> yaml ? yaml(listing.classes()) : table(listing.classes()));
+    }
+
+    private static String yaml(Map<String, ClassEntry> classes) {
+      return YAMLMapper.builder()
+          .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
+          .build()
+          .writeValueAsString(Json.TOLERANT.valueToTree(Map.of("classes", classes)));
+    }
+
+    private static String table(Map<String, ClassEntry> classes) {
+      var rows = new ArrayList<List<?>>();
+      rows.add(List.of("CLASS", "REPLICAS", "SURVIVE", "RULES"));
+      for (ClassSpec spec : ClassEntry.specs(classes)) {
+        String survive = spec.survivesCluster() ? "cluster" : "rack";
+        rows.add(List.of(spec.name(), spec.replicas(), survive, String.join("; ", spec.rules())));
+      }
+      return Output.table(rows);
+    }
+  }
+}
