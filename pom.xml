@@ -15,6 +15,7 @@
     <module>check</module>
     <module>host</module>
     <module>sim</module>
+    <module>examples</module>
     <module>cli</module>
   </modules>
 
@@ -80,7 +81,7 @@
       </dependency>
       <dependency>
         <groupId>io.tenure</groupId>
-        <artifactId>tenure-cli</artifactId>
+        <artifactId>tenure-examples</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

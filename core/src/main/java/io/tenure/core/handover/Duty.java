@@ -28,23 +28,23 @@ record Duty(Role role, int table, int subject, int index, int holderSince, int m
 
   static List<Duty> all(Atlas atlas, Settings settings) {
     var duties = new ArrayList<Duty>();
-    for (ListChain chain : atlas.group().configuration().getChainsList()) {
-      for (KeeperList list : atlas.unfinished(chain)) {
-        for (int member : list.getMembersList()) {
-          if (list.getAbandoned() || !atlas.isOurs(member)) {
-            continue;
-          }
-          Role role = role(chain, list, member);
-          if (role != Role.STAND_IN || isOutwaited(atlas, settings, list)) {
-            duties.add(
-                new Duty(
-                    role,
-                    chain.getTable(),
-                    chain.getSubject(),
-                    list.getIndex(),
-                    list.getHolderSince(),
-                    member));
-          }
+    for (Atlas.Superseded superseded : atlas.unfinishedOfOurs()) {
+      ListChain chain = superseded.chain();
+      KeeperList list = superseded.list();
+      for (int member : list.getMembersList()) {
+        if (!atlas.isOurs(member)) {
+          continue;
+        }
+        Role role = role(chain, list, member);
+        if (role != Role.STAND_IN || isOutwaited(atlas, settings, list)) {
+          duties.add(
+              new Duty(
+                  role,
+                  chain.getTable(),
+                  chain.getSubject(),
+                  list.getIndex(),
+                  list.getHolderSince(),
+                  member));
         }
       }
     }

@@ -7,7 +7,6 @@ import io.tenure.core.record.Desks;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Primary;
 import io.tenure.core.shard.Shards;
-import io.tenure.core.wire.ListChain;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,24 +50,14 @@ public final class Housekeeper {
 
   private void noticeFinishedLists() {
     List<List<Integer>> now =
-        atlas.group().configuration().getChainsList().stream()
-            .filter(this::involvesUs)
-            .flatMap(
-                chain ->
-                    atlas.unfinished(chain).stream()
-                        .map(
-                            list -> List.of(chain.getTable(), chain.getSubject(), list.getIndex())))
+        atlas.unfinishedOfOurs().stream()
+            .map(
+                it -> List.of(it.chain().getTable(), it.chain().getSubject(), it.list().getIndex()))
             .toList();
     if (!now.containsAll(unfinished)) {
       due.addAll(shards.primaries());
     }
     unfinished = now;
-  }
-
-  private boolean involvesUs(ListChain chain) {
-    return chain.getListsCount() > 1
-        && chain.getListsList().stream()
-            .anyMatch(list -> list.getMembersList().stream().anyMatch(atlas::isOurs));
   }
 
   private void sweepNext() {

@@ -11,6 +11,8 @@ import io.tenure.core.wire.Seat;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +23,20 @@ public final class Atlas {
   private final Controller controller;
   private final String cluster;
   private final Long2ObjectOpenHashMap<ListChain> chains = new Long2ObjectOpenHashMap<>();
+  private final IdentityHashMap<ListChain, List<KeeperList>> unfinished = new IdentityHashMap<>();
   private long indexedVersion;
   private int slots;
+  private long oursAsCluster;
+  private @Nullable List<Superseded> ours;
+
+  /** An earlier list, with its chain. */
+  public record Superseded(ListChain chain, KeeperList list) {}
 
   public Atlas(Group group, Controller controller, String cluster) {
     this.group = group;
     this.controller = controller;
     this.cluster = cluster;
+    group.onChange(this::forgetUnfinished);
   }
 
   public static KeeperList current(ListChain chain) {
@@ -150,10 +159,34 @@ public final class Atlas {
     if (chain.getListsCount() == 1) {
       return List.of();
     }
-    return chain.getListsList().reversed().stream()
-        .skip(1)
-        .filter(list -> list.getAbandoned() || !group.finished(chain, list))
-        .toList();
+    return unfinished.computeIfAbsent(
+        chain,
+        _ ->
+            chain.getListsList().reversed().stream()
+                .skip(1)
+                .filter(list -> list.getAbandoned() || !group.finished(chain, list))
+                .toList());
+  }
+
+  /** The unfinished lists that this cluster is on, and has not given up. */
+  public List<Superseded> unfinishedOfOurs() {
+    if (ours == null || oursAsCluster != controller.clusterId()) {
+      oursAsCluster = controller.clusterId();
+      ours = new ArrayList<>();
+      for (ListChain chain : group.configuration().getChainsList()) {
+        for (KeeperList list : unfinished(chain)) {
+          if (!list.getAbandoned() && list.getMembersList().stream().anyMatch(this::isOurs)) {
+            ours.add(new Superseded(chain, list));
+          }
+        }
+      }
+    }
+    return ours;
+  }
+
+  private void forgetUnfinished() {
+    unfinished.clear();
+    ours = null;
   }
 
   private Refusal notJoined() {

@@ -1,0 +1,181 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.record.Key;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Primary;
+import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ListChain;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/** A group of clusters 40 ms apart, with the steps that stories about objects are told in. */
+final class Stage {
+  static final Duration ROUND_TRIP = Duration.ofMillis(40);
+  static final Duration ISOLATION = Duration.ofSeconds(30);
+
+  final World world = new World(1);
+  final SimGroup group;
+  private final Map<String, SimClient> clients = new HashMap<>();
+
+  Stage(List<String> joined, String... spare) {
+    Settings usual = Settings.DEFAULTS;
+    group =
+        new SimGroup(
+            world,
+            new Settings(
+                usual.gossipInterval(),
+                usual.sessionTtl(),
+                usual.hostLease(),
+                usual.standing(),
+                ISOLATION,
+                true));
+    var all = new ArrayList<>(joined);
+    all.addAll(List.of(spare));
+    for (String cluster : all) {
+      group.addCluster(cluster, 3, 3);
+      all.stream()
+          .filter(other -> !other.equals(cluster))
+          .forEach(other -> world.network().roundTrip(cluster, other, ROUND_TRIP));
+    }
+    group.init(2);
+    group.found(joined, List.of(SimGroup.INVENTORY, SimGroup.ESCROW));
+    all.forEach(this::client);
+    run(3);
+  }
+
+  static Stage of(String... joined) {
+    return new Stage(List.of(joined));
+  }
+
+  SimClient client(String cluster) {
+    return clients.computeIfAbsent(cluster, name -> group.client(name, Duration.ofSeconds(40)));
+  }
+
+  <T> T await(Async<T> result) {
+    return world.await(result);
+  }
+
+  void run(int seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+
+  Holding hold(String cluster, String className, String id) {
+    return await(client(cluster).activate(className, id, Claim.FAIL.orCreate()));
+  }
+
+  /** Activates, creating if need be, writes and releases. */
+  void put(String cluster, String className, String id, String state) {
+    Holding holding = hold(cluster, className, id);
+    await(client(cluster).write(holding, state));
+    await(client(cluster).release(holding));
+  }
+
+  /** Activates, which moves the object, and releases. */
+  String get(String cluster, String className, String id) {
+    Holding holding = await(client(cluster).activate(className, id, Claim.FAIL));
+    await(client(cluster).release(holding));
+    return text(holding);
+  }
+
+  static String text(Holding holding) {
+    return holding.contents().getState().toStringUtf8();
+  }
+
+  ErrorCode refusal(Async<?> call) {
+    Refusal refusal = catchThrowableOfType(Refusal.class, () -> await(call));
+    assertThat(refusal).as("a refusal").isNotNull();
+    return refusal.code();
+  }
+
+  /** Cuts a cluster off, and waits until the others have noticed. */
+  SimNetwork.Fault darken(String... clusters) {
+    SimNetwork.Fault cut = group.isolate(group.site(clusters));
+    run(8);
+    return cut;
+  }
+
+  void retire(String from, String leaving, String heir) {
+    group.change(from, new Change.Retire(List.of(leaving), true, heir));
+  }
+
+  SimNetwork.Fault drop(Errand.KindCase kind, BiPredicate<String, String> between) {
+    return world
+        .network()
+        .drop(
+            flight ->
+                flight.body() instanceof Errand errand
+                    && errand.getKindCase() == kind
+                    && between.test(flight.from().cluster(), flight.to().cluster()));
+  }
+
+  /** The clusters on the current list of a cluster's first seat, the holder first. */
+  List<String> keepers(String cluster, String className) {
+    var configuration = group.configurations().latest();
+    int table =
+        configuration.getClassesList().stream()
+            .filter(c -> c.getName().equals(className))
+            .findAny()
+            .orElseThrow()
+            .getTable();
+    ListChain chain =
+        configuration.getChainsList().stream()
+            .filter(c -> c.getTable() == table)
+            .filter(c -> configuration.getSeats(c.getSubject() - 1).getCluster().equals(cluster))
+            .findFirst()
+            .orElseThrow();
+    return chain.getListsList().getLast().getMembersList().stream()
+        .map(seat -> configuration.getSeats(seat - 1).getCluster())
+        .toList();
+  }
+
+  void awaitHandover(String cluster) {
+    assertThat(world.pollWithin(Duration.ofMinutes(2), () -> handedOver(group.node(cluster))))
+        .as("every superseded list finishes")
+        .isTrue();
+  }
+
+  /** The keys of objects' records, of any kind, that the cluster has. */
+  List<Key> records(String cluster) {
+    var keys = new ArrayList<Key>();
+    for (Machine<Node> host : group.hosts(cluster)) {
+      for (Primary primary : host.get().shards().primaries()) {
+        Primary.Scan scan = primary.scan();
+        for (List<ByteString> some = scan.next(64); !some.isEmpty(); some = scan.next(64)) {
+          some.stream()
+              .map(Key::parse)
+              .filter(key -> key.kind() != Key.Kind.MARK)
+              .forEach(keys::add);
+        }
+      }
+    }
+    return keys;
+  }
+
+  private static boolean handedOver(Node node) {
+    return node.group().configuration().getChainsList().stream()
+        .allMatch(
+            chain ->
+                chain.getListsList().subList(0, chain.getListsCount() - 1).stream()
+                    .allMatch(list -> node.group().finished(chain, list)));
+  }
+}
