@@ -9,6 +9,7 @@ public enum Loss {
   CLIENT_CLOSED(ErrorCode.SESSION_EXPIRED, "the client was closed"),
   STANDING_ENDED(ErrorCode.STALE_EPOCH, "its cluster was cut off or retired"),
   TAKEN(ErrorCode.STALE_EPOCH, "another claimant took it"),
+  TAKEN_HERE(ErrorCode.STALE_EPOCH, "another claimant on this same client took it"),
   WRITE_UNKNOWN(ErrorCode.STALE_EPOCH, "the outcome of a write is unknown");
 
   private final ErrorCode code;

@@ -162,7 +162,7 @@ final class Slot {
           SAVE_NANOS,
           () -> {
             if (queue.contains(claimant)) {
-              owner.lose(Loss.TAKEN);
+              owner.lose(Loss.TAKEN_HERE);
             }
           });
     }

@@ -20,6 +20,12 @@ final class Regions {
 
   private record Configuration(List<String> clusters) {}
 
+  private record Status(List<Cluster> clusters) {
+    record Cluster(String name, List<Host> hosts) {}
+
+    record Host(String address) {}
+  }
+
   private Regions() {}
 
   static Found inLab(Path folder) {
@@ -34,12 +40,19 @@ final class Regions {
             .orElseThrow(
                 () ->
                     CommandFailure.refused("no host runs in " + folder + "; use `tenure lab up`"));
-    List<String> joined = running.client().get("/v1/config", Configuration.class).clusters();
-    return new Found(joined, hosts);
+    return new Found(joined(running.client()), hosts);
   }
 
   static Found through(HostClient host) {
-    return new Found(List.of(), Map.of());
+    var hosts = new LinkedHashMap<String, List<String>>();
+    for (Status.Cluster cluster : host.get("/v1/status", Status.class).clusters()) {
+      hosts.put(cluster.name(), cluster.hosts().stream().map(Status.Host::address).toList());
+    }
+    return new Found(joined(host), hosts);
+  }
+
+  private static List<String> joined(HostClient host) {
+    return host.get("/v1/config", Configuration.class).clusters();
   }
 
   /** {@code driven} names the clusters that this process drives; none means all. */

@@ -79,7 +79,8 @@ public final class Recorder implements Observer {
     Call span =
         held.remove(new Key(tenancy.getClassName() + "/" + tenancy.getId(), tenancy.getEpoch()));
     if (span != null) {
-      boolean evicted = why != null && why != Loss.CLIENT_CLOSED && why != Loss.WRITE_UNKNOWN;
+      boolean evicted =
+          why == Loss.SESSION_ENDED || why == Loss.STANDING_ENDED || why == Loss.TAKEN;
       history.accept(span.ended(toMicros.applyAsLong(atNanos), evicted ? Call.EVICTED : Call.OK));
     }
   }
