@@ -1,0 +1,189 @@
+package io.tenure.sim.config;
+
+import static io.tenure.sim.config.Rig.add;
+import static io.tenure.sim.config.Rig.retire;
+import static io.tenure.sim.config.Rig.submit;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.Settings;
+import io.tenure.core.config.GroupMember;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.wire.HostLeaseReply;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who is active, and when a version is settled. */
+class LeasesTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aChangeInterruptsNoClusterThatStays(boolean forwardOnReceipt) {
+    var rig = new Rig(new World(1));
+    rig.settings = settings(Duration.ofHours(1), forwardOnReceipt);
+    rig.found("abc", "d");
+    for (Change change : List.of(add("d"), retire("c"), add("c"))) {
+      var outcome = submit(rig.group("a"), change);
+      assertThat(rig.world.runWithin(ofSeconds(30), () -> !rig.allActive("ab"))).isFalse();
+      assertThat(outcome.now().summary()).isNotEmpty();
+    }
+    assertThat(rig.allActive("abcd")).isTrue();
+  }
+
+  @Test
+  void anAddedClusterIsActiveAtOnceAndARetiredOneStopsAtOnce() {
+    Rig rig = Rig.of("abc", "d");
+    assertThat(rig.noneActive("d")).isTrue();
+    assertThat(rig.group("d").maySave()).isFalse();
+    rig.change("a", add("d"));
+    assertThat(rig.timeUntil(() -> rig.allActive("d"))).isLessThan(ofMillis(300));
+    rig.change("a", retire("b"));
+    assertThat(rig.timeUntil(() -> rig.noneActive("b"))).isLessThan(ofMillis(100));
+    assertThat(rig.group("b").standingLeftNanos(2)).isPositive();
+    assertThat(rig.group("b").maySave()).isTrue();
+  }
+
+  @Test
+  void aSlowHostIsNamedAndDelaysOnlyTheNextChange() {
+    Rig rig = Rig.of("abc", "de");
+    Machine<Rig.Host> slow = rig.follower("b");
+    slow.pause();
+    rig.change("a", add("d"));
+    rig.assertRefused("c", add("e"), ErrorCode.CHANGE_PENDING, "waiting for " + slow + ".");
+    assertThat(rig.allActive("acd")).isTrue();
+    assertThat(rig.timeUntil(rig.group("c")::settled)).isLessThan(ofSeconds(5));
+    assertThat(slow.get().group().active()).isFalse();
+    rig.change("c", add("e"));
+    slow.resume();
+    rig.converge();
+  }
+
+  @Test
+  void aHostThatCannotSyncTheVersionLosesItsLease() {
+    Rig rig = Rig.of("abc", "d");
+    Machine<Rig.Host> stuck = rig.follower("b");
+    stuck.disk().latency(ofSeconds(60));
+    rig.change("a", add("d"));
+    assertThat(rig.timeUntil(() -> !stuck.get().group().active())).isLessThan(ofSeconds(5));
+    assertThat(rig.timeUntil(rig.group("a")::settled)).isLessThan(ofSeconds(2));
+  }
+
+  @Test
+  void aNewLeaderOutwaitsTheLeasesThatTheLastOneGave() {
+    Rig rig = Rig.of("abc", "d");
+    Machine<Rig.Host> old = rig.leader("b");
+    rig.world.network().cut(List.of(old), rig.others(List.of(old)));
+    rig.world.runUntil(
+        () ->
+            rig.hosts("b").stream()
+                .anyMatch(h -> !h.equals(old) && h.get().controller().leading()));
+    rig.change("a", add("d"));
+    rig.world.runFor(ofMillis(500));
+    assertThat(rig.group("a").settled()).isFalse();
+    assertThat(rig.status("a").lagging()).singleElement().asString().contains("new leader");
+    assertThat(rig.timeUntil(rig.group("a")::settled)).isLessThan(ofSeconds(6));
+  }
+
+  @Test
+  void aLeadersDeathInterruptsNoOtherHost() {
+    Rig rig = Rig.of("abc", "");
+    Machine<Rig.Host> leader = rig.leader("b");
+    leader.powerOff();
+    List<Machine<Rig.Host>> rest = rig.running();
+    assertThat(
+            rig.world.runWithin(
+                ofSeconds(30), () -> rest.stream().anyMatch(host -> !host.get().group().active())))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWipedOrRolledBackHostCatchesUpBeforeItIsActive(boolean wiped) {
+    Rig rig = Rig.of("abc", "de");
+    Machine<Rig.Host> host = rig.follower("b");
+    var old = host.disk().snapshot();
+    rig.change("a", add("d"));
+    rig.change("a", add("e"));
+    host.kill();
+    if (wiped) {
+      host.disk().wipe();
+    } else {
+      host.disk().restore(old);
+    }
+    GroupMember back = host.start().get().group();
+    assertThat(back.configuration().getVersion()).isEqualTo(wiped ? 0 : 1);
+    rig.world.runUntil(back::active);
+    assertThat(back.configuration().getVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void aCutOffClusterStopsGrantingThenSavingAndCanThenBeAbandoned() {
+    var rig = new Rig(new World(1));
+    rig.settings = settings(ofSeconds(30), true);
+    rig.found("abc", "").isolate("c");
+    assertThat(rig.timeUntil(() -> rig.noneActive("c"))).isBetween(ofSeconds(17), ofSeconds(20));
+    assertThat(rig.allActive("ab")).isTrue();
+    assertThat(rig.group("c").maySave()).isTrue();
+    Machine<Rig.Host> restarted = rig.follower("c");
+    restarted.restart();
+    rig.world.runFor(ofSeconds(5));
+    assertThat(restarted.get().group().maySave()).isFalse();
+
+    rig.change("a", new Change.Retire(List.of("c"), true, null));
+    rig.world.runFor(ofSeconds(48));
+    assertThat(rig.hosts("c")).noneMatch(host -> host.get().group().maySave());
+    rig.assertRefused("a", new Change.Abandon("c"), ErrorCode.CHANGE_PENDING, "abandoned in");
+    rig.world.runFor(ofSeconds(8));
+    rig.assertRefused("a", new Change.Abandon("c"), ErrorCode.CHANGE_PENDING, "within reach");
+  }
+
+  @Test
+  void aLateRenewalCountsFromWhenItWasAskedFor() {
+    Rig rig = Rig.of("abc", "");
+    Machine<Rig.Host> host = rig.follower("a");
+    rig.world
+        .network()
+        .drop(
+            flight -> {
+              if (flight.body() instanceof HostLeaseReply && flight.to().equals(host)) {
+                host.pause();
+              }
+              return false;
+            });
+    rig.world.runUntil(host::paused);
+    rig.world.runFor(ofMillis(4_900));
+    rig.world.network().heal();
+    rig.world.network().cutOneWay(List.of(host), rig.all());
+    host.resume();
+    assertThat(rig.timeUntil(() -> !host.get().group().active())).isLessThan(ofMillis(110));
+  }
+
+  @Test
+  void theWholeGroupStartsColdFromItsDisks() {
+    Rig rig = Rig.of("abc", "d");
+    rig.change("a", add("d"));
+    rig.world.runFor(ofSeconds(2));
+    rig.all().forEach(Machine::powerOff);
+    rig.hosts("bcd").forEach(Machine::start);
+    assertThat(rig.noneActive("bcd")).isTrue();
+    assertThat(rig.group("b").settled()).isTrue();
+    assertThat(rig.timeUntil(() -> rig.allActive("bcd"))).isLessThan(ofSeconds(8));
+  }
+
+  static Settings settings(Duration isolationLimit, boolean forwardOnReceipt) {
+    Settings usual = Settings.DEFAULTS;
+    return new Settings(
+        usual.gossipInterval(),
+        usual.sessionTtl(),
+        usual.hostLease(),
+        usual.standing(),
+        isolationLimit,
+        forwardOnReceipt);
+  }
+}
