@@ -82,10 +82,10 @@ public final class ClusterController implements Controller {
     ledgers = new Ledgers(ports.scheduler());
     roster = new RosterLedger(ports.self());
     contacts = new Contacts(ports, seeds, identity, roster);
-    consensus = new Consensus(ports, messenger, ledgers, new Surroundings());
+    consensus = new Consensus(ports, messenger, identity.disk(), ledgers, new Surroundings());
     proposer = new Proposer(ports.scheduler(), messenger, identity, consensus, ledgers);
     var follower = new LogFollower(ports, messenger, identity, ledgers);
-    link = new LeaderLink(ports, messenger, tags, identity, contacts, consensus, follower);
+    link = new LeaderLink(ports, messenger, tags, identity, contacts, consensus, roster, follower);
     forwarder = new Forwarder(ports.scheduler(), messenger, identity, link, ledgers);
     var changeRoster =
         register(
@@ -157,8 +157,8 @@ public final class ClusterController implements Controller {
 
   /** Why this host is not a working member of its cluster, for an operator; null if it is. */
   public @Nullable String problem() {
-    if (link.refusal() != null) {
-      return ports.self() + " is refused by its cluster: " + link.refusal();
+    if (roster.refusal() != null) {
+      return ports.self() + " is refused by its cluster: " + roster.refusal();
     } else if (identity.clusterId() == 0) {
       return ports.self() + " has found no cluster; check --join, or run `tenure cluster init`";
     } else if (link.leader() == null) {

@@ -35,6 +35,11 @@ final class Contacts {
     }
   }
 
+  /** Only after {@link #heard}. Lets voters that have all moved find each other through a seed. */
+  Address anyHeard() {
+    return heard.stream().skip(ports.random().nextInt(heard.size())).findFirst().orElseThrow();
+  }
+
   List<Address> all() {
     var all = new LinkedHashSet<>(seeds);
     all.addAll(identity.leaders());

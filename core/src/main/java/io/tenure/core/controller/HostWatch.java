@@ -110,8 +110,11 @@ final class HostWatch {
       contacts.heard(from.address());
       Address leader = link.leader();
       if (leader != null) {
-        messenger.send(from.address(), reply.setRedirect(leader.text()).build());
+        reply.setRedirect(leader.text());
+      } else {
+        reply.setIntroduction(contacts.anyHeard().text());
       }
+      messenger.send(from.address(), reply.build());
       return;
     }
     String objection = objection(from, beat);
@@ -151,7 +154,7 @@ final class HostWatch {
       return "an operator declared it lost; start it with an empty data folder";
     }
     Roster.Host first = roster.host(from.name());
-    if (first != null && !from.equals(ports.self()) && stillThere(first.peer(), from)) {
+    if (first != null && stillThere(first.peer(), from)) {
       // If nothing listens there, this brings the refused connection that says so.
       query(first.peer().address());
       return "%s is already running at %s; stop that, or give this host its own name and folder"
@@ -252,12 +255,10 @@ final class HostWatch {
         markDown(host, "it is silent");
       }
     }
-    if (pause == 0) {
-      voters.review();
-    } else {
+    if (pause != 0) {
       ports.probe().count("controller_leader_paused");
-      voters.forgive();
     }
+    voters.review();
     ports.scheduler().after(SWEEP_NANOS, () -> sweep(term));
   }
 

@@ -33,6 +33,7 @@ final class LeaderLink {
   private final Identity identity;
   private final Contacts contacts;
   private final Consensus consensus;
+  private final RosterLedger roster;
   private final LogFollower follower;
   private final HostBeat constant;
   private final List<Runnable> listeners = new ArrayList<>();
@@ -41,7 +42,6 @@ final class LeaderLink {
   private int term;
   private String lastLeaderName = "";
   private long heardNanos;
-  private @Nullable String refusal;
   private Roster.@Nullable DiskReading frozen;
 
   LeaderLink(
@@ -51,12 +51,14 @@ final class LeaderLink {
       Identity identity,
       Contacts contacts,
       Consensus consensus,
+      RosterLedger roster,
       LogFollower follower) {
     this.ports = ports;
     this.messenger = messenger;
     this.identity = identity;
     this.contacts = contacts;
     this.consensus = consensus;
+    this.roster = roster;
     this.follower = follower;
     constant = HostBeat.newBuilder().setDisk(identity.disk()).putAllTags(tags).build();
     // Not limited to this cluster's id, so that a host with the wrong one is told.
@@ -78,11 +80,6 @@ final class LeaderLink {
 
   @Nullable Address leader() {
     return leader;
-  }
-
-  /** Why the leader will not have this host; null if it has not said so. */
-  @Nullable String refusal() {
-    return refusal;
   }
 
   /** For how long a host that led before this one has been silent; 0 for any other. */
@@ -162,12 +159,13 @@ final class LeaderLink {
     switch (reply.getOutcomeCase()) {
       case ACCEPTED -> accepted(from, reply.getAccepted());
       case REFUSED -> {
-        if (!reply.getRefused().equals(refusal)) {
+        if (!reply.getRefused().equals(roster.refusal())) {
           LOG.warn("{} is refused by {}: {}", ports.self(), from, reply.getRefused());
         }
-        refusal = reply.getRefused();
+        roster.refusal(reply.getRefused());
       }
       case REDIRECT -> tryOnce(new Address(reply.getRedirect()));
+      case INTRODUCTION -> contacts.heard(new Address(reply.getIntroduction()));
       case OUTCOME_NOT_SET -> {}
     }
   }
@@ -177,7 +175,7 @@ final class LeaderLink {
     if (foreign || accepted.getEra() < identity.era()) {
       return;
     }
-    refusal = null;
+    roster.refusal(null);
     if (accepted.getEra() > identity.era()) {
       drop();
       consensus.fence(accepted.getEra());
@@ -190,7 +188,7 @@ final class LeaderLink {
   }
 
   private void pushed(Peer from, ControlPush push) {
-    if (push.getEra() == identity.era() && identity.synced() && refusal == null) {
+    if (push.getEra() == identity.era() && identity.synced() && roster.refusal() == null) {
       heard(from, push.getTerm());
       follower.take(from.address(), push);
     } else if (push.getEra() >= identity.era()) {

@@ -48,7 +48,7 @@ final class Ledgers implements Machine {
 
   private final Scheduler scheduler;
   private final Map<String, Registered<?, ?>> ledgers = new LinkedHashMap<>();
-  private final TreeMap<Long, Async<Done>> waiters = new TreeMap<>();
+  private final TreeMap<Long, List<Async<Done>>> waiters = new TreeMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final RecentEntries recent = new RecentEntries();
   private long era;
@@ -99,21 +99,23 @@ final class Ledgers implements Machine {
     if (wanted <= position) {
       return Async.DONE;
     }
-    return waiters.computeIfAbsent(wanted, this::newWaiter);
+    var waiter = new Async<Done>();
+    waiters.computeIfAbsent(wanted, this::newWaiters).add(waiter);
+    return waiter;
   }
 
-  private Async<Done> newWaiter(long wanted) {
-    var waiter = new Async<Done>();
-    Scheduler.Timer deadline =
-        scheduler.after(
-            CATCH_UP_NANOS,
-            () -> {
-              waiters.remove(wanted);
-              waiter.refuse(
-                  new Refusal(ErrorCode.UNAVAILABLE, "this host is behind its controller", 200));
-            });
-    waiter.always(deadline::cancel);
-    return waiter;
+  private List<Async<Done>> newWaiters(long wanted) {
+    scheduler.after(
+        CATCH_UP_NANOS,
+        () -> {
+          List<Async<Done>> late = waiters.remove(wanted);
+          if (late != null) {
+            var behind =
+                new Refusal(ErrorCode.UNAVAILABLE, "this host is behind its controller", 200);
+            late.forEach(waiter -> waiter.refuse(behind));
+          }
+        });
+    return new ArrayList<>();
   }
 
   @Override
@@ -196,7 +198,7 @@ final class Ledgers implements Machine {
   private void advanced() {
     listeners.forEach(Runnable::run);
     while (!waiters.isEmpty() && waiters.firstKey() <= position) {
-      waiters.pollFirstEntry().getValue().complete(Done.DONE);
+      waiters.pollFirstEntry().getValue().forEach(waiter -> waiter.complete(Done.DONE));
     }
   }
 }

@@ -9,16 +9,19 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ControlBatch;
 import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.ControlResults;
 import io.tenure.core.wire.ControlSubmit;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Batches the leader's commands and confirmations. None of them outlives its term. */
 final class Proposer {
   private static final int MAX_OPEN_BATCHES = 4;
+  private static final int MAX_CONFIRMATIONS = 100_000;
 
   private final Scheduler scheduler;
   private final Identity identity;
@@ -26,7 +29,7 @@ final class Proposer {
   private final Ledgers ledgers;
   private final CommandQueue queue = new CommandQueue();
   private int openBatches;
-  private @Nullable Async<Done> nextConfirmation;
+  private final List<Async<Done>> toConfirm = new ArrayList<>();
   private boolean confirming;
   private boolean scheduled;
 
@@ -53,14 +56,13 @@ final class Proposer {
     if (consensus.leadingTerm() == 0) {
       return Async.refused(consensus.notLeading());
     }
-    if (nextConfirmation == null) {
-      nextConfirmation = new Async<>();
-      schedule();
+    if (toConfirm.size() >= MAX_CONFIRMATIONS) {
+      return Async.refused(new Refusal(ErrorCode.OVERLOADED, "the controller is overloaded", 200));
     }
-    // Each caller has its own, since a shared result would run its listeners as one deep chain.
-    var own = new Async<Done>();
-    nextConfirmation.forwardTo(own);
-    return own;
+    var confirmed = new Async<Done>();
+    toConfirm.add(confirmed);
+    schedule();
+    return confirmed;
   }
 
   private Async<ControlResults> serve(Peer from, ControlSubmit submit) {
@@ -88,9 +90,8 @@ final class Proposer {
     while (!queue.isEmpty() && openBatches < MAX_OPEN_BATCHES) {
       replicate(queue.takeBatch());
     }
-    Async<Done> round = nextConfirmation;
-    if (round != null && !confirming) {
-      nextConfirmation = null;
+    if (!toConfirm.isEmpty() && !confirming) {
+      List<Async<Done>> round = takeConfirmations();
       confirming = true;
       Async<Done> confirmed = consensus.confirmLeadership();
       confirmed.always(
@@ -98,7 +99,7 @@ final class Proposer {
             confirming = false;
             schedule();
           });
-      confirmed.forwardTo(round);
+      confirmed.always(() -> round.forEach(confirmed::forwardTo));
     }
   }
 
@@ -117,12 +118,15 @@ final class Proposer {
         refusal -> CommandQueue.refuse(batch, refusal));
   }
 
+  private List<Async<Done>> takeConfirmations() {
+    List<Async<Done>> taken = List.copyOf(toConfirm);
+    toConfirm.clear();
+    return taken;
+  }
+
   private void refuseWaiting() {
-    Async<Done> round = nextConfirmation;
-    nextConfirmation = null;
-    CommandQueue.refuse(queue.takeWhile(any -> true), consensus.notLeading());
-    if (round != null) {
-      round.refuse(consensus.notLeading());
-    }
+    Refusal refusal = consensus.notLeading();
+    CommandQueue.refuse(queue.takeWhile(any -> true), refusal);
+    takeConfirmations().forEach(waiting -> waiting.refuse(refusal));
   }
 }

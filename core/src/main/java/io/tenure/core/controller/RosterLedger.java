@@ -24,7 +24,18 @@ import org.jspecify.annotations.Nullable;
 final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, RosterSnapshot> {
   static final String NAME = "roster";
 
-  private record Entry(RosterHost stored, Host host) {}
+  private record Entry(Host host, long disk) {
+    RosterHost.Builder stored() {
+      Peer peer = host.peer();
+      return RosterHost.newBuilder()
+          .setName(peer.name())
+          .setIncarnation(peer.incarnation())
+          .setAddress(peer.address().text())
+          .putAllTags(host.tags())
+          .setDisk(disk)
+          .setUp(host.up());
+    }
+  }
 
   private final Peer self;
   private final Map<String, Entry> entries = new TreeMap<>();
@@ -34,6 +45,7 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
   private final List<Runnable> listeners = new ArrayList<>();
   private List<String> voters = List.of();
   private @Nullable List<Host> sorted;
+  private @Nullable String refusal;
   private boolean changed;
 
   RosterLedger(Peer self) {
@@ -67,8 +79,8 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
       case DOWN -> {
         Entry entry = entries.get(command.getDown().getName());
         if (entry != null
-            && entry.stored().getIncarnation() == command.getDown().getIncarnation()) {
-          put(entry.stored().toBuilder().setUp(false).build());
+            && entry.host().peer().incarnation() == command.getDown().getIncarnation()) {
+          put(entry.stored().setUp(false).build());
         }
       }
       case LOSE -> command.getLose().getNamesList().forEach(this::lose);
@@ -79,23 +91,16 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
   }
 
   private void admit(RosterHost host) {
-    if (lostDisks.contains(host.getDisk())) {
-      return;
+    if (!lostDisks.contains(host.getDisk())) {
+      lostNames.remove(host.getName());
+      put(host);
     }
-    // Whoever had that address before is no longer there.
-    entries.values().stream()
-        .map(Entry::stored)
-        .filter(other -> other.getUp() && other.getAddress().equals(host.getAddress()))
-        .toList()
-        .forEach(other -> put(other.toBuilder().setUp(false).build()));
-    lostNames.remove(host.getName());
-    put(host);
   }
 
   private void lose(String name) {
     Entry entry = entries.remove(name);
     if (entry != null) {
-      lostDisks.add(entry.stored().getDisk());
+      lostDisks.add(entry.disk());
       lostNames.add(name);
       readings.remove(name);
       touch();
@@ -107,7 +112,7 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
         new Peer(
             self.cluster(), host.getName(), host.getIncarnation(), new Address(host.getAddress()));
     var tags = Collections.unmodifiableMap(new TreeMap<>(host.getTagsMap()));
-    entries.put(host.getName(), new Entry(host, new Host(peer, tags, host.getUp())));
+    entries.put(host.getName(), new Entry(new Host(peer, tags, host.getUp()), host.getDisk()));
     touch();
   }
 
@@ -175,7 +180,20 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
 
   @Override
   public boolean admitted() {
-    return has(self);
+    return refusal == null && has(self);
+  }
+
+  /** Why the leader will not have this host, which then hears no more of the log; or null. */
+  @Nullable String refusal() {
+    return refusal;
+  }
+
+  void refusal(@Nullable String reason) {
+    boolean wasAdmitted = admitted();
+    refusal = reason;
+    if (admitted() != wasAdmitted) {
+      listeners.forEach(Runnable::run);
+    }
   }
 
   @Override
@@ -194,7 +212,7 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
 
   boolean hasDisk(String name, long disk) {
     Entry entry = entries.get(name);
-    return entry != null && entry.stored().getDisk() == disk;
+    return entry != null && entry.disk() == disk;
   }
 
   @Override

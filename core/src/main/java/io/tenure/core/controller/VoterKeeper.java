@@ -31,6 +31,7 @@ final class VoterKeeper {
   private final Function<RosterCommand, Async<RosterResult>> commit;
   private final Map<String, HostBeat> lastBeats = new HashMap<>();
   private final Map<Voter, Long> votingAtNanos = new HashMap<>();
+  private long reviewedNanos;
   private boolean changing;
 
   VoterKeeper(
@@ -42,17 +43,11 @@ final class VoterKeeper {
     this.consensus = consensus;
     this.roster = roster;
     this.commit = commit;
-    consensus.onLeadership(this::forgive);
+    consensus.onLeadership(lastBeats::clear);
   }
 
   void heard(String name, HostBeat beat) {
     lastBeats.put(name, beat);
-  }
-
-  /** Gives every voter its full time again. */
-  void forgive() {
-    lastBeats.clear();
-    votingAtNanos.clear();
   }
 
   /** Whether the beat comes from a voter that is not one, and that no leader will add. */
@@ -71,6 +66,11 @@ final class VoterKeeper {
       return;
     }
     long now = ports.scheduler().nowNanos();
+    if (now - reviewedNanos > LeaderLink.SILENCE_NANOS) {
+      // This host was paused, or did not lead, so every voter has its full time again.
+      votingAtNanos.clear();
+    }
+    reviewedNanos = now;
     var failing = new TreeSet<String>();
     var defunct = new TreeSet<String>();
     votingAtNanos.keySet().retainAll(voters);

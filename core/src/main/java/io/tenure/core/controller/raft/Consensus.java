@@ -38,10 +38,13 @@ import org.slf4j.LoggerFactory;
 public final class Consensus {
   private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
   private static final long ASK_EVERY_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long FLOOR_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long APPOINT_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** How often a sole voter asks other hosts whether it is still that, before it believes so. */
   private static final int ASKS_WHEN_ALONE = 5;
+
+  private static final int MAX_BACK_OFF_ROUNDS = 10;
 
   private final Ports ports;
   private final Messenger messenger;
@@ -55,13 +58,18 @@ public final class Consensus {
   private @Nullable RaftMember member;
   private long fence;
   private int appointments;
+  private int rejoins;
 
-  public Consensus(Ports ports, Messenger messenger, Machine machine, Neighbours neighbours) {
+  /**
+   * @param disk the id of the data folder; a log written under another is not this host's
+   */
+  public Consensus(
+      Ports ports, Messenger messenger, long disk, Machine machine, Neighbours neighbours) {
     this.ports = ports;
     this.messenger = messenger;
     this.machine = machine;
     this.neighbours = neighbours;
-    log = new VoterLog(ports);
+    log = new VoterLog(ports, disk);
     runs = new Runs(log);
     messenger.on(RaftEnvelope.class, Scope.CLUSTER, this::receive);
     messenger.on(VoterQuestion.class, Scope.CLUSTER, this::answer);
@@ -226,12 +234,14 @@ public final class Consensus {
     return synced;
   }
 
-  private void vote(Voter self, ControlMark floor) {
-    rejoining = null;
-    member =
+  private RaftMember vote(Voter self, ControlMark floor) {
+    var started =
         new RaftMember(
             ports, self, log, machine, floor, this::send, () -> listeners.forEach(Runnable::run));
-    member.start();
+    rejoining = null;
+    member = started;
+    started.start();
+    return started;
   }
 
   private void stop() {
@@ -260,7 +270,10 @@ public final class Consensus {
       return;
     }
     learn(envelope.getRunsList());
-    if (member != null && !runs.outdates(envelope.getRunsList(), from.name())) {
+    if (runs.outdates(envelope.getRunsList(), from.name())) {
+      // If that process still runs, a clone has taken its place, and it must ask for it back.
+      tell(from, fence);
+    } else if (member != null) {
       heardAt.put(Voter.of(envelope.getFrom()), from.address());
       member.receive(envelope);
     }
@@ -289,7 +302,10 @@ public final class Consensus {
     runs.begin(self.name(), ports.self().incarnation());
     var attempt = new Rejoining(self, log, runs);
     rejoining = attempt;
-    log.afterSync(() -> ask(attempt, 0));
+    // A host and its clone would otherwise take the place from each other at every round trip.
+    long backOff = Math.clamp(rejoins++ - 1L, 0, MAX_BACK_OFF_ROUNDS) * ASK_EVERY_NANOS;
+    log.afterSync(
+        () -> ports.scheduler().after(ports.random().nextLong(backOff + 1), () -> ask(attempt, 0)));
   }
 
   private void ask(Rejoining attempt, int asked) {
@@ -326,13 +342,17 @@ public final class Consensus {
     if (!runs.outdates(question.getRunsList(), from.name())) {
       heardAt.put(Voter.of(question.getFrom()), from.address());
     }
+    tell(from, question.getEra());
+  }
+
+  private void tell(Peer to, long era) {
     var answer = VoterAnswer.newBuilder().setApplied(machine.applied()).addAllRuns(runs.all());
     Voter self = log.self();
-    if (self != null && log.era() == question.getEra()) {
+    if (self != null && log.era() == era) {
       answer.setFrom(self.toId()).setTerm(log.ballot().getTerm());
       answer.setLast(log.last()).setVoters(log.voters());
     }
-    log.afterSync(() -> messenger.send(from.address(), answer.build()));
+    log.afterSync(() -> messenger.send(to.address(), answer.build()));
   }
 
   private void answered(Peer from, VoterAnswer answer) {
@@ -353,6 +373,25 @@ public final class Consensus {
     ports.probe().count("controller_voter_rejoined");
     // It may have voted in that term and forgotten, so the vote counts as spent.
     log.vote(attempt.term(), attempt.self());
-    vote(attempt.self(), attempt.floor());
+    watchFloor(attempt, vote(attempt.self(), attempt.floor()));
+  }
+
+  /**
+   * The best log reported may have had a tail that was never committed, and its host may be gone
+   * since. Then no candidate can reach the floor, and only asking again finds a lower one.
+   */
+  private void watchFloor(Rejoining attempt, RaftMember resumed) {
+    Runnable check =
+        () -> {
+          if (resumed.equals(member) && Marks.before(log.last(), attempt.floor())) {
+            if (resumed.leader() == null) {
+              ports.probe().count("controller_floor_out_of_reach");
+              rejoin(attempt.self());
+            } else {
+              watchFloor(attempt, resumed);
+            }
+          }
+        };
+    ports.scheduler().after(FLOOR_PATIENCE_NANOS + 10 * log.lastSyncNanos(), check);
   }
 }

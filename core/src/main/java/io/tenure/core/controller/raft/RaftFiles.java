@@ -24,11 +24,13 @@ final class RaftFiles {
   private static final int MAX_LOG_BYTES = 64 << 20;
 
   private final Ports ports;
+  private final long disk;
   private long salt;
   private long logEnd;
   private boolean checkpointed;
 
-  RaftFiles(Ports ports) {
+  RaftFiles(Ports ports, long disk) {
+    this.disk = disk;
     this.ports = ports;
   }
 
@@ -39,6 +41,9 @@ final class RaftFiles {
     }
     VoterCheckpoint checkpoint = Formats.parse(VoterCheckpoint.parser(), bytes);
     Formats.requireKnown(CHECKPOINT, checkpoint.getFormat());
+    if (checkpoint.getDisk() != disk) {
+      return VoterCheckpoint.getDefaultInstance();
+    }
     salt = checkpoint.getSalt();
     var state = checkpoint.toBuilder();
     var entries = new ArrayList<ControlEntry>(checkpoint.getEntriesList());
@@ -74,7 +79,8 @@ final class RaftFiles {
     salt = ports.random().nextLong();
     logEnd = 0;
     checkpointed = true;
-    ByteString bytes = state.setFormat(Formats.VERSION).setSalt(salt).build().toByteString();
+    ByteString bytes =
+        state.setFormat(Formats.VERSION).setDisk(disk).setSalt(salt).build().toByteString();
     ports.disk().save(CHECKPOINT, bytes, synced);
   }
 

@@ -42,9 +42,9 @@ final class VoterLog {
   private boolean writing;
   private long lastSyncNanos;
 
-  VoterLog(Ports ports) {
+  VoterLog(Ports ports, long disk) {
     this.ports = ports;
-    files = new RaftFiles(ports);
+    files = new RaftFiles(ports, disk);
     VoterCheckpoint stored = files.load();
     self = stored.hasSelf() ? Voter.of(stored.getSelf()) : null;
     ballot = stored.getBallot();

@@ -1,0 +1,94 @@
+package io.tenure.cli.cluster;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostOption;
+import io.tenure.cli.Output;
+import io.tenure.core.controller.ClusterController.RecoveryPlan;
+import io.tenure.host.api.ClusterRoutes;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tenure cluster recover}. Confirming means naming what is given up. */
+@Command(
+    name = "recover",
+    description = {
+      "Declare hosts lost for good, and reopen what the survivors hold.",
+      "With no option it changes nothing: it says what is at risk, and how to confirm."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class RecoverCommand implements Runnable {
+  private static final String PATH = "/v1/cluster/recover";
+
+  @Mixin HostOption host;
+  @Mixin Output out;
+
+  @Option(
+      names = "--lose",
+      paramLabel = "HOST",
+      split = ",",
+      description = "Hosts whose disks will never come back. They leave the roster.")
+  List<String> lose = new ArrayList<>();
+
+  @Option(names = "--rebuild", description = "Rebuild a controller that cannot elect a leader.")
+  boolean rebuild;
+
+  @Override
+  public void run() {
+    if (rebuild || !lose.isEmpty()) {
+      RecoveryPlan done =
+          host.client().post(PATH, new ClusterRoutes.Recover(lose, rebuild), RecoveryPlan.class);
+      out.print(done, () -> outcome(done));
+      return;
+    }
+    RecoveryPlan plan = host.client().get(PATH, RecoveryPlan.class);
+    out.print(plan, () -> risks(plan));
+    if (plan.rebuild() || !plan.lost().isEmpty()) {
+      throw CommandFailure.refused(
+          "nothing was changed; to go on, repeat this with"
+              + (plan.rebuild() ? " --rebuild" : "")
+              + (plan.lost().isEmpty() ? "" : " --lose " + String.join(",", plan.lost())));
+    }
+  }
+
+  private static String risks(RecoveryPlan plan) {
+    if (!plan.rebuild() && plan.lost().isEmpty()) {
+      return "Cluster %s needs no recovery: its controller works and every host answers."
+          .formatted(plan.cluster());
+    }
+    var text = new StringBuilder();
+    text.append("Running: ").append(list(plan.survivors())).append('\n');
+    text.append("Missing: ").append(list(plan.lost())).append('\n');
+    if (!plan.lost().isEmpty()) {
+      text.append(
+          """
+
+          If a missing host can be started, start it instead. Once it is declared lost, nothing
+          waits for it and its disk is refused for ever. Objects that only lost hosts held are gone.
+          """);
+    }
+    if (plan.rebuild()) {
+      text.append(
+          """
+
+          The controller has no leader, and would be rebuilt from what %s knows. That may lack its
+          last decisions. Every session ends, so game servers must activate their objects again.
+          Make sure that the missing hosts are off, not just cut off: if they run on, there will be
+          two clusters named %s.
+          """
+              .formatted(plan.source(), plan.cluster()));
+    }
+    return text.toString();
+  }
+
+  private static String outcome(RecoveryPlan done) {
+    return (done.rebuild() ? "Rebuilt the controller from " + done.source() + ".\n" : "")
+        + "Declared lost: %s\n`tenure status` shows the repair.".formatted(list(done.lost()));
+  }
+
+  private static String list(List<String> names) {
+    return names.isEmpty() ? "none" : String.join(", ", names);
+  }
+}

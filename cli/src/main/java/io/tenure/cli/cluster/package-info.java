@@ -1,0 +1,2 @@
+/** The commands that form a cluster and recover it. */
+package io.tenure.cli.cluster;

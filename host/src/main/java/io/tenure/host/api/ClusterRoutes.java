@@ -1,0 +1,39 @@
+package io.tenure.host.api;
+
+import io.tenure.core.Node;
+import io.tenure.core.controller.ClusterController;
+import io.tenure.core.rpc.Async;
+import io.tenure.host.http.Role;
+import io.tenure.host.http.RouteSet;
+import io.tenure.host.http.Router;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Forming this host's cluster, looking at it, and recovering it. */
+public final class ClusterRoutes implements RouteSet {
+  /** The body of {@code POST /v1/cluster/init}. */
+  public record Init(@Nullable Integer shards) {}
+
+  /** The body of {@code POST /v1/cluster/recover}: the parts of the plan that were agreed to. */
+  public record Recover(List<String> lost, boolean rebuild) {}
+
+  @Override
+  public void addTo(Router router, Node node) {
+    ClusterController controller = node.controller();
+    router.get("/v1/cluster", Role.OPERATOR, call -> Async.of(controller.status()));
+    router.post(
+        "/v1/cluster/init",
+        Role.OPERATOR,
+        Init.class,
+        (call, body) ->
+            controller.init(
+                Objects.requireNonNullElse(body.shards(), ClusterController.DEFAULT_SHARDS)));
+    router.get("/v1/cluster/recover", Role.OPERATOR, call -> controller.planRecovery());
+    router.post(
+        "/v1/cluster/recover",
+        Role.OPERATOR,
+        Recover.class,
+        (call, body) -> controller.recover(body.lost(), body.rebuild()));
+  }
+}

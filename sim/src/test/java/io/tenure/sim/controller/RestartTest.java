@@ -1,0 +1,179 @@
+package io.tenure.sim.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.RaftEnvelope;
+import io.tenure.sim.controller.Rig.Host;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestartTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 7})
+  void aWholeClusterRestartsFromItsDisks(int size) {
+    Rig rig = Rig.formed(size, size, 3);
+    for (int i = 0; i < 300; i++) {
+      rig.write(rig.hosts.get(i % size), "line " + i);
+    }
+
+    rig.hosts.forEach(Machine::powerOff);
+    rig.hosts.forEach(Machine::start);
+    rig.settle();
+
+    assertThat(rig.hosts).allMatch(host -> host.get().diary().lines.size() == 300);
+    assertThat(rig.hosts).allMatch(host -> host.get().controller().shardCount() == 8);
+  }
+
+  @Test
+  void aRolledBackVoterDoesNotHelpAStaleOneToLead() {
+    Rig rig = Rig.formed(1, 3, 3);
+    Machine<Host> leader = rig.leader();
+    Machine<Host> forgetful = rig.followers().get(0);
+    Machine<Host> stale = rig.followers().get(1);
+    SimDisk.Snapshot backup = forgetful.disk().snapshot();
+    rig.world.network().cut(List.of(stale), List.of(leader, forgetful));
+    rig.write(leader, "on two disks");
+
+    leader.powerOff();
+    forgetful.kill();
+    forgetful.disk().restore(backup);
+    forgetful.start();
+    rig.world.network().heal();
+
+    assertThat(rig.world.runWithin(Duration.ofSeconds(30), () -> !rig.leaders().isEmpty()))
+        .isFalse();
+    leader.start();
+    rig.settle();
+    assertThat(stale.get().diary().lines).containsValue("on two disks");
+  }
+
+  @Test
+  void aRolledBackVoterBacksNoCandidateBehindTheBestLog() {
+    Rig rig = Rig.formed(2, 3, 3);
+    Machine<Host> leader = rig.leader();
+    Machine<Host> forgetful = rig.followers().get(0);
+    Machine<Host> stale = rig.followers().get(1);
+    SimDisk.Snapshot backup = forgetful.disk().snapshot();
+    rig.world.network().drop(f -> f.to().equals(stale) && f.body() instanceof RaftEnvelope);
+    rig.write(leader, "on two disks");
+
+    // The leader answers the restarted voter's question, but gets no entry to anyone.
+    rig.world.network().heal();
+    rig.world.network().drop(f -> f.from().equals(leader) && f.body() instanceof RaftEnvelope);
+    forgetful.kill();
+    forgetful.disk().restore(backup);
+    forgetful.start();
+    rig.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(rig.leaders()).isEmpty();
+    assertThat(rig.world.probe("controller_candidate_below_floor")).isPositive();
+    rig.world.network().heal();
+    rig.settle();
+  }
+
+  @Test
+  void aRolledBackVoterDoesNotFollowADeposedLeader() {
+    Rig rig = Rig.formed(3, 3, 3);
+    Machine<Host> deposed = rig.leader();
+    List<Machine<Host>> others = rig.followers();
+    List<SimDisk.Snapshot> backups = others.stream().map(host -> host.disk().snapshot()).toList();
+    deposed.pause();
+    Machine<Host> current = rig.leader();
+    rig.write(current, "in the later term");
+
+    int other = others.indexOf(current) == 0 ? 1 : 0;
+    others.get(other).kill();
+    others.get(other).disk().restore(backups.get(other));
+    rig.world.network().cut(List.of(current), rig.without(List.of(current)));
+    others.get(other).start();
+    deposed.resume();
+    Async<Long> written = deposed.get().write("in the earlier term");
+    rig.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(written.isDone()).isTrue();
+    assertThat(rig.agreed.values()).containsExactly("in the later term");
+  }
+
+  @Test
+  void votersAskAgainWhenTheBestLogIsGone() {
+    Rig rig = Rig.formed(4, 3, 3);
+    Machine<Host> leader = rig.leader();
+    List<Machine<Host>> others = rig.followers();
+    rig.write(leader, "committed");
+    rig.world.network().drop(f -> f.from().equals(leader) && f.body() instanceof RaftEnvelope);
+    leader.get().write("never committed");
+    rig.world.runFor(Duration.ofMillis(10));
+    others.forEach(Machine::restart);
+    rig.world.runFor(Duration.ofMillis(500));
+
+    leader.kill();
+    leader.disk().wipe();
+    rig.world.network().heal();
+    leader.start();
+    rig.settle();
+
+    assertThat(rig.world.probe("controller_floor_out_of_reach")).isPositive();
+    assertThat(rig.agreed.values()).containsExactly("committed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"controller.identity", "controller.raft", "controller.log"})
+  void aVoterWithACorruptFileRegainsItsPlace(String file) {
+    Rig rig = Rig.formed(5, 3, 3);
+    Machine<Host> damaged = rig.leader();
+    rig.write(damaged, "before");
+
+    rig.hosts.forEach(Machine::kill);
+    assertThat(damaged.disk().corrupt(file)).isTrue();
+    rig.hosts.forEach(Machine::start);
+    rig.settle();
+    rig.world.runFor(Duration.ofSeconds(5));
+    rig.without(List.of(damaged)).getFirst().kill();
+    rig.write(damaged, "after");
+
+    assertThat(damaged.get().diary().lines.values()).startsWith("before").endsWith("after");
+  }
+
+  @Test
+  void aDiskFromWhenItsHostVotedAloneDoesNotLeadAlone() {
+    Rig rig = Rig.formed(6, 1, 1);
+    Machine<Host> first = rig.leader();
+    rig.seeds.add(rig.add("h2", "r2").address());
+    rig.add("h3", "r3");
+    SimDisk.Snapshot backup = first.disk().snapshot();
+    rig.hosts.forEach(Machine::start);
+    rig.settle();
+    rig.write(first, "among three");
+
+    first.kill();
+    first.disk().restore(backup);
+    first.start();
+    rig.world.runFor(Duration.ofSeconds(10));
+
+    rig.settle();
+    assertThat(first.get().diary().lines).containsValue("among three");
+  }
+
+  @Test
+  void aLargeStateReachesANewHostAndANewVoterInChunks() {
+    Rig rig = Rig.formed(7, 3, 3);
+    for (int i = 0; i < 260; i++) {
+      rig.write(rig.leader(), "x".repeat(12_000));
+    }
+    Machine<Host> late = rig.add("h4", "r4").start();
+    rig.settle();
+
+    rig.followers().getFirst().kill();
+    rig.world.runFor(Duration.ofSeconds(10));
+    rig.leader().kill();
+    rig.write(late, "voted for by the new host");
+
+    assertThat(late.get().diary().lines).hasSizeGreaterThan(260);
+  }
+}
