@@ -19,6 +19,10 @@
       <artifactId>tenure-sim</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tenure</groupId>
+      <artifactId>tenure-examples</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

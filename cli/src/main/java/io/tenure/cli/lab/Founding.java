@@ -11,6 +11,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * @param hosts those on this machine
  */
 record Founding(
-    Topology topology, List<LabHost> hosts, Patience patience, Consumer<String> progress) {
+    Topology topology,
+    List<LabHost> hosts,
+    Predicate<LabHost> alive,
+    Patience patience,
+    Consumer<String> progress) {
 
   void run() {
     List<LabHost> firsts = hosts.stream().filter(host -> host.name().equals("h1")).toList();
@@ -120,7 +125,7 @@ record Founding(
             return null;
           }
           for (LabHost each : hosts) {
-            if (HostProcess.find(each).isEmpty()) {
+            if (!alive.test(each)) {
               throw CommandFailure.refused(each.id() + " has stopped; see " + each.log());
             }
           }

@@ -79,15 +79,19 @@ final class HostProcess {
         });
   }
 
+  static boolean isAlive(LabHost host) {
+    return find(host).isPresent();
+  }
+
   /** Empty once it has ended, even if another program has been given its pid. */
-  static Optional<ProcessHandle> find(LabHost host) {
+  private static Optional<ProcessHandle> find(LabHost host) {
     return ProcessHandle.of(host.pid())
         .filter(found -> found.info().commandLine().orElse("").endsWith(" host " + host.file()));
   }
 
   /** As a crash would, returning once a new process could take their places. */
   static void kill(List<LabHost> hosts, Patience patience) {
-    List<LabHost> alive = hosts.stream().filter(host -> find(host).isPresent()).toList();
+    List<LabHost> alive = hosts.stream().filter(HostProcess::isAlive).toList();
     alive.forEach(host -> find(host).ifPresent(ProcessHandle::destroyForcibly));
     for (LabHost host : alive) {
       patience.await(

@@ -1,7 +1,6 @@
 package io.tenure.cli.lab;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.file.Size;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** A lab's hosts on this machine, and the faults that can be dealt to them. */
 public final class Lab implements AutoCloseable {
   static final Duration USUAL_PATIENCE = Duration.ofMinutes(3);
-  private static final Size USUAL_HEAP = Size.parse("512MiB");
 
   private final LabFolder folder;
 
@@ -54,7 +52,7 @@ public final class Lab implements AutoCloseable {
     var lab = new Lab(folder);
     List<LabHost> earlier = lab.folder.exists() ? lab.hosts() : List.of();
     var plan = new Plan(topology, machine, earlier);
-    if (earlier.stream().anyMatch(host -> HostProcess.find(host).isPresent())) {
+    if (earlier.stream().anyMatch(HostProcess::isAlive)) {
       throw CommandFailure.refused(
           "a lab is running in "
               + lab.folder
@@ -63,8 +61,8 @@ public final class Lab implements AutoCloseable {
     var patience = new Patience(timeout);
     try {
       progress.accept("Starting " + plan.local().size() + " hosts in " + lab.folder);
-      List<LabHost> hosts = lab.launch(lab.prepare(plan, owner), patience);
-      new Founding(plan.topology(), hosts, patience, progress).run();
+      List<LabHost> hosts = lab.launch(lab.folder.prepare(plan, owner), patience);
+      new Founding(plan.topology(), hosts, HostProcess::isAlive, patience, progress).run();
       return lab;
     } catch (RuntimeException failed) {
       if (lab.folder.exists()) {
@@ -106,7 +104,7 @@ public final class Lab implements AutoCloseable {
   /** Returns once the process listens. */
   public void start(String id) {
     LabHost host = host(id);
-    if (HostProcess.find(host).isPresent()) {
+    if (HostProcess.isAlive(host)) {
       throw CommandFailure.refused(id + " is already " + host.state() + ", as pid " + host.pid());
     }
     HostFile file = StrictFile.read(host.file(), HostFile.class);
@@ -146,28 +144,6 @@ public final class Lab implements AutoCloseable {
     stop(hosts());
   }
 
-  private List<LabHost> prepare(Plan plan, @Nullable Long owner) {
-    Size heap = requireNonNullElse(plan.topology().heap(), USUAL_HEAP);
-    folder.create(new LabFolder.State(plan.hostIds(), heap, List.of()));
-    var hosts = new ArrayList<LabHost>();
-    for (Slot slot : plan.local()) {
-      HostFile file = plan.hostFile(slot, owner);
-      var host =
-          new LabHost(
-              slot.cluster(),
-              slot.name(),
-              slot.rack(),
-              0,
-              requireNonNull(file.listen()),
-              "http://" + file.http(),
-              folder.dataOf(slot).toString(),
-              LabHost.STOPPED);
-      StrictFile.write(host.file(), file);
-      hosts.add(host);
-    }
-    return hosts;
-  }
-
   /**
    * A few for each core at a time, as a JVM that starts is busy and one that has started is not.
    */
@@ -201,7 +177,7 @@ public final class Lab implements AutoCloseable {
   /** The others are told when they are resumed or started. */
   private List<LabHost> running() {
     return hosts().stream()
-        .filter(host -> host.state().equals(LabHost.RUNNING) && HostProcess.find(host).isPresent())
+        .filter(host -> host.state().equals(LabHost.RUNNING) && HostProcess.isAlive(host))
         .toList();
   }
 

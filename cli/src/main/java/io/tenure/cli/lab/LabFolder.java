@@ -1,8 +1,12 @@
 package io.tenure.cli.lab;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.file.Size;
 import io.tenure.cli.file.StrictFile;
+import io.tenure.cli.host.HostFile;
 import io.tenure.host.lab.Cut;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,12 +14,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** What a lab remembers between commands. Several may run at once. */
 final class LabFolder {
+  private static final Size USUAL_HEAP = Size.parse("512MiB");
+
   /** A file lock belongs to the whole process, so its threads need a lock of their own. */
   private static final Object THREADS = new Object();
 
@@ -32,15 +40,30 @@ final class LabFolder {
     return Files.exists(hostsFile());
   }
 
-  void create(State state) {
-    StrictFile.write(stateFile(), state);
+  /** Writes the file of each host that runs here. None is listed until it has been started. */
+  List<LabHost> prepare(Plan plan, @Nullable Long owner) {
+    Size heap = requireNonNullElse(plan.topology().heap(), USUAL_HEAP);
+    StrictFile.write(stateFile(), new State(plan.hostIds(), heap, List.of()));
     if (!exists()) {
       StrictFile.write(hostsFile(), List.of());
     }
-  }
-
-  Path dataOf(Slot slot) {
-    return path.resolve("hosts").resolve(slot.cluster()).resolve(slot.name()).resolve("data");
+    var hosts = new ArrayList<LabHost>();
+    for (Slot slot : plan.local()) {
+      HostFile file = plan.hostFile(slot, owner);
+      var host =
+          new LabHost(
+              slot.cluster(),
+              slot.name(),
+              slot.rack(),
+              0,
+              requireNonNull(file.listen()),
+              "http://" + file.http(),
+              path.resolve("hosts").resolve(slot.id()).resolve("data").toString(),
+              LabHost.STOPPED);
+      StrictFile.write(host.file(), file);
+      hosts.add(host);
+    }
+    return hosts;
   }
 
   List<LabHost> hosts() {
