@@ -18,9 +18,7 @@ public interface HostPolicy {
    * The strict rule that a term's counted members break together, by their tags on the roster; null
    * if none. A tag or a rule may change a moment before the planner moves the shard.
    */
-  default @Nullable String breach(int table, ShardTerm term) {
-    return null;
-  }
+  @Nullable String breach(int table, ShardTerm term);
 
   /**
    * Asks to start copying records onto this host. Shards ask fewest copies first, a few at a time,

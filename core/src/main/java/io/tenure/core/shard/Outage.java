@@ -1,6 +1,7 @@
 package io.tenure.core.shard;
 
 import io.tenure.core.controller.Roster;
+import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,14 @@ public record Outage(ShardId shard, String reason) {
       if (state.hasNext()) {
         return "its members are being changed";
       }
+      List<String> gone =
+          state.getOpen().getMembersList().stream()
+              .filter(member -> Terms.running(member, roster) == null)
+              .map(ShardMember::getHost)
+              .toList();
+      if (!gone.isEmpty()) {
+        return "it waits for a substitute, or for " + String.join(", ", gone) + returnOrRecover();
+      }
       return state.getPrimaryFilling()
           ? "its primary is fetching records that it lacks" + from(down(state, roster))
           : null;
@@ -29,7 +38,6 @@ public record Outage(ShardId shard, String reason) {
           roster.hosts().stream()
               .filter(host -> !host.up())
               .map(host -> host.peer().name())
-              .filter(name -> !roster.lost(name))
               .toList();
       return silent.isEmpty()
           ? "no surviving disk is known to have its latest writes"

@@ -114,6 +114,11 @@ public final class Replication implements Shards {
   }
 
   @Override
+  public boolean hasRoom() {
+    return admission.hasRoom();
+  }
+
+  @Override
   public List<Primary> primaries() {
     return leaders.primaries();
   }

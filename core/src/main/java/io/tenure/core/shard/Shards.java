@@ -19,6 +19,9 @@ public interface Shards {
   /** The cluster's shards that refuse all requests, in order. */
   List<Outage> unavailable();
 
+  /** False while this host's disk is too full for its copies to count toward a save. */
+  boolean hasRoom();
+
   List<Primary> primaries();
 
   /** Told of each shard that this host starts to serve. */

@@ -14,12 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules for a shard's next term: who may be its primary, and who its members are. Pure. */
 final class Succession {
-  /** The hosts that can be members now. */
-  interface Usable {
-    @Nullable Peer process(String host);
+  /** The cluster's hosts, as the controller's leader sees them. */
+  interface Hosts {
+    /** Null unless the host can be a member now. */
+    @Nullable Peer usable(String host);
+
+    /** Whether an operator has given the host up, so that nobody waits for it. */
+    boolean givenUp(String host);
 
     default boolean stillRuns(@Nullable ShardMember member) {
-      Peer process = member == null ? null : process(member.getHost());
+      Peer process = member == null ? null : usable(member.getHost());
       return process != null && Terms.is(member, process);
     }
   }
@@ -30,18 +34,18 @@ final class Succession {
    * A primary that is sure to have every committed entry or know that it lacks it, without asking
    * any disk: a member of the open term that never stopped, or one already chosen to succeed it.
    */
-  static @Nullable String survivor(ShardState state, Usable usable) {
-    if (state.hasNext() && usable.stillRuns(Terms.primary(state))) {
+  static @Nullable String survivor(ShardState state, Hosts hosts) {
+    if (state.hasNext() && hosts.stillRuns(Terms.primary(state))) {
       return state.getNext().getMembers(0).getHost();
     }
     if (state.getRecovering()) {
       return null;
     }
     if (!state.hasOpen()) {
-      return firstPlaced(state, usable);
+      return firstPlaced(state, hosts);
     }
     return state.getOpen().getMembersList().stream()
-        .filter(usable::stillRuns)
+        .filter(hosts::stillRuns)
         .map(ShardMember::getHost)
         .max(Comparator.comparingInt(host -> merit(state, host)))
         .orElse(null);
@@ -55,7 +59,7 @@ final class Succession {
    * @param answers by host; a host without the shard reports term 0
    */
   static @Nullable String latestDisk(
-      ShardState state, List<String> asked, Map<String, DiskReport> answers, Usable usable) {
+      ShardState state, List<String> asked, Map<String, DiskReport> answers, Hosts hosts) {
     long open = state.getOpen().getNumber();
     List<Map.Entry<String, DiskReport>> reached =
         answers.entrySet().stream()
@@ -66,7 +70,7 @@ final class Succession {
       return null;
     }
     if (open == 0 && reached.isEmpty()) {
-      return firstPlaced(state, usable);
+      return firstPlaced(state, hosts);
     }
     return reached.stream()
         .max(
@@ -78,21 +82,21 @@ final class Succession {
   }
 
   /** The term that the shard should have, unnumbered; null if too few hosts are usable. */
-  static @Nullable ShardTerm term(ShardState state, String primary, Usable usable) {
+  static @Nullable ShardTerm term(ShardState state, String primary, Hosts hosts) {
     ShardPlacement placement = state.getPlacement();
     var backups = new TreeSet<>(placement.getHostsList());
-    if (!placedAreComplete(state, usable)) {
+    if (!placedAreComplete(state, hosts)) {
       backups.addAll(state.getCompleteList());
     }
-    backups.removeIf(host -> host.equals(primary) || usable.process(host) == null);
-    // A lone member could be rolled back with nobody to tell.
+    backups.removeIf(host -> host.equals(primary) || hosts.usable(host) == null);
     int fewestBackups = Math.min(2, placement.getReplicas()) - 1;
     for (String host : new TreeSet<>(Terms.hosts(state.getOpen()))) {
-      if (backups.size() < fewestBackups && !host.equals(primary) && usable.process(host) != null) {
+      if (backups.size() < fewestBackups && !host.equals(primary) && hosts.usable(host) != null) {
         backups.add(host);
       }
     }
-    if (backups.size() < fewestBackups) {
+    // A lone member could be rolled back with nobody to tell. Only an operator may take that risk.
+    if (backups.size() < fewestBackups && !isSoleSurvivor(state, primary, hosts)) {
       return null;
     }
     ShardTerm.Builder term =
@@ -100,14 +104,20 @@ final class Succession {
             .setRelaxed(placement.getRelaxed())
             .setUnmet(placement.getUnmet())
             .setReplicas(placement.getReplicas());
-    addMember(term, primary, placement, usable);
-    backups.forEach(host -> addMember(term, host, placement, usable));
+    addMember(term, primary, placement, hosts);
+    backups.forEach(host -> addMember(term, host, placement, hosts));
     return term.build();
   }
 
+  private static boolean isSoleSurvivor(ShardState state, String primary, Hosts hosts) {
+    return state.hasOpen()
+        && Terms.hosts(state.getOpen()).stream()
+            .allMatch(host -> host.equals(primary) || hosts.givenUp(host));
+  }
+
   private static void addMember(
-      ShardTerm.Builder term, String host, ShardPlacement placement, Usable usable) {
-    Peer process = usable.process(host);
+      ShardTerm.Builder term, String host, ShardPlacement placement, Hosts hosts) {
+    Peer process = hosts.usable(host);
     if (process == null) {
       throw new IllegalArgumentException(host + " is not usable");
     }
@@ -116,19 +126,19 @@ final class Succession {
   }
 
   /** A host that restarted may have lost its disk, so it is not complete until it says so again. */
-  private static boolean placedAreComplete(ShardState state, Usable usable) {
+  private static boolean placedAreComplete(ShardState state, Hosts hosts) {
     List<String> complete =
         state.getOpen().getMembersList().stream()
-            .filter(usable::stillRuns)
+            .filter(hosts::stillRuns)
             .map(ShardMember::getHost)
             .filter(state.getCompleteList()::contains)
             .toList();
     return complete.containsAll(state.getPlacement().getHostsList());
   }
 
-  private static @Nullable String firstPlaced(ShardState state, Usable usable) {
+  private static @Nullable String firstPlaced(ShardState state, Hosts hosts) {
     return state.getPlacement().getHostsList().stream()
-        .filter(host -> usable.process(host) != null)
+        .filter(host -> hosts.usable(host) != null)
         .findFirst()
         .orElse(null);
   }

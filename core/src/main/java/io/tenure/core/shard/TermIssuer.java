@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** On the controller's leader: issues a new term for each shard whose members should change. */
-final class TermIssuer {
+final class TermIssuer implements Succession.Hosts {
   private static final Logger LOG = LoggerFactory.getLogger(TermIssuer.class);
 
   /** Going on short-handed fails the writes under way, so the planner gets this long first. */
@@ -94,13 +94,13 @@ final class TermIssuer {
 
   private @Nullable TermIssue plan(ShardId shard, ShardState state) {
     TermIssue.Builder issue = TermIssue.newBuilder();
-    String primary = Succession.survivor(state, this::usable);
+    String primary = Succession.survivor(state, this);
     if (primary == null) {
       primary = chooseByDisk(shard, state, issue);
     } else {
       canvass.forget(shard);
     }
-    ShardTerm term = primary == null ? null : Succession.term(state, primary, this::usable);
+    ShardTerm term = primary == null ? null : Succession.term(state, primary, this);
     if (term == null || isCurrent(state, term) || awaitsSubstitute(state)) {
       return null;
     }
@@ -126,14 +126,13 @@ final class TermIssuer {
             issue.addHolders(host);
           }
         });
-    String chosen = Succession.latestDisk(state, asked, answers, this::usable);
+    String chosen = Succession.latestDisk(state, asked, answers, this);
     if (chosen != null) {
       ports.probe().count("shard_primary_chosen_by_disk");
     }
     return chosen;
   }
 
-  /** Nobody waits for a host that an operator has given up. */
   private List<String> mayHaveLatestDisk(ShardState state) {
     List<String> hosts =
         state.getRecovering()
@@ -142,7 +141,7 @@ final class TermIssuer {
                 .map(host -> host.peer().name())
                 .toList()
             : Terms.hosts(state.getOpen());
-    return hosts.stream().filter(host -> roster.host(host) != null && !roster.lost(host)).toList();
+    return hosts.stream().filter(host -> !givenUp(host)).toList();
   }
 
   private static boolean isCurrent(ShardState state, ShardTerm term) {
@@ -180,7 +179,13 @@ final class TermIssuer {
             refusal -> ports.scheduler().after(RETRY_NANOS, reviewAgain));
   }
 
-  private @Nullable Peer usable(String name) {
+  @Override
+  public boolean givenUp(String name) {
+    return roster.host(name) == null;
+  }
+
+  @Override
+  public @Nullable Peer usable(String name) {
     Roster.Host host = roster.host(name);
     return host != null && health.usable(name) ? host.peer() : null;
   }

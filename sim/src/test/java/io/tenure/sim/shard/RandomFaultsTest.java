@@ -60,6 +60,7 @@ class RandomFaultsTest {
 
     heal(cluster);
     writers.runFor(Duration.ofSeconds(30));
+    forgetInAPowerCut(cluster, writers);
     cluster.place(SHARDS.stream().map(shard -> anywhere(cluster, shard, replicas)).toList());
     writers.runFor(Duration.ofSeconds(2));
     assertThat(SHARDS).allMatch(cluster::settled);
@@ -71,6 +72,23 @@ class RandomFaultsTest {
     assertThat(cluster.running()).allMatch(host -> host.reservations == 0);
     assertThat(cluster.running().stream().mapToInt(host -> host.shards.replicasHeld()).sum())
         .isEqualTo(SHARDS.size() * replicas);
+  }
+
+  /** No member is left running to vouch for the log, and the hosts return one by one. */
+  private static void forgetInAPowerCut(ShardCluster cluster, Writers writers) {
+    RandomGenerator random = cluster.world.random();
+    var all = new ArrayList<>(cluster.machines.values());
+    Collections.shuffle(all, random);
+    SimDisk forgetful = all.getFirst().disk();
+    SimDisk.Snapshot past = forgetful.snapshot();
+    writers.runFor(Duration.ofSeconds(3));
+    all.forEach(Machine::powerOff);
+    forgetful.restore(past);
+    for (Machine<ShardHost> machine : all) {
+      machine.start();
+      writers.runFor(Duration.ofMillis(random.nextLong(6000)));
+    }
+    writers.runFor(Duration.ofSeconds(30));
   }
 
   private static void inject(ShardCluster cluster, int replicas) {

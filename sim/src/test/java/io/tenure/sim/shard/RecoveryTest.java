@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An operator gives up four hosts of six, and most of the controller's voters with them. */
+/** An operator gives up hosts: too many for the automatic rules. */
 class RecoveryTest {
   private final ShardCluster cluster = new ShardCluster(4, 6);
 
@@ -24,6 +24,24 @@ class RecoveryTest {
     assertThat(cluster.read("k")).isEqualTo("two");
     cluster.settle();
     assertThat(cluster.onDisk("h6", "k")).isEqualTo("two");
+  }
+
+  @Test
+  void aSoleSurvivorServesAloneButOnlyOnceTheOthersAreGivenUp() {
+    cluster.place("h5", "h1", "h3");
+    cluster.save("k", "one");
+    cluster.machine("h1").kill();
+    cluster.machine("h3").kill();
+    cluster.place(
+        List.of(placement(SHARD, 3, List.of("h5")).toBuilder().setUnmet("racks").build()));
+    cluster.world.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.primary().confirm().isDone()).isFalse();
+    assertThat(cluster.leader().shards.whyUnavailable(SHARD)).contains("h1, h3", "cluster recover");
+
+    cluster.retry(() -> cluster.host("h5").controller.recover(List.of("h1", "h3"), false));
+    assertThat(cluster.read("k")).isEqualTo("one");
+    cluster.machine("h5").restart();
+    assertThat(cluster.read("k")).isEqualTo("one");
   }
 
   @Test

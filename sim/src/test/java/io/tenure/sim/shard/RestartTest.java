@@ -109,6 +109,8 @@ class RestartTest extends OnSpareHosts {
     kill(c);
     cluster.place(a, b, d);
     cluster.world.await(cluster.primary().amend(bytes("k"), bytes("granted")));
+    cluster.save("next", "tells the members that the grant committed");
+    assertThat(cluster.onDisk(d, "k")).isEqualTo("sword");
     cluster.copying = true;
     cluster.settle();
 
@@ -120,18 +122,22 @@ class RestartTest extends OnSpareHosts {
 
   @Test
   void aReturningReplicaDropsTheEntriesThatNeverCommitted() {
+    cluster.save("older", "leaves the substitute incomplete, so that no copy is dropped");
     cluster.save("k", "kept");
     var faults = List.of(cluster.drop(ShardBatch.class, b), cluster.drop(ShardBatch.class, c));
     cluster.startSave("k", "never committed");
     cluster.world.runFor(Duration.ofMillis(50));
     kill(a);
     faults.forEach(fault -> fault.heal());
+    cluster.copying = false;
     cluster.place(b, c, d);
     cluster.save("other", "takes the same position");
 
     cluster.machine(a).start();
     cluster.place(a, b, c);
+    cluster.copying = true;
     cluster.settle();
+    assertThat(cluster.world.probe("shard_tail_dropped")).isOne();
     assertThat(members(cluster.state(SHARD)).getFirst()).isEqualTo(a);
     assertThat(cluster.read("k")).isEqualTo("kept");
     assertThat(cluster.read("other")).isEqualTo("takes the same position");

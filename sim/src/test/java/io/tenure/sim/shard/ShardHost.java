@@ -11,6 +11,7 @@ import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.Replication;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -44,6 +45,11 @@ final class ShardHost implements HostPolicy {
   @Override
   public @Nullable String objection(int table) {
     return objection;
+  }
+
+  @Override
+  public @Nullable String breach(int table, ShardTerm term) {
+    return null;
   }
 
   @Override
