@@ -6,10 +6,12 @@ import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.Contacts;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Scheduler;
-import io.tenure.core.wire.Configuration;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.HostLeaseReply;
 import io.tenure.core.wire.HostLeaseRequest;
+import io.tenure.core.wire.LeaseTerms;
 import io.tenure.core.wire.Seat;
+import io.tenure.protocol.wire.ErrorCode;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +33,7 @@ final class HostLease {
   private Scheduler.@Nullable Timer next;
   private @Nullable Seat seat;
   private long seatedFor;
-  private boolean sameTerms;
+
   private boolean wasActive;
   private long endNanos;
 
@@ -47,13 +49,8 @@ final class HostLease {
 
   /** Also the answer to a new configuration, which the leader should hear of at once. */
   void start() {
-    Configuration configuration = parts.held().get();
-    var own = Terms.of(parts.settings());
-    sameTerms = own.equals(configuration.getLeases());
-    if (!sameTerms && configuration.getVersion() > 0) {
-      LOG.error(Terms.mismatch("this host", own, configuration.getLeases()));
-    }
     findSeat();
+    requireSameTerms();
     renew(FIRST_RETRY_NANOS);
   }
 
@@ -76,6 +73,15 @@ final class HostLease {
 
   boolean maySave() {
     return standing.endedLessThan(parts.settings().isolationLimit().toNanos(), parts.nowNanos());
+  }
+
+  /** Others would outwait this host by the wrong lease, so it must not go on as a member. */
+  private void requireSameTerms() {
+    LeaseTerms own = Terms.of(parts.settings());
+    LeaseTerms groups = parts.held().get().getLeases();
+    if (seat != null && !own.equals(groups)) {
+      throw new Refusal(ErrorCode.INVALID, Terms.mismatch("this host", own, groups));
+    }
   }
 
   private void findSeat() {
@@ -112,14 +118,14 @@ final class HostLease {
       acceptor.catchUp(reply.getNeedsVersion());
       return;
     }
-    if (sameTerms && reply.getStandingLeftNanos() > 0) {
+    if (reply.getStandingLeftNanos() > 0) {
       standing.extend(reply.getSeat(), sentNanos + reply.getStandingLeftNanos());
     }
     if (sentNanos + leaseNanos - endNanos > 0) {
       endNanos = sentNanos + leaseNanos;
     }
     logChange();
-    if (version == parts.held().version() && (active() || seat() == null || !sameTerms)) {
+    if (version == parts.held().version() && (active() || seat() == null)) {
       schedule(leaseNanos / RENEWALS_PER_LEASE, FIRST_RETRY_NANOS * 2);
     }
   }
@@ -148,9 +154,7 @@ final class HostLease {
     if (seat() == null) {
       return "its cluster is not joined";
     }
-    if (!sameTerms) {
-      return Terms.mismatch("it", Terms.of(parts.settings()), parts.held().get().getLeases());
-    }
+
     return endNanos - parts.nowNanos() > 0
         ? "its cluster has no standing, for want of an answer from half of the joined clusters"
         : "it has no lease from its cluster's controller";

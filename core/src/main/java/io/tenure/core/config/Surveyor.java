@@ -1,5 +1,8 @@
 package io.tenure.core.config;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.gossip.Contacts;
@@ -18,6 +21,9 @@ import java.util.TreeSet;
 /** Asks the clusters how they stand, for an operator, and answers the same for this one. */
 final class Surveyor {
   private static final int NAMED_HOSTS = 20;
+
+  /** In an outage the operator should not wait long for a cluster that is known to be silent. */
+  private static final long LAST_CHANCE_NANOS = MILLISECONDS.toNanos(250);
 
   private final Parts parts;
   private final Roster roster;
@@ -59,20 +65,28 @@ final class Surveyor {
     Map<Long, SurveyReply> replies = new TreeMap<>();
     return Async.all(asked.stream().map(cluster -> ask(cluster, replies)).toList())
         .then(all -> catchUp(replies))
-        .map(done -> new Survey(parts.knowledge(), replies));
+        .map(done -> new Survey(parts.knowledge(), new TreeMap<>(replies)));
   }
 
   private Async<Done> ask(long cluster, Map<Long, SurveyReply> replies) {
-    return parts
+    var over = new Async<Done>();
+    if (contacts.seemsDark(cluster)) {
+      long micros = parts.knowledge().cards().roundTripMicros(parts.clusterId(), cluster);
+      parts
+          .scheduler()
+          .after(MICROSECONDS.toNanos(micros) + LAST_CHANCE_NANOS, () -> over.complete(Done.DONE));
+    }
+    parts
         .calls()
         .call(cluster, SurveyRequest.newBuilder().setTo(cluster).build(), SurveyReply.class)
-        .handle(
+        .whenDone(
             reply -> {
               replies.put(cluster, reply);
               parts.gossip().absorb(reply.getNews());
-              return Async.DONE;
+              over.complete(Done.DONE);
             },
-            dark -> Async.DONE);
+            dark -> over.complete(Done.DONE));
+    return over;
   }
 
   private Async<Done> catchUp(Map<Long, SurveyReply> replies) {

@@ -5,10 +5,7 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.LeaseTerms;
 import java.time.Duration;
 
-/**
- * The lease settings that a group's hosts share. A leader goes by the configuration's, not by its
- * own, so one host with other settings harms only itself.
- */
+/** The lease settings that all hosts of joined clusters share. They are fixed at founding. */
 final class Terms {
   private Terms() {}
 

@@ -5,6 +5,7 @@ import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,17 +17,19 @@ public final class DrainedFacts {
   private record Chain(int table, int subject) {}
 
   private final Map<Chain, List<Drained>> facts = new LinkedHashMap<>();
-  private Configuration configuration = Configuration.getDefaultInstance();
+  private final Map<Chain, List<KeeperList>> chains = new HashMap<>();
+  private long version;
   private @Nullable Long hash;
 
   /** Whether a superseded list is known to be finished. One that was pruned is. */
   public boolean finished(ListChain chain, KeeperList list) {
     var key = new Chain(chain.getTable(), chain.getSubject());
     int index = list.getIndex();
-    if (any(key, fact -> fact.getCoversEarlier() && fact.getIndex() > index)) {
+    if (pruned(key, index)
+        || any(key, fact -> fact.getCoversEarlier() && fact.getIndex() > index)) {
       return true;
     }
-    if (list.getAbandoned()) {
+    if (list.getAbandoned() || !facts.containsKey(key)) {
       return false;
     }
     List<Integer> members = list.getMembersList();
@@ -34,12 +37,10 @@ public final class DrainedFacts {
         members.stream()
             .filter(seat -> any(key, fact -> fact.getIndex() == index && fact.getMember() == seat))
             .toList();
-    boolean enough =
-        chain.getTable() == 0
-            ? drained.size() > members.size() / 2
-            : drained.contains(members.getFirst())
-                || (members.size() > 1 && drained.size() == members.size() - 1);
-    return enough || pruned(key, index);
+    return chain.getTable() == 0
+        ? drained.size() > members.size() / 2
+        : drained.contains(members.getFirst())
+            || (members.size() > 1 && drained.size() == members.size() - 1);
   }
 
   /** Returns whether it was news. */
@@ -55,7 +56,12 @@ public final class DrainedFacts {
 
   /** Moves on to a later configuration, and forgets the facts that it makes needless. */
   public void follow(Configuration next) {
-    configuration = next;
+    version = next.getVersion();
+    chains.clear();
+    next.getChainsList()
+        .forEach(
+            chain ->
+                chains.put(new Chain(chain.getTable(), chain.getSubject()), chain.getListsList()));
     facts.forEach((key, known) -> known.removeIf(fact -> spent(key, fact)));
     facts.values().removeIf(List::isEmpty);
     hash = null;
@@ -74,7 +80,7 @@ public final class DrainedFacts {
 
   private boolean any(Chain key, Predicate<Drained> test) {
     for (Drained fact : facts.getOrDefault(key, List.of())) {
-      if (fact.getVersion() <= configuration.getVersion() && test.test(fact)) {
+      if (fact.getVersion() <= version && test.test(fact)) {
         return true;
       }
     }
@@ -83,7 +89,7 @@ public final class DrainedFacts {
 
   /** A fact that covers earlier lists outlives its own, or they would become unfinished again. */
   private boolean spent(Chain key, Drained fact) {
-    return fact.getVersion() <= configuration.getVersion()
+    return fact.getVersion() <= version
         && lists(key).stream()
             .noneMatch(
                 list ->
@@ -92,18 +98,15 @@ public final class DrainedFacts {
   }
 
   private boolean pruned(Chain key, int index) {
-    List<KeeperList> lists = lists(key);
-    return !lists.isEmpty()
-        && index < lists.getLast().getIndex()
-        && lists.stream().noneMatch(list -> list.getIndex() == index);
+    for (KeeperList list : lists(key)) {
+      if (list.getIndex() >= index) {
+        return list.getIndex() > index;
+      }
+    }
+    return false;
   }
 
   private List<KeeperList> lists(Chain key) {
-    for (ListChain chain : configuration.getChainsList()) {
-      if (chain.getTable() == key.table() && chain.getSubject() == key.subject()) {
-        return chain.getListsList();
-      }
-    }
-    return List.of();
+    return chains.getOrDefault(key, List.of());
   }
 }

@@ -7,6 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.GroupStatus;
@@ -201,6 +202,15 @@ class GossipTest {
     rig.build("c", 3);
     rig.assertRefused("a", add("c"), ErrorCode.INVALID, "isolation-limit 60000ms");
     rig.assertRefused("a", add("x"), ErrorCode.INVALID, "only [a, b, c]");
+  }
+
+  @Test
+  void aMemberRestartedWithOtherLeaseSettingsRefusesToRun() {
+    Rig rig = Rig.of("ab", "");
+    rig.settings = LeasesTest.settings(ofSeconds(60), true);
+    assertThatThrownBy(rig.follower("b")::restart)
+        .rootCause()
+        .hasMessageContaining("restart it with the group's settings");
   }
 
   private static long seenDark(Rig rig, Seat seat) {

@@ -39,6 +39,8 @@ final class Rig {
   final World world;
   final Map<String, List<Machine<Host>>> clusters = new LinkedHashMap<>();
   final Referee referee;
+
+  /** What each process starts with from now on. */
   Settings settings = Settings.DEFAULTS;
 
   Rig(World world) {
@@ -76,7 +78,7 @@ final class Rig {
 
   void build(String cluster, int hosts, List<Address> foreignSeeds) {
     var machines = new ArrayList<Machine<Host>>();
-    Settings own = settings;
+
     for (int i = 0; i < hosts; i++) {
       var tags = Map.of("rack", "r" + i % 4);
       boolean last = i == hosts - 1;
@@ -87,6 +89,7 @@ final class Rig {
               ports -> {
                 var seeds = new ArrayList<>(last ? foreignSeeds : List.of());
                 machines.stream().limit(3).forEach(seed -> seeds.add(seed.address()));
+                Settings own = settings;
                 var messenger = new Messenger(ports);
                 var controller = new ClusterController(ports, own, messenger, tags, seeds);
                 var group =

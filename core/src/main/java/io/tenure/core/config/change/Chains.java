@@ -7,8 +7,10 @@ import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Brings the chains into line with the seats and classes, changing only the lists that must. */
@@ -18,12 +20,15 @@ final class Chains {
   private final Configuration next;
   private final Surroundings world;
   private final List<Seat> joined;
+  private final Map<List<Integer>, ListChain> old = new HashMap<>();
 
   /** The next configuration has its new seats and classes, and still the old chains. */
   Chains(Configuration next, Surroundings world) {
     this.next = next;
     this.world = world;
     joined = Seats.joined(next);
+    next.getChainsList()
+        .forEach(chain -> old.put(List.of(chain.getTable(), chain.getSubject()), chain));
   }
 
   List<ListChain> reconciled() {
@@ -66,10 +71,9 @@ final class Chains {
   }
 
   private ListChain chain(int table, int subject) {
-    return next.getChainsList().stream()
-        .filter(chain -> chain.getTable() == table && chain.getSubject() == subject)
-        .findFirst()
-        .orElseGet(() -> ListChain.newBuilder().setTable(table).setSubject(subject).build());
+    return old.getOrDefault(
+        List.of(table, subject),
+        ListChain.newBuilder().setTable(table).setSubject(subject).build());
   }
 
   /** The holder, then the standbys: those named, else those it has, else the nearest. */

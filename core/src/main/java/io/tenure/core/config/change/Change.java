@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator may ask of the configuration. Clusters are given by name. */
 public sealed interface Change {
-  /** The clusters that must be known for the change to make sense, apart from the joined ones. */
+  /** The clusters to ask before making the change, besides the joined ones. */
   default List<String> clusters() {
     return List.of();
   }
@@ -34,5 +34,10 @@ public sealed interface Change {
   record ApplyClasses(List<ClassSpec> classes) implements Change {}
 
   /** Gives up what a retired cluster never handed over. */
-  record Abandon(String cluster) implements Change {}
+  record Abandon(String cluster) implements Change {
+    @Override
+    public List<String> clusters() {
+      return List.of(cluster);
+    }
+  }
 }

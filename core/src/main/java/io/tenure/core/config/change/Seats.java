@@ -1,7 +1,5 @@
 package io.tenure.core.config.change;
 
-import static java.util.stream.Collectors.joining;
-
 import io.tenure.core.wire.ConfigurationOrBuilder;
 import io.tenure.core.wire.Seat;
 import java.util.Collection;
@@ -52,6 +50,6 @@ public final class Seats {
   }
 
   public static String listed(Collection<Seat> seats) {
-    return names(seats).stream().collect(joining(", "));
+    return String.join(", ", names(seats));
   }
 }
