@@ -25,7 +25,7 @@ final class LogReplica implements Store.Replica {
     this.state = state;
     this.log = log;
     this.onDrop = onDrop;
-    this.records = new Records(state.index, state.hash, log);
+    this.records = new Records(state, log);
   }
 
   @Override

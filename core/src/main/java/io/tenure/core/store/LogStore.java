@@ -2,11 +2,12 @@ package io.tenure.core.store;
 
 import io.tenure.core.port.Ports;
 import io.tenure.core.wire.ShardEntry;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,7 +25,8 @@ public final class LogStore implements Store {
   private final Ports ports;
   private final Segments segments;
   private final Log log;
-  private final NavigableMap<Long, LogReplica> replicas = new TreeMap<>();
+  private final Long2ObjectMap<LogReplica> replicas = new Long2ObjectLinkedOpenHashMap<>(4);
+  private final RecentHeads recent = new RecentHeads();
   private final Compactor compactor;
   private final RollCall rollCall;
   private final Scrub scrub;
@@ -39,7 +41,7 @@ public final class LogStore implements Store {
     log = new Log(ports, segments);
     compactor = new Compactor(ports, log, segments, replicas.values());
     rollCall = new RollCall(log);
-    scrub = new Scrub(ports.scheduler(), replicas);
+    scrub = new Scrub(ports.scheduler(), replicas.values());
     log.onNewSegment(
         () -> {
           ticksInSegment = 0;
@@ -55,6 +57,7 @@ public final class LogStore implements Store {
     return replicas.values().stream()
         .filter(LogReplica::isOnDisk)
         .map(Replica.class::cast)
+        .sorted(Comparator.comparingLong(Replica::id))
         .toList();
   }
 
@@ -99,6 +102,7 @@ public final class LogStore implements Store {
     return new ReplicaState(
         hash,
         segments,
+        recent,
         () -> {
           if (newlyDamaged.add(id)) {
             ports.scheduler().soon(() -> reportDamage(id));

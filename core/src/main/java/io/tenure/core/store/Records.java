@@ -14,11 +14,13 @@ final class Records {
 
   private final Index index;
   private final KeyHash hash;
+  private final RecentHeads recent;
   private final Log log;
 
-  Records(Index index, KeyHash hash, Log log) {
-    this.index = index;
-    this.hash = hash;
+  Records(ReplicaState state, Log log) {
+    this.index = state.index;
+    this.hash = state.hash;
+    this.recent = state.recent;
     this.log = log;
   }
 
@@ -34,7 +36,15 @@ final class Records {
     if (row == null || row.isTombstone()) {
       return null;
     }
-    return require(row.isDamaged() ? null : front(row), key).getHead();
+    if (row.isDamaged()) {
+      throw damaged();
+    }
+    ByteString head = recent.get(row);
+    if (head == null) {
+      head = require(front(row), key).getHead();
+      recent.add(row, head);
+    }
+    return head;
   }
 
   /** Null if there is no record. */

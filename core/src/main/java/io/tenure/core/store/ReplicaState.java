@@ -13,13 +13,15 @@ import java.util.List;
 final class ReplicaState {
   final KeyHash hash;
   final Index index;
+  final RecentHeads recent;
   final Deque<Logged> tail = new ArrayDeque<>(2);
   private final Segments segments;
   private ByteString meta = ByteString.EMPTY;
   private long committed;
   private long lastFrame;
 
-  ReplicaState(KeyHash hash, Segments segments, Runnable onDamage) {
+  ReplicaState(KeyHash hash, Segments segments, RecentHeads recent, Runnable onDamage) {
+    this.recent = recent;
     this.hash = hash;
     this.segments = segments;
     this.index = new Index(segments, onDamage);
@@ -104,6 +106,8 @@ final class ReplicaState {
   }
 
   private void record(Logged logged) {
-    index.apply(hash.of(logged.entry().getKey()), logged);
+    KeyHash.Digest key = hash.of(logged.entry().getKey());
+    index.apply(key, logged);
+    recent.update(key, logged.address(), logged.entry().getHead());
   }
 }

@@ -13,13 +13,17 @@ import java.util.Map;
  * proves that the last change had synced, so that damage there is not taken for a torn write.
  */
 final class RollCall {
+  /** With one proof, a second flipped bit could make damage look like a torn write. */
+  private static final int PROOFS = 2;
+
   private final Log log;
   private long last;
 
   /** Each call covers the one before it too, so any one of them can be lost. */
   private long beforeLast;
 
-  private long provenBytes;
+  private long callsEnd;
+  private int proofsOwed;
 
   RollCall(Log log) {
     this.log = log;
@@ -39,13 +43,18 @@ final class RollCall {
     return frame.entry().getPosition();
   }
 
-  /** Whether the log has frames that no call has followed in a batch of its own. */
+  /** Whether the log has frames that too few calls have followed in batches of their own. */
   boolean isDue() {
-    return log.appendedBytes() != provenBytes;
+    return log.appendedBytes() != callsEnd || proofsOwed > 0;
   }
 
   void write(Collection<LogReplica> replicas) {
-    boolean ownBatch = log.isSynced();
+    if (log.appendedBytes() != callsEnd) {
+      proofsOwed = PROOFS;
+    }
+    if (log.isSynced()) {
+      proofsOwed--;
+    }
     List<LogReplica> changed =
         replicas.stream().filter(replica -> replica.state.lastFrame() > beforeLast).toList();
     var names = ByteBuffer.allocate(changed.size() * 2 * Long.BYTES);
@@ -54,8 +63,6 @@ final class RollCall {
         Frame.arguments(beforeLast, ByteString.EMPTY, ByteString.copyFrom(names.flip()));
     beforeLast = last;
     last = log.append(Frame.loose(Frame.Op.ROLL_CALL, 0, arguments));
-    if (ownBatch) {
-      provenBytes = log.appendedBytes();
-    }
+    callsEnd = log.appendedBytes();
   }
 }

@@ -1,8 +1,9 @@
 package io.tenure.core.store;
 
 import io.tenure.core.port.Scheduler;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 
 /** Reads every record in turn, so that damage is found while the other copies are still good. */
@@ -10,57 +11,34 @@ final class Scrub {
   private static final long LEAST_ROUND_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Scheduler scheduler;
-  private final NavigableMap<Long, LogReplica> replicas;
-  private long replicaId = Long.MIN_VALUE;
+  private final Collection<LogReplica> replicas;
+  private final Deque<LogReplica> round = new ArrayDeque<>(0);
   private int rowsLeft = Integer.MAX_VALUE;
-  private long roundBegins;
+  private long nextRound;
 
-  Scrub(Scheduler scheduler, NavigableMap<Long, LogReplica> replicas) {
+  Scrub(Scheduler scheduler, Collection<LogReplica> replicas) {
     this.scheduler = scheduler;
     this.replicas = replicas;
-    roundBegins = scheduler.nowNanos();
+    nextRound = scheduler.nowNanos();
   }
 
   void step() {
+    if (round.isEmpty() && scheduler.nowNanos() - nextRound >= 0) {
+      replicas.stream().filter(replica -> replica.state.index.size() > 0).forEach(round::add);
+      nextRound = scheduler.nowNanos() + LEAST_ROUND_NANOS;
+    }
     var budget = new Budget(scheduler);
-    while (budget.isLeft() && scheduler.nowNanos() - roundBegins >= 0) {
-      Map.Entry<Long, LogReplica> next = replicas.ceilingEntry(replicaId);
-      if (next == null) {
-        endRound();
-      } else if (check(next.getValue(), budget)) {
-        Long after = replicas.higherKey(next.getKey());
-        if (after == null) {
-          endRound();
-        } else {
-          moveTo(after);
-        }
+    while (!round.isEmpty() && budget.isLeft()) {
+      LogReplica replica = round.getFirst();
+      rowsLeft = Math.min(rowsLeft, replica.state.index.size());
+      if (rowsLeft == 0) {
+        round.removeFirst();
+        rowsLeft = Integer.MAX_VALUE;
+      } else {
+        Row row = replica.state.index.get(--rowsLeft);
+        replica.records.whole(row);
+        budget.spendOnRead(row.bodyBytes());
       }
     }
-  }
-
-  /** Whether the replica is finished. */
-  private boolean check(LogReplica replica, Budget budget) {
-    if (replica.id() != replicaId) {
-      moveTo(replica.id());
-    }
-    Index index = replica.state.index;
-    rowsLeft = Math.min(rowsLeft, index.size());
-    budget.spend(FrameCodec.HEADER_BYTES);
-    while (rowsLeft > 0 && budget.isLeft()) {
-      Row row = index.get(--rowsLeft);
-      replica.records.whole(row);
-      budget.spendOnRead(row.bodyBytes());
-    }
-    return rowsLeft == 0;
-  }
-
-  private void endRound() {
-    moveTo(Long.MIN_VALUE);
-    roundBegins = scheduler.nowNanos() + LEAST_ROUND_NANOS;
-  }
-
-  private void moveTo(long id) {
-    replicaId = id;
-    rowsLeft = Integer.MAX_VALUE;
   }
 }

@@ -80,8 +80,8 @@ public interface Store {
 
     /**
      * The committed records and tombstones with positions in {@code (after, through]}, lowest
-     * first. Stops before a damaged record, and after the record that takes it past {@code
-     * maxBytes}.
+     * first. Holds a few hundred at most. Stops before a damaged record, and after the record that
+     * takes it past {@code maxBytes}.
      */
     Page copy(long after, long through, int maxBytes);
 

@@ -1,13 +1,11 @@
 package io.tenure.experiments.rocksdb;
 
-import com.google.protobuf.ByteString;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.Store;
-import io.tenure.core.wire.ShardEntry;
 import io.tenure.host.disk.FolderDisk;
 import java.io.Closeable;
 import java.io.IOException;

@@ -13,7 +13,9 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
-/** Gives one store the traffic, and prints what it cost. CPU is the whole process's, syncs included. */
+/**
+ * Gives one store the traffic, and prints what it cost. CPU is the whole process's, syncs included.
+ */
 final class Race {
   private static final int GROUP = 256;
   private static final int PACED_GROUP = 30;
@@ -35,7 +37,8 @@ final class Race {
 
   static void main(String[] args) throws IOException, InterruptedException {
     if (args.length < 2 || !List.of("log", "rocksdb", "bare-puts").contains(args[0])) {
-      System.err.println("Usage: run log|rocksdb|bare-puts FOLDER [RECORDS [BODY_BYTES [REPLICAS]]]");
+      System.err.println(
+          "Usage: run log|rocksdb|bare-puts FOLDER [RECORDS [BODY_BYTES [REPLICAS]]]");
       System.exit(2);
     }
     Path folder = Files.createDirectory(Path.of(args[1]));
@@ -55,7 +58,8 @@ final class Race {
     flatOut("warm-up", 6 * records);
     contender.loop().timerMicros.reset();
     flatOut("cycles", 6 * records);
-    report("background step p99, us", (double) contender.loop().timerMicros.getValueAtPercentile(99));
+    report(
+        "background step p99, us", (double) contender.loop().timerMicros.getValueAtPercentile(99));
     report("background step max, us", (double) contender.loop().timerMicros.getMaxValue());
     paced();
     contender.files().close();
@@ -93,9 +97,13 @@ final class Race {
       contender.loop().after(due - System.nanoTime(), () -> group(PACED_GROUP, synced));
     }
     contender.loop().runUntil(() -> waits.getTotalCount() == PACED_GROUPS);
-    report("at 30,000/s, CPU us/change", (double) (cpuNanos() - cpu) / 1e3 / PACED_GROUPS / PACED_GROUP);
+    report(
+        "at 30,000/s, CPU us/change",
+        (double) (cpuNanos() - cpu) / 1e3 / PACED_GROUPS / PACED_GROUP);
     for (double percentile : new double[] {50, 99, 99.9}) {
-      report("at 30,000/s, wait p" + percentile + ", us", (double) waits.getValueAtPercentile(percentile));
+      report(
+          "at 30,000/s, wait p" + percentile + ", us",
+          (double) waits.getValueAtPercentile(percentile));
     }
   }
 
@@ -126,7 +134,8 @@ final class Race {
         });
   }
 
-  private static void reopen(String name, Path folder, Traffic traffic, int records) throws IOException {
+  private static void reopen(String name, Path folder, Traffic traffic, int records)
+      throws IOException {
     long heap = heapBytes();
     long began = System.nanoTime();
     Contender again = Contender.open(name, folder);
@@ -141,7 +150,9 @@ final class Race {
       traffic.check(again.store(), random.nextInt(records));
     }
     report("head and body read, CPU us", (double) (cpuNanos() - cpu) / 1e3 / READS);
-    report("memory, bytes/record", (double) (heapBytes() - heap + again.nativeBytes().getAsLong()) / records);
+    report(
+        "memory, bytes/record",
+        (double) (heapBytes() - heap + again.nativeBytes().getAsLong()) / records);
     traffic.check(again.store(), 0);
     again.files().close();
   }

@@ -129,7 +129,8 @@ final class RocksReplica implements Store.Replica {
   public Store.Page copy(long after, long through, int maxBytes) {
     var page = new ArrayList<ShardEntry>();
     long bytes = 0;
-    for (ShardEntry head : heads(head -> head.getPosition() > after && head.getPosition() <= through)) {
+    for (ShardEntry head :
+        heads(head -> head.getPosition() > after && head.getPosition() <= through)) {
       if (bytes > maxBytes) {
         return new Store.Page(page, head.getPosition() - 1);
       }
@@ -182,7 +183,9 @@ final class RocksReplica implements Store.Replica {
 
   @Override
   public long bytes() {
-    return heads(_ -> true).stream().mapToLong(h -> h.getSerializedSize() + body(h.getKey()).size()).sum();
+    return heads(_ -> true).stream()
+        .mapToLong(h -> h.getSerializedSize() + body(h.getKey()).size())
+        .sum();
   }
 
   @Override
@@ -221,7 +224,10 @@ final class RocksReplica implements Store.Replica {
   private List<ShardEntry> heads(Predicate<ShardEntry> wanted) {
     var heads = new ArrayList<ShardEntry>();
     rocks.scan(key(HEAD), (_, head) -> heads.add(parse(head)));
-    return heads.stream().filter(wanted).sorted(Comparator.comparingLong(ShardEntry::getPosition)).toList();
+    return heads.stream()
+        .filter(wanted)
+        .sorted(Comparator.comparingLong(ShardEntry::getPosition))
+        .toList();
   }
 
   private byte[] key(byte range) {
@@ -235,7 +241,11 @@ final class RocksReplica implements Store.Replica {
   }
 
   private byte[] tailKey(ShardEntry entry) {
-    return ByteBuffer.allocate(1 + 2 * Long.BYTES).put(TAIL).putLong(id).putLong(entry.getPosition()).array();
+    return ByteBuffer.allocate(1 + 2 * Long.BYTES)
+        .put(TAIL)
+        .putLong(id)
+        .putLong(entry.getPosition())
+        .array();
   }
 
   private static boolean isLive(ShardEntry head) {

@@ -11,8 +11,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * The {@code Store} on one RocksDB. Where there is a choice it favours RocksDB: it keeps no index by
- * position, and leaves damage to RocksDB, which stops the process at a bad checksum.
+ * The {@code Store} on one RocksDB. Where there is a choice it favours RocksDB: it keeps no index
+ * by position, and leaves damage to RocksDB, which stops the process at a bad checksum.
  */
 final class RocksStore implements Store, AutoCloseable {
   private final Rocks rocks;
@@ -20,7 +20,8 @@ final class RocksStore implements Store, AutoCloseable {
 
   RocksStore(Path folder, Executor core) {
     rocks = new Rocks(folder, core);
-    rocks.scan(new byte[] {RocksReplica.META}, (key, _) -> replica(ByteBuffer.wrap(key).getLong(1)));
+    rocks.scan(
+        new byte[] {RocksReplica.META}, (key, _) -> replica(ByteBuffer.wrap(key).getLong(1)));
   }
 
   @Override
@@ -30,7 +31,8 @@ final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public Replica replica(long id) {
-    return replicas.computeIfAbsent(id, _ -> new RocksReplica(id, rocks, () -> replicas.remove(id)));
+    return replicas.computeIfAbsent(
+        id, _ -> new RocksReplica(id, rocks, () -> replicas.remove(id)));
   }
 
   @Override

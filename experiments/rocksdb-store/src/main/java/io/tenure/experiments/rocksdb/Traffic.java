@@ -15,7 +15,13 @@ final class Traffic {
   /** A change, and the replica that it is for. */
   record Change(int replica, Kind kind, ByteString key, ByteString head, ByteString body) {
     ShardEntry at(long position) {
-      return ShardEntry.newBuilder().setPosition(position).setKind(kind).setKey(key).setHead(head).setBody(body).build();
+      return ShardEntry.newBuilder()
+          .setPosition(position)
+          .setKind(kind)
+          .setKey(key)
+          .setHead(head)
+          .setBody(body)
+          .build();
     }
   }
 
@@ -58,13 +64,15 @@ final class Traffic {
   void check(Store store, int record) {
     Store.Replica replica = store.replica(record % replicas);
     ByteString key = key(record);
-    if (!head(heads[record]).equals(replica.head(key)) || !body(bodies[record]).equals(replica.body(key))) {
+    if (!head(heads[record]).equals(replica.head(key))
+        || !body(bodies[record]).equals(replica.body(key))) {
       throw new IllegalStateException("Record " + record + " is wrong");
     }
   }
 
   private static ByteString key(int record) {
-    return ByteString.copyFrom(ByteBuffer.allocate(20).putLong(0, record * 0x9e3779b97f4a7c15L).array());
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(20).putLong(0, record * 0x9e3779b97f4a7c15L).array());
   }
 
   private static ByteString head(int change) {
