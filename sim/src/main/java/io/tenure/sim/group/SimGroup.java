@@ -234,7 +234,7 @@ public final class SimGroup {
     return history;
   }
 
-  Machine<Node> at(Address address) {
+  public Machine<Node> at(Address address) {
     return Objects.requireNonNull(byAddress.get(address), address.text());
   }
 

@@ -24,13 +24,18 @@ final class Faults {
   private final SimNetwork network;
   private final Dice dice;
   private final Plan plan;
+  private final Operators operators;
+  private final Ambush ambush;
   private final List<Trouble> kinds;
   private final Map<String, Machine<Node>> forgetful = new HashMap<>();
   private final Map<String, SimDisk.Snapshot> backups = new HashMap<>();
   private final List<Runnable> cures = new ArrayList<>();
+  private boolean inOutage;
   private boolean healed;
 
-  Faults(SimGroup group, Dice dice, Plan plan) {
+  Faults(SimGroup group, Dice dice, Plan plan, Operators operators) {
+    this.operators = operators;
+    ambush = new Ambush(group, dice, plan.exposed());
     this.group = group;
     this.dice = dice;
     this.plan = plan;
@@ -45,7 +50,7 @@ final class Faults {
 
   void start() {
     if (!kinds.isEmpty()) {
-      world.after(dice.millis(plan.faultGapMs() / 30.0, plan.faultGapMs()), this::strike);
+      world.after(dice.millis(plan.faultGapMs() / 30.0, plan.faultGapMs()), this::next);
     }
   }
 
@@ -57,24 +62,34 @@ final class Faults {
     group.clusters().forEach(cluster -> group.hosts(cluster).forEach(Machine::start));
   }
 
-  private void strike() {
+  private void next() {
+    if (!healed) {
+      if (dice.oneIn(2)) {
+        ambush.lay(this::strike);
+      } else {
+        strike(victim(dice.pick(plan.exposed())));
+      }
+      start();
+    }
+  }
+
+  private void strike(Machine<Node> host) {
     if (healed) {
       return;
     }
     Trouble kind = dice.pick(kinds);
-    String cluster = dice.pick(plan.exposed());
     world.count("fault_" + kind.name().toLowerCase(Locale.ROOT));
-    Runnable cure = inflict(kind, cluster, victim(cluster));
+    Runnable cure = inflict(kind, host.cluster(), host);
     cures.add(cure);
     // Some faults end within a round trip, and some outlast every lease.
+    boolean lasting = kind == Trouble.OUTAGE || dice.oneIn(4);
     world.after(
-        dice.oneIn(3) ? dice.millis(8000, 50_000) : dice.millis(20, 8000),
+        lasting ? dice.millis(8000, 80_000) : dice.millis(5, 8000),
         () -> {
           if (cures.remove(cure)) {
             cure.run();
           }
         });
-    start();
   }
 
   private Runnable inflict(Trouble kind, String cluster, Machine<Node> host) {
@@ -94,6 +109,8 @@ final class Faults {
       case LOSS -> spoil("loss", network::loss, dice.pick(List.of(0.01, 0.05, 0.2)));
       case DUPLICATION -> spoil("duplication", network::duplication, 0.1);
       case REORDERING -> spoil("reordering", network::reordering, dice.pick(List.of(0.02, 0.3)));
+      case TYPE_LOSS -> loseAll(ambush.anyType(), cluster);
+      case OUTAGE -> outage(cluster);
       case HOST_CUT ->
           (dice.oneIn(2)
                   ? group.isolate(List.of(host))
@@ -105,7 +122,7 @@ final class Faults {
         Duration latency = dice.millis(5, 2000);
         world.trace().note("the disk of " + host + " takes " + latency.toMillis() + " ms");
         disk.latency(latency);
-        yield () -> disk.latency(SimDisk.USUAL_LATENCY);
+        yield () -> disk.latency(plan.diskLatency());
       }
       case LOW_DISK -> fill(host, 900 << 10);
       case FULL_DISK -> fill(host, 0);
@@ -115,7 +132,7 @@ final class Faults {
         host.stepWallClock(Duration.ofHours(dice.between(-9000, 9000)));
         yield () -> {};
       }
-      case GAME_SERVERS, MEMBERSHIP, CLASS_CHANGES, ABANDON ->
+      case GAME_SERVERS, MEMBERSHIP, CLASS_CHANGES, MAINTENANCE, ABANDON ->
           throw new IllegalArgumentException(kind + " is not a fault of machines");
     };
   }
@@ -164,7 +181,8 @@ final class Faults {
     return group.tags(host).equals(group.tags(other));
   }
 
-  private static Runnable powerOff(List<Machine<Node>> hosts) {
+  private static Runnable powerOff(List<Machine<Node>> chosen) {
+    var hosts = List.copyOf(chosen);
     hosts.forEach(Machine::powerOff);
     return () -> hosts.forEach(Machine::start);
   }
@@ -175,6 +193,32 @@ final class Faults {
     return () -> {
       world.trace().note(name + " ends");
       setting.accept(0);
+    };
+  }
+
+  private Runnable loseAll(Class<?> type, String cluster) {
+    world.trace().note(cluster + " loses every " + type.getSimpleName());
+    SimNetwork.Fault fault =
+        network.drop(
+            flight -> type.isInstance(flight.body()) && flight.to().cluster().equals(cluster));
+    return () -> {
+      world.trace().note(cluster + " gets " + type.getSimpleName() + " again");
+      fault.heal();
+    };
+  }
+
+  /** One at a time, as the others could not retire two of three. */
+  private Runnable outage(String cluster) {
+    if (inOutage) {
+      return () -> {};
+    }
+    inOutage = true;
+    Runnable cure =
+        dice.oneIn(3) ? powerOff(group.hosts(cluster)) : group.isolate(group.site(cluster))::heal;
+    operators.respondToOutage(cluster);
+    return () -> {
+      inOutage = false;
+      cure.run();
     };
   }
 

@@ -1,18 +1,27 @@
 package io.tenure.sim.run;
 
+import io.tenure.core.Node;
+import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.ConfigurationWatch;
 import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Operators who change the configuration at any host, at any moment, and often two at once. */
 final class Operators {
+  private static final int TRIES = 15;
+
   private final SimGroup group;
   private final World world;
   private final Dice dice;
@@ -44,23 +53,71 @@ final class Operators {
     stopped = true;
   }
 
+  /** Retires the dark cluster; perhaps gives up its objects; and perhaps adds it again. */
+  void respondToOutage(String dark) {
+    var story = new ArrayList<Change>(List.of(new Change.Retire(List.of(dark), true, null)));
+    if (plan.allows(Trouble.ABANDON)) {
+      story.add(new Change.Abandon(dark));
+    }
+    if (dice.oneIn(2)) {
+      story.add(new Change.Add(List.of(dark)));
+    }
+    pursue(story, dark, TRIES);
+  }
+
+  private void pursue(List<Change> story, String dark, int tries) {
+    var elsewhere =
+        group.hosts().stream()
+            .filter(host -> host.running() && !host.cluster().equals(dark))
+            .toList();
+    if (!stopped && !story.isEmpty() && tries > 0 && !elsewhere.isEmpty()) {
+      world.after(
+          dice.millis(1000, 8000),
+          () ->
+              ask(dice.pick(elsewhere), story.getFirst())
+                  .whenDone(
+                      accepted -> pursue(story.subList(1, story.size()), dark, TRIES),
+                      refusal -> pursue(story, dark, tries - 1)));
+    }
+  }
+
   private void act() {
     List<Change> options = options();
-    if (stopped || options.isEmpty()) {
-      return;
+    if (!options.isEmpty()) {
+      ask(dice.pick(group.hosts()), dice.pick(options));
     }
-    Change change = dice.pick(options);
-    var host = dice.pick(group.hosts());
+    if (plan.allows(Trouble.MAINTENANCE) && !stopped) {
+      maintain(dice.pick(group.clusters()));
+    }
+  }
+
+  private Async<ChangeOutcome> ask(Machine<Node> host, Change change) {
+    if (stopped) {
+      return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "the operators have gone home"));
+    }
     String name = "operator_" + change.getClass().getSimpleName().toLowerCase(Locale.ROOT);
     world.trace().note("an operator at " + host + " asks for " + change);
-    group
-        .inject(host, change)
-        .whenDone(
-            accepted -> world.count(name),
-            refusal -> {
-              world.trace().note(change + " is " + refusal.code() + ": " + refusal.reason());
-              world.count("operator_refused");
-            });
+    Async<ChangeOutcome> outcome = group.inject(host, change);
+    outcome.whenDone(
+        accepted -> world.count(name),
+        refusal -> {
+          world.trace().note(name + " is " + refusal.code() + ": " + refusal.reason());
+          world.count("operator_refused");
+        });
+    return outcome;
+  }
+
+  private void maintain(String cluster) {
+    Machine<Node> host = dice.pick(group.hosts(cluster));
+    String target = dice.pick(group.hosts(cluster)).name();
+    switch (dice.between(0, 3)) {
+      case 0 -> group.addHost(cluster, Map.of("rack", "r" + dice.between(1, 5))).start();
+      case 1 -> host.submit(() -> Async.attempt(() -> host.get().layout().undrain(target)));
+      default -> {
+        world.trace().note("an operator drains " + cluster + "/" + target);
+        host.submit(() -> Async.attempt(() -> host.get().layout().drain(target)));
+      }
+    }
   }
 
   private List<Change> options() {

@@ -3,6 +3,7 @@ package io.tenure.sim.run;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -15,6 +16,7 @@ import java.util.Set;
  * @param exposed the clusters in which faults happen
  * @param faultGapMs the longest time between two faults
  * @param names how many objects of each class are known by name
+ * @param haste how many times faster than usual the players are
  */
 record Plan(
     List<Site> sites,
@@ -26,7 +28,9 @@ record Plan(
     List<String> exposed,
     int faultGapMs,
     Duration span,
-    int names) {
+    int names,
+    int haste,
+    Duration diskLatency) {
 
   /** A class whose shape operators may change. */
   static final String CHANGING = SimGroup.INVENTORY.name();
@@ -86,8 +90,15 @@ record Plan(
         troubles,
         exposed,
         dice.pick(List.of(3000, 8000, 20_000)),
-        Duration.ofSeconds(dice.between(30, troubles.contains(Trouble.MEMBERSHIP) ? 100 : 50)),
-        dice.pick(List.of(1, 3, 8, 30)));
+        Duration.ofSeconds(
+            dice.between(
+                30,
+                troubles.contains(Trouble.MEMBERSHIP) || troubles.contains(Trouble.OUTAGE)
+                    ? 100
+                    : 50)),
+        dice.pick(List.of(1, 3, 8, 30)),
+        dice.oneIn(8) ? 8 : 1,
+        SimDisk.USUAL_LATENCY.multipliedBy(dice.pick(List.of(1, 1, 8, 40))));
   }
 
   boolean allows(Trouble trouble) {

@@ -27,7 +27,7 @@ final class Player {
   }
 
   void next() {
-    later(dice.millis(100, 4000), this::claim);
+    later(dice.millis(100, 4000).dividedBy(load.haste()), this::claim);
   }
 
   private void claim() {
@@ -61,7 +61,7 @@ final class Player {
     if (dice.oneIn(8)) {
       client.session().whenDone(session -> haunt(holding, session), refusal -> {});
     }
-    use(holding, dice.between(0, 4), stubborn ? 8000 : 600);
+    use(holding, dice.between(0, 4), stubborn ? 8000 : 600 / load.haste());
   }
 
   private void use(Holding holding, int steps, int longestPauseMs) {

@@ -77,8 +77,8 @@ public final class SeededRun {
     world.trace().note(plan.describe());
     build();
     var load = new Workload(group, dice, plan);
-    var faults = new Faults(group, dice, plan);
     var operators = new Operators(group, dice, plan);
+    var faults = new Faults(group, dice, plan, operators);
     load.start();
     faults.start();
     operators.start();
@@ -104,7 +104,13 @@ public final class SeededRun {
     }
     // On a small disk the store's segments are small too, so that a short run compacts them.
     long capacity = dice.pick(List.of(16L, 32L, 1024L)) << 20;
-    group.hosts().forEach(host -> host.disk().capacity(capacity));
+    group
+        .hosts()
+        .forEach(
+            host -> {
+              host.disk().capacity(capacity);
+              host.disk().latency(plan.diskLatency());
+            });
     group.init(plan.shards());
     group.found(plan.joined(), plan.classes());
   }

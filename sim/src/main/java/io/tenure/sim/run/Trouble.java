@@ -9,9 +9,11 @@ public enum Trouble {
   LOSS,
   DUPLICATION,
   REORDERING,
+  TYPE_LOSS,
   HOST_CUT,
   ONE_WAY_CUT,
   CLUSTER_CUT,
+  OUTAGE,
   SLOW_DISK,
   LOW_DISK,
   FULL_DISK,
@@ -23,6 +25,7 @@ public enum Trouble {
   GAME_SERVERS,
   MEMBERSHIP,
   CLASS_CHANGES,
+  MAINTENANCE,
   ABANDON;
 
   /** Whether it is something that breaks, and not an operator's doing. */

@@ -100,6 +100,10 @@ final class Workload {
     return copies;
   }
 
+  int haste() {
+    return plan.haste();
+  }
+
   boolean stopped() {
     return stopped;
   }

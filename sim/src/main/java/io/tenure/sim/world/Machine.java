@@ -163,6 +163,7 @@ public final class Machine<T> {
   public Machine<T> cloneAt(Address other) {
     Machine<T> twin = world.machine(cluster, name, other, program);
     twin.disk.restore(disk.snapshot());
+    twin.disk.capacity(disk.capacityBytes());
     return twin;
   }
 

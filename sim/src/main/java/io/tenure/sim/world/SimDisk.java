@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -49,6 +50,7 @@ public final class SimDisk {
   private long latencyNanos = USUAL_LATENCY.toNanos();
   private long capacityBytes = 1L << 40;
   private long foreignBytes;
+  private final ArrayDeque<Runnable> writeListeners = new ArrayDeque<>();
   private boolean tampered;
   private Consumer<ByteBuffer> watcher = synced -> {};
 
@@ -76,6 +78,10 @@ public final class SimDisk {
     foreignBytes = 0;
   }
 
+  public long capacityBytes() {
+    return capacityBytes;
+  }
+
   public long usedBytes() {
     long used = 0;
     for (ByteString contents : files.small.values()) {
@@ -99,6 +105,11 @@ public final class SimDisk {
   /** Whether it was ever wiped, restored or corrupted, and so may have forgotten what it synced. */
   public boolean tampered() {
     return tampered;
+  }
+
+  /** Runs once, when a write next begins. */
+  public void onNextWrite(Runnable listener) {
+    writeListeners.add(listener);
   }
 
   public Snapshot snapshot() {
@@ -304,6 +315,9 @@ public final class SimDisk {
         return;
       }
       unsynced.add(write);
+      while (!writeListeners.isEmpty()) {
+        writeListeners.remove().run();
+      }
       long took = latencyNanos / 2 + random.nextLong(latencyNanos * 3 / 2 + 1);
       long done = busyUntil.merge(name, world.nowNanos() + took, Math::max);
       world.schedule(

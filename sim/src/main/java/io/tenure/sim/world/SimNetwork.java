@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -21,6 +22,7 @@ import java.util.function.Predicate;
 public final class SimNetwork {
   private static final long LOCAL_ROUND_TRIP_NANOS = 500_000;
   private static final long WIDE_ROUND_TRIP_NANOS = 80_000_000;
+  private static final int MAX_NAMES = 3;
   private static final long MAX_DETOUR_NANOS = 2_000_000_000L;
 
   /** A packet on its way, as a filter sees it. */
@@ -50,6 +52,7 @@ public final class SimNetwork {
   private final Map<Class<?>, Integer> typeIds = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final List<Predicate<Flight>> filters = new ArrayList<>();
+  private Consumer<Flight> watcher = flight -> {};
   private double loss;
   private double duplication;
   private double reordering;
@@ -83,11 +86,11 @@ public final class SimNetwork {
   public Fault cutOneWay(
       Collection<? extends Machine<?>> from, Collection<? extends Machine<?>> to) {
     var cut = new Cut(Set.copyOf(from), Set.copyOf(to));
-    world.trace().note("cut " + from + " -> " + to);
-    String healed = "heal " + from + " -> " + to;
+    String sides = names(from) + " -> " + names(to);
+    world.trace().note("cut " + sides);
     cuts.add(cut);
     return () -> {
-      world.trace().note(healed);
+      world.trace().note("heal " + sides);
       cuts.remove(cut);
     };
   }
@@ -105,6 +108,11 @@ public final class SimNetwork {
   public Fault drop(Predicate<Flight> filter) {
     filters.add(filter);
     return () -> filters.remove(filter);
+  }
+
+  /** Shown every packet as it is sent. */
+  public void watch(Consumer<Flight> listener) {
+    watcher = listener;
   }
 
   /** Ends every cut, filter, loss, duplication and reordering. */
@@ -149,7 +157,9 @@ public final class SimNetwork {
       world.schedule(LOCAL_ROUND_TRIP_NANOS, sender, () -> disconnect(sender, address));
       return;
     }
-    if (happens(loss) || filtered(from, to, packet)) {
+    var flight = new Flight(from, to, packet.body());
+    watcher.accept(flight);
+    if (happens(loss) || filtered(flight)) {
       return;
     }
     Link link = link(from, to);
@@ -250,11 +260,14 @@ public final class SimNetwork {
     return false;
   }
 
-  private boolean filtered(Machine<?> from, Machine<?> to, Packet packet) {
-    if (filters.isEmpty()) {
-      return false;
-    }
-    var flight = new Flight(from, to, packet.body());
-    return List.copyOf(filters).stream().anyMatch(filter -> filter.test(flight));
+  private boolean filtered(Flight flight) {
+    return !filters.isEmpty()
+        && List.copyOf(filters).stream().anyMatch(filter -> filter.test(flight));
+  }
+
+  private static String names(Collection<? extends Machine<?>> side) {
+    return side.size() <= MAX_NAMES
+        ? side.toString()
+        : side.size() + " in " + side.stream().map(Machine::cluster).distinct().toList();
   }
 }
