@@ -55,6 +55,7 @@ public final class SimGroup {
   private final List<SimClient> clients = new ArrayList<>();
   private final List<Call> history = new ArrayList<>();
   private final ConfigurationWatch configurations = new ConfigurationWatch(hosts);
+  private final ControllerWatch controllers = new ControllerWatch();
   private BiConsumer<Machine<Node>, ByteBuffer> diskWatcher = (host, synced) -> {};
 
   public SimGroup(World world, Settings settings) {
@@ -264,6 +265,7 @@ public final class SimGroup {
         .forEach(other -> seeds.add(hosts(other).getFirst().address()));
     var node = new Node(ports, settings, tags(host), seeds);
     node.group().onChange(() -> configurations.saw(host, node.group().configuration()));
+    controllers.watch(host, node);
     node.start();
     configurations.saw(host, node.group().configuration());
     return node;

@@ -1,0 +1,67 @@
+package io.tenure.sim.run;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.World;
+import java.util.EnumSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Goes past what the design promises to survive, to show that the checks notice. */
+class PlantedFaultTest {
+  private final SimGroup group = SimGroup.serving(1, List.of("use", "deu", "jpn"));
+  private final World world = group.world();
+  private final SimClient game = group.client("use");
+
+  private Holding activate(SimClient client) {
+    return world.await(client.activate("inventory", "p1", Claim.WAIT.orCreate()));
+  }
+
+  @Test
+  void aWholeClusterRolledBackShowsAnOlderState() {
+    Holding holding = activate(game);
+    world.await(game.write(holding, "old"));
+    var hosts = group.hosts("use");
+    List<SimDisk.Snapshot> backups = hosts.stream().map(host -> host.disk().snapshot()).toList();
+    world.await(game.write(holding, "new"));
+    game.machine().kill();
+    hosts.forEach(Machine::kill);
+    for (int index = 0; index < hosts.size(); index++) {
+      hosts.get(index).disk().restore(backups.get(index));
+      hosts.get(index).start();
+    }
+    activate(group.client("use"));
+    assertThatThrownBy(group::check).hasMessageStartingWith("OWNER_SEES_EVERYTHING");
+  }
+
+  @Test
+  void copiesThatShareARackAreNotPlaced() {
+    var copies = new CopyWatch(group);
+    ByteString state = copies.stamp(0);
+    world.await(game.write(activate(game), state));
+    copies.acknowledged("inventory", state);
+    assertThatThrownBy(() -> copies.acknowledged("escrow", state))
+        .hasMessageStartingWith("SAVED_MEANS_PLACED");
+    group.hosts("use").forEach(host -> group.tags(host).put("rack", "r1"));
+    assertThatThrownBy(() -> copies.acknowledged("inventory", state))
+        .hasMessageStartingWith("SAVED_MEANS_PLACED");
+  }
+
+  @Test
+  void aFaultThatNeverHealsFailsTheRun() {
+    var run = new SeededRun(1, EnumSet.noneOf(Trouble.class));
+    run.group()
+        .world()
+        .after(ofSeconds(20), () -> run.group().hosts("use").forEach(Machine::pause));
+    assertThat(run.run().failure().kind()).isEqualTo("EVERY_HOST_ACTIVE");
+  }
+}

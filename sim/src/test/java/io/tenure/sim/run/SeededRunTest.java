@@ -1,0 +1,67 @@
+package io.tenure.sim.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.sim.world.TraceProvider;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SeededRunTest {
+  private static final Set<Trouble> ALL = EnumSet.allOf(Trouble.class);
+
+  /** The child process of the replay test. */
+  public static void main(String[] args) {
+    TraceProvider.install();
+    System.out.print(fingerprints());
+  }
+
+  private static String fingerprints() {
+    return LongStream.rangeClosed(1, 8)
+        .mapToObj(seed -> new SeededRun(seed, ALL).run())
+        .map(outcome -> outcome.fingerprint() + " " + outcome.probes())
+        .collect(Collectors.joining("\n"));
+  }
+
+  @Test
+  void aFixedRangeOfSeedsKeepsEveryPromiseAndReachesTheRarePaths() throws InterruptedException {
+    Sweep.Summary summary = Sweep.run(1, 100, ALL, 4, outcome -> {});
+    assertThat(summary.failures()).isEmpty();
+    assertThat(summary.probes())
+        .containsKeys(
+            "sim_write_torn",
+            "controller_voter_rejoined",
+            "shard_primary_chosen_by_disk",
+            "configuration_settled_by_waiting",
+            "grant_revoked",
+            "handover_from_standbys",
+            "call_write_unknown",
+            "call_write_stale_epoch");
+  }
+
+  /** Another JVM has other identity hashes, and another order for its immutable sets. */
+  @Test
+  void aSeedReplaysExactlyHereAndInAnotherJvm() throws IOException, InterruptedException {
+    Process other =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SeededRunTest.class.getName())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    String here = fingerprints();
+    assertThat(here.lines().distinct()).hasSize(8);
+    assertThat(fingerprints()).isEqualTo(here);
+    assertThat(new String(other.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .isEqualTo(here);
+    assertThat(other.waitFor()).isZero();
+  }
+}
