@@ -111,6 +111,7 @@ final class Census {
             .setEra(identity.era())
             .setLeading(consensus.leadingTerm() != 0)
             .setKnows(consensus.knows())
+            .setDisk(identity.disk())
             .setFounder(founder);
     if (withContacts) {
       contacts.all().forEach(address -> report.addContacts(address.text()));

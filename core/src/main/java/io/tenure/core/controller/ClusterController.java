@@ -15,6 +15,7 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.ClusterRecoverReply;
 import io.tenure.core.wire.ClusterRecoverRequest;
 import io.tenure.core.wire.ControlCommand;
+import io.tenure.core.wire.ControlImage;
 import io.tenure.core.wire.RosterCommand;
 import io.tenure.core.wire.RosterResult;
 import io.tenure.core.wire.RosterSnapshot;
@@ -260,9 +261,11 @@ public final class ClusterController implements Controller {
 
   private final class Surroundings implements Neighbours {
     @Override
-    public @Nullable Address addressOf(String name) {
-      Roster.Host host = roster.host(name);
-      return host == null ? null : host.peer().address();
+    public List<Peer> othersIn(ControlImage image) {
+      return RosterLedger.replay(ports.self(), image).hosts().stream()
+          .map(Roster.Host::peer)
+          .filter(peer -> !peer.name().equals(ports.self().name()))
+          .toList();
     }
 
     @Override
@@ -272,8 +275,10 @@ public final class ClusterController implements Controller {
 
     @Override
     public boolean mayBeClone(Peer peer) {
-      Address known = addressOf(peer.name());
-      return link.leader() != null && known != null && !known.equals(peer.address());
+      Roster.Host known = roster.host(peer.name());
+      return link.leader() != null
+          && known != null
+          && !known.peer().address().equals(peer.address());
     }
   }
 }

@@ -12,6 +12,8 @@ import io.tenure.core.wire.ControlBatch;
 import io.tenure.core.wire.ControlFounding;
 import io.tenure.core.wire.HostQuery;
 import io.tenure.core.wire.HostReport;
+import io.tenure.core.wire.RosterCommand;
+import io.tenure.core.wire.RosterHost;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
@@ -93,7 +95,7 @@ final class Formation {
                   ControlFounding.newBuilder()
                       .setEra(founder.eraAfter(0))
                       .setShardCount(request.getShardCount());
-              return founder.found(clusterId, founding.build(), ControlBatch.newBuilder(), found);
+              return founder.found(clusterId, founding.build(), enrol(found), found);
             })
         .map(
             done ->
@@ -102,6 +104,20 @@ final class Formation {
                     .addAllHosts(roster.hosts().stream().map(host -> host.peer().name()).toList())
                     .addAllVoters(roster.voters())
                     .build());
+  }
+
+  /** Lists the hosts, as down, so that the founder's disk never shows it alone in its cluster. */
+  private static ControlBatch.Builder enrol(Census.Result found) {
+    var batch = ControlBatch.newBuilder();
+    for (HostReport report : found.hosts()) {
+      var host =
+          RosterHost.newBuilder()
+              .setName(report.getName())
+              .setAddress(report.getAddress())
+              .setDisk(report.getDisk());
+      batch.addCommands(RosterLedger.command(RosterCommand.newBuilder().setAdmit(host)));
+    }
+    return batch;
   }
 
   private void requireUnformed(Census.Result found) {

@@ -147,7 +147,6 @@ final class LeaderLink {
               .setFreeBytes(disk.freeBytes())
               .setCapacityBytes(disk.capacityBytes())
               .setVoterSerial(consensus.serial())
-              .setVoting(consensus.voting())
               .build());
     }
   }

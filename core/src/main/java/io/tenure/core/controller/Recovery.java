@@ -201,10 +201,7 @@ final class Recovery {
   }
 
   private static ControlCommand lose(List<String> names) {
-    var command = RosterCommand.newBuilder().setLose(RosterNames.newBuilder().addAllNames(names));
-    return ControlCommand.newBuilder()
-        .setLedger(RosterLedger.NAME)
-        .setBody(command.build().toByteString())
-        .build();
+    return RosterLedger.command(
+        RosterCommand.newBuilder().setLose(RosterNames.newBuilder().addAllNames(names)));
   }
 }

@@ -52,6 +52,13 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
     this.self = self;
   }
 
+  static ControlCommand command(RosterCommand.Builder change) {
+    return ControlCommand.newBuilder()
+        .setLedger(NAME)
+        .setBody(change.build().toByteString())
+        .build();
+  }
+
   /** The roster that an image leads to, with no other ledger touched. */
   static RosterLedger replay(Peer self, ControlImage image) {
     var roster = new RosterLedger(self);

@@ -29,8 +29,8 @@ final class VoterKeeper {
   private final Consensus consensus;
   private final RosterLedger roster;
   private final Function<RosterCommand, Async<RosterResult>> commit;
-  private final Map<String, HostBeat> lastBeats = new HashMap<>();
-  private final Map<Voter, Long> votingAtNanos = new HashMap<>();
+  private final Map<String, Long> serialsHeld = new HashMap<>();
+  private long watchingSinceNanos;
   private long reviewedNanos;
   private boolean changing;
 
@@ -43,11 +43,13 @@ final class VoterKeeper {
     this.consensus = consensus;
     this.roster = roster;
     this.commit = commit;
-    consensus.onLeadership(lastBeats::clear);
+    watchingSinceNanos = ports.scheduler().nowNanos();
+    reviewedNanos = watchingSinceNanos;
+    consensus.onLeadership(serialsHeld::clear);
   }
 
   void heard(String name, HostBeat beat) {
-    lastBeats.put(name, beat);
+    serialsHeld.put(name, beat.getVoterSerial());
   }
 
   /** Whether the beat comes from a voter that is not one, and that no leader will add. */
@@ -68,25 +70,19 @@ final class VoterKeeper {
     long now = ports.scheduler().nowNanos();
     if (now - reviewedNanos > LeaderLink.SILENCE_NANOS) {
       // This host was paused, or did not lead, so every voter has its full time again.
-      votingAtNanos.clear();
+      watchingSinceNanos = now;
     }
     reviewedNanos = now;
     var failing = new TreeSet<String>();
     var defunct = new TreeSet<String>();
-    votingAtNanos.keySet().retainAll(voters);
     for (Voter voter : voters) {
-      Roster.Host host = roster.host(voter.name());
-      HostBeat beat = host != null && host.up() ? lastBeats.get(voter.name()) : null;
-      boolean hasLog = beat != null && beat.getVoterSerial() == voter.serial();
-      boolean voting = hasLog && beat != null && beat.getVoting();
-      if (voting || voter.name().equals(ports.self().name())) {
-        votingAtNanos.put(voter, now);
-        continue;
+      // By its answers in Raft, not its heartbeats: only those keep a quorum alive.
+      long silence = voter.name().equals(ports.self().name()) ? 0 : consensus.silenceNanos(voter);
+      if (silence > 2 * LeaderLink.BEAT_NANOS) {
+        failing.add(voter.name());
       }
-      failing.add(voter.name());
-      long absence = now - votingAtNanos.computeIfAbsent(voter, first -> now);
-      boolean logIsGone = host == null || (beat != null && !hasLog);
-      if (absence > (logIsGone ? LeaderLink.SILENCE_NANOS : PATIENCE_NANOS)) {
+      long patience = logIsGone(voter) ? LeaderLink.SILENCE_NANOS : PATIENCE_NANOS;
+      if (Math.min(silence, now - watchingSinceNanos) > patience) {
         defunct.add(voter.name());
       }
     }
@@ -105,6 +101,11 @@ final class VoterKeeper {
       }
       case VoterPlan.Stay() -> publish(names.stream().sorted().toList());
     }
+  }
+
+  private boolean logIsGone(Voter voter) {
+    Long held = serialsHeld.get(voter.name());
+    return roster.lost(voter.name()) || (held != null && held != voter.serial());
   }
 
   private void publish(List<String> names) {

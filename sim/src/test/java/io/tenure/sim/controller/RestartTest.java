@@ -161,6 +161,44 @@ class RestartTest {
   }
 
   @Test
+  void aFoundersDiskFromJustAfterInitDoesNotLeadAlone() {
+    Rig rig = Rig.unformed(8, 3, 3);
+    Machine<Host> founder = rig.hosts.getFirst();
+    founder.get().controller().init(8);
+    rig.world.runUntil(() -> founder.get().controller().leading());
+    SimDisk.Snapshot backup = founder.disk().snapshot();
+    rig.settle();
+    rig.write(founder, "among three");
+
+    rig.hosts.forEach(Machine::powerOff);
+    founder.disk().restore(backup);
+    founder.start();
+
+    assertThat(rig.world.runWithin(Duration.ofSeconds(30), () -> !rig.leaders().isEmpty()))
+        .isFalse();
+    rig.hosts.forEach(Machine::start);
+    rig.settle();
+  }
+
+  @Test
+  void aSoleVoterWithADamagedLogWaitsForAnOperator() {
+    Rig rig = Rig.formed(9, 1, 1);
+    Machine<Host> only = rig.leader();
+    long forgotten = rig.write(only, "lost with the log");
+    only.kill();
+    only.disk().corrupt("controller.log", 20);
+    only.start();
+    rig.world.runFor(Duration.ofSeconds(10));
+    only.restart();
+    rig.world.runFor(Duration.ofSeconds(10));
+    assertThat(rig.leaders()).isEmpty();
+
+    rig.world.await(only.get().controller().recover(List.of(), true));
+
+    assertThat(rig.write(only, "after")).isGreaterThan(forgotten);
+  }
+
+  @Test
   void aLargeStateReachesANewHostAndANewVoterInChunks() {
     Rig rig = Rig.formed(7, 3, 3);
     for (int i = 0; i < 260; i++) {

@@ -22,10 +22,8 @@ import io.tenure.core.wire.VoterRun;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,7 +50,6 @@ public final class Consensus {
   private final Neighbours neighbours;
   private final VoterLog log;
   private final Runs runs;
-  private final Map<Voter, Address> heardAt = new HashMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private @Nullable Rejoining rejoining;
   private @Nullable RaftMember member;
@@ -113,8 +110,9 @@ public final class Consensus {
     return self != null && (member != null || rejoining != null) ? self.serial() : 0;
   }
 
-  public boolean voting() {
-    return member != null;
+  /** For how long this leader has had no answer from a voter. */
+  public long silenceNanos(Voter voter) {
+    return member == null ? 0 : member.silenceNanos(voter);
   }
 
   /** The leader says that this voter was removed. Its log stays, to answer those who ask. */
@@ -254,15 +252,7 @@ public final class Consensus {
   }
 
   private void send(Voter to, RaftEnvelope.Builder envelope) {
-    messenger.send(addressOf(to), envelope.setEra(log.era()).addAllRuns(runs.all()).build());
-  }
-
-  private Address addressOf(Voter voter) {
-    Address address = heardAt.get(voter);
-    if (address == null) {
-      address = neighbours.addressOf(voter.name());
-    }
-    return address == null ? new Address(voter.address()) : address;
+    messenger.send(runs.addressOf(to), envelope.setEra(log.era()).addAllRuns(runs.all()).build());
   }
 
   private void receive(Peer from, RaftEnvelope envelope) {
@@ -274,14 +264,13 @@ public final class Consensus {
       // If that process still runs, a clone has taken its place, and it must ask for it back.
       tell(from, fence);
     } else if (member != null) {
-      heardAt.put(Voter.of(envelope.getFrom()), from.address());
       member.receive(envelope);
     }
   }
 
   private void disconnected(Address address) {
     Voter leader = member == null ? null : member.leader();
-    if (member != null && leader != null && addressOf(leader).equals(address)) {
+    if (member != null && leader != null && runs.addressOf(leader).equals(address)) {
       member.suspectLeader(leader);
     }
   }
@@ -299,8 +288,8 @@ public final class Consensus {
 
   private void rejoin(Voter self) {
     stop();
-    runs.begin(self.name(), ports.self().incarnation());
-    var attempt = new Rejoining(self, log, runs);
+    runs.begin(ports.self(), self);
+    var attempt = new Rejoining(self, log, runs, () -> neighbours.othersIn(everything()));
     rejoining = attempt;
     // A host and its clone would otherwise take the place from each other at every round trip.
     long backOff = Math.clamp(rejoins++ - 1L, 0, MAX_BACK_OFF_ROUNDS) * ASK_EVERY_NANOS;
@@ -313,7 +302,8 @@ public final class Consensus {
       return;
     }
     var targets = new LinkedHashSet<Address>();
-    attempt.voters().forEach(voter -> targets.add(addressOf(voter)));
+    attempt.voters().forEach(voter -> targets.add(runs.addressOf(voter)));
+    attempt.successors().forEach(host -> targets.add(host.address()));
     if (asked > 0 || attempt.alone()) {
       targets.addAll(neighbours.some());
     }
@@ -322,12 +312,7 @@ public final class Consensus {
       resume(attempt);
       return;
     }
-    var question =
-        VoterQuestion.newBuilder()
-            .setEra(fence)
-            .setFrom(attempt.self().toId())
-            .addAllRuns(runs.all())
-            .build();
+    var question = VoterQuestion.newBuilder().setEra(fence).addAllRuns(runs.all()).build();
     targets.forEach(target -> messenger.send(target, question));
     ports.scheduler().after(ASK_EVERY_NANOS, () -> ask(attempt, asked + 1));
   }
@@ -339,18 +324,13 @@ public final class Consensus {
       return;
     }
     learn(question.getRunsList());
-    if (!runs.outdates(question.getRunsList(), from.name())) {
-      heardAt.put(Voter.of(question.getFrom()), from.address());
-    }
     tell(from, question.getEra());
   }
 
   private void tell(Peer to, long era) {
     var answer = VoterAnswer.newBuilder().setApplied(machine.applied()).addAllRuns(runs.all());
-    Voter self = log.self();
-    if (self != null && log.era() == era) {
-      answer.setFrom(self.toId()).setTerm(log.ballot().getTerm());
-      answer.setLast(log.last()).setVoters(log.voters());
+    if (log.era() == era) {
+      answer.setTerm(log.ballot().getTerm()).setLast(log.last()).setVoters(log.voters());
     }
     log.afterSync(() -> messenger.send(to.address(), answer.build()));
   }
@@ -361,7 +341,6 @@ public final class Consensus {
     if (attempt == null || runs.outdates(answer.getRunsList(), ports.self().name())) {
       return;
     }
-    heardAt.put(Voter.of(answer.getFrom()), from.address());
     attempt.add(from.name(), answer);
     if (!attempt.alone() && attempt.complete()) {
       resume(attempt);

@@ -2,12 +2,13 @@ package io.tenure.core.controller.raft;
 
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
+import io.tenure.core.wire.ControlImage;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What a voter needs to know of the other hosts, beyond its own log. */
 public interface Neighbours {
-  @Nullable Address addressOf(String name);
+  /** The other hosts on the roster that an image leads to. */
+  List<Peer> othersIn(ControlImage image);
 
   /** Some places to try for voters that have moved; others at the next call. */
   List<Address> some();

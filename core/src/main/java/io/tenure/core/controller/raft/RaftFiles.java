@@ -8,19 +8,24 @@ import io.tenure.core.wire.VoterCheckpoint;
 import io.tenure.core.wire.VoterDelta;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A voter's state on disk: a checkpoint, and a log of changes since. The log is overwritten from
  * its start after each checkpoint; the checkpoint's salt keeps older records from being read.
  *
- * <p>Damage needs no handling of its own. A bad record ends the log, as if the disk had been rolled
- * back, and a bad checkpoint is an empty disk. The caller has one write open at a time.
+ * <p>A bad record ends the log, as if the disk had been rolled back, and a bad checkpoint is an
+ * empty disk. The caller has one write open at a time.
  */
 final class RaftFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftFiles.class);
   private static final String CHECKPOINT = "controller.raft";
   private static final String LOG = "controller.log";
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int HEADER_BYTES = 3 * Integer.BYTES;
   private static final int MAX_LOG_BYTES = 64 << 20;
 
   private final Ports ports;
@@ -50,24 +55,37 @@ final class RaftFiles {
     Disk.File file = ports.disk().open(LOG);
     ByteBuffer log = ByteBuffer.allocate(Math.toIntExact(file.size()));
     file.read(0, log);
-    for (int at = 0; at + HEADER_BYTES <= log.capacity(); ) {
-      int length = log.getInt(at);
-      if (length < 0 || length > log.capacity() - at - HEADER_BYTES) {
-        break;
-      }
-      ByteString body = ByteString.copyFrom(log.array(), at + HEADER_BYTES, length);
-      if (log.getInt(at + Integer.BYTES) != checksum(at, body)) {
-        break;
-      }
+    int at = 0;
+    for (ByteString body = recordAt(log, at); body != null; body = recordAt(log, at)) {
       VoterDelta delta = Formats.parse(VoterDelta.parser(), body);
       if (delta.hasBallot()) {
         state.setBallot(delta.getBallot());
       }
       entries.subList(delta.getKept(), entries.size()).clear();
       entries.addAll(delta.getEntriesList());
-      at += HEADER_BYTES + length;
+      at += HEADER_BYTES + body.size();
+    }
+    // A crash tears only the last record, so one beyond the gap shows that synced data is lost.
+    if (IntStream.range(at, log.capacity()).anyMatch(later -> recordAt(log, later) != null)) {
+      LOGGER.warn("{} finds {} damaged at byte {}, and drops the rest", ports.self(), LOG, at);
+      ports.probe().count("controller_log_damaged");
+      state.setTruncated(true);
     }
     return state.clearEntries().addAllEntries(entries).build();
+  }
+
+  /** A record is half of the salt, a length, a checksum and the body. */
+  private @Nullable ByteString recordAt(ByteBuffer log, int at) {
+    int room = log.capacity() - at - HEADER_BYTES;
+    if (room < 0 || log.getInt(at) != (int) salt) {
+      return null;
+    }
+    int length = log.getInt(at + Integer.BYTES);
+    if (length < 0 || length > room) {
+      return null;
+    }
+    ByteString body = ByteString.copyFrom(log.slice(at + HEADER_BYTES, length));
+    return log.getInt(at + 2 * Integer.BYTES) == checksum(at, body) ? body : null;
   }
 
   /** Never after a restart: records beyond a damaged one must not come back to life. */
@@ -87,7 +105,7 @@ final class RaftFiles {
   void append(VoterDelta delta, Runnable synced) {
     ByteString body = delta.toByteString();
     ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + body.size());
-    body.copyTo(record.putInt(body.size()).putInt(checksum(logEnd, body)));
+    body.copyTo(record.putInt((int) salt).putInt(body.size()).putInt(checksum(logEnd, body)));
     long offset = logEnd;
     logEnd += record.capacity();
     ports.disk().open(LOG).write(offset, record.flip(), synced);

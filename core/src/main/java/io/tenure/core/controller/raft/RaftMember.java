@@ -20,8 +20,10 @@ import io.tenure.core.wire.ControlMark;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -62,6 +64,7 @@ final class RaftMember {
   private final RaftLoop loop;
   private final RaftNodeImpl node;
   private final Set<Async<?>> open = new LinkedHashSet<>();
+  private final Map<Voter, Long> answeredNanos = new HashMap<>();
   private int appliedTerm;
   private int leadingTerm;
   private long quietUntilNanos;
@@ -143,7 +146,18 @@ final class RaftMember {
         node.query(Done.DONE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
   }
 
+  /** Counts from the first time that it is asked, for a voter that has never answered. */
+  long silenceNanos(Voter voter) {
+    long now = ports.scheduler().nowNanos();
+    return now - answeredNanos.computeIfAbsent(voter, first -> now);
+  }
+
   void receive(RaftEnvelope envelope) {
+    if (envelope.hasAppendedThrough()
+        || envelope.hasAppendFailedAt()
+        || envelope.hasChunkRequest()) {
+      answeredNanos.put(Voter.of(envelope.getFrom()), ports.scheduler().nowNanos());
+    }
     if (envelope.hasPreVoteGranted()) {
       // The library ignores a later term here, and so a voter with the longer log and one with the
       // later term can refuse each other for ever.

@@ -1,10 +1,12 @@
 package io.tenure.core.controller.raft;
 
+import io.tenure.core.port.Peer;
 import io.tenure.core.wire.ControlMark;
 import io.tenure.core.wire.VoterAnswer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * What a restarted voter has heard from the others. Its disk may be an old copy, so it takes no
@@ -15,13 +17,15 @@ final class Rejoining {
   private final Runs runs;
   private final Map<String, VoterAnswer> answers = new TreeMap<>();
   private final boolean aloneOnDisk;
+  private final boolean truncated;
+  private final List<Peer> successors;
   private final ControlMark ownLast;
   private ControlMark bestLog;
   private List<Voter> voters;
   private ControlMark floor;
   private int term;
 
-  Rejoining(Voter self, VoterLog log, Runs runs) {
+  Rejoining(Voter self, VoterLog log, Runs runs, Supplier<List<Peer>> otherHosts) {
     this.self = self;
     this.runs = runs;
     ownLast = log.last();
@@ -29,6 +33,9 @@ final class Rejoining {
     floor = ownLast;
     voters = Voter.of(log.voters());
     aloneOnDisk = voters.equals(List.of(self));
+    List<Peer> others = aloneOnDisk ? otherHosts.get() : List.of();
+    successors = others.size() >= 2 ? others : List.of();
+    truncated = log.truncated();
     term = log.ballot().getTerm();
   }
 
@@ -55,10 +62,17 @@ final class Rejoining {
     return aloneOnDisk;
   }
 
+  /** Hosts that a sole voter was about to make voters, and may have since this disk was copied. */
+  List<Peer> successors() {
+    return successors;
+  }
+
   boolean complete() {
     if (aloneOnDisk) {
-      // The library would elect it without asking anyone.
-      return floor.equals(ownLast);
+      // The library would elect it at once, so there must be no sign of any later history.
+      return !truncated
+          && floor.equals(ownLast)
+          && successors.stream().allMatch(host -> answers.containsKey(host.name()));
     }
     long answered = voters.stream().filter(this::hasAnswered).count();
     // For an even group this is one more than half of the others: the quorum that this voter forgot

@@ -1,5 +1,7 @@
 package io.tenure.core.controller.raft;
 
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
 import io.tenure.core.wire.VoterRun;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,9 +29,21 @@ final class Runs {
   }
 
   /** Numbers a run above every known one of that host. */
-  void begin(String name, long incarnation) {
-    var run = VoterRun.newBuilder().setName(name).setIncarnation(incarnation);
-    merge(List.of(run.setNumber(of(name).getNumber() + 1).build()));
+  void begin(Peer host, Voter voter) {
+    var run =
+        VoterRun.newBuilder()
+            .setName(host.name())
+            .setNumber(of(host.name()).getNumber() + 1)
+            .setIncarnation(host.incarnation())
+            .setSerial(voter.serial())
+            .setAddress(host.address().text());
+    merge(List.of(run.build()));
+  }
+
+  /** A voter moves only by restarting, so its latest run says where it is. */
+  Address addressOf(Voter voter) {
+    VoterRun run = of(voter.name());
+    return new Address(run.getSerial() == voter.serial() ? run.getAddress() : voter.address());
   }
 
   /** Returns the hosts of which a later run was learned. */

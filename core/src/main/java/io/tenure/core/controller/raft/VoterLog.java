@@ -33,10 +33,11 @@ final class VoterLog {
   private @Nullable Voter self;
   private VoterBallot ballot;
   private Snapshot snapshot;
+  private boolean truncated;
 
   private int entriesWritten;
   private boolean ballotChanged;
-  private boolean snapshotChanged;
+  private boolean checkpointDue;
   private long flushesAsked;
   private long flushesDone;
   private boolean writing;
@@ -48,6 +49,7 @@ final class VoterLog {
     VoterCheckpoint stored = files.load();
     self = stored.hasSelf() ? Voter.of(stored.getSelf()) : null;
     ballot = stored.getBallot();
+    truncated = stored.getTruncated();
     snapshot =
         new Snapshot(
             stored.getSnapshotMark(), stored.getSnapshotVoters(), stored.getSnapshotChunksList());
@@ -91,6 +93,11 @@ final class VoterLog {
     return snapshot.voters();
   }
 
+  /** Whether damage has cost this log some entries, and none has been added since. */
+  boolean truncated() {
+    return truncated;
+  }
+
   long lastSyncNanos() {
     return lastSyncNanos;
   }
@@ -105,8 +112,9 @@ final class VoterLog {
 
   void install(Snapshot later) {
     snapshot = later;
+    truncated = false;
     entries.removeIf(entry -> entry.getIndex() <= later.mark().getIndex());
-    snapshotChanged = true;
+    checkpointDue = true;
     flush();
   }
 
@@ -127,6 +135,9 @@ final class VoterLog {
 
   void append(ControlEntry entry) {
     entries.add(entry);
+    // A checkpoint keeps the list of voters from being lost with a damaged record.
+    checkpointDue |= truncated || entry.hasVoters();
+    truncated = false;
   }
 
   void truncateFrom(long index) {
@@ -155,10 +166,11 @@ final class VoterLog {
     long flush = flushesAsked;
     long began = ports.scheduler().nowNanos();
     Runnable synced = () -> synced(flush, began);
-    if (snapshotChanged || !files.mayAppend()) {
+    if (checkpointDue || !files.mayAppend()) {
       var state =
           VoterCheckpoint.newBuilder()
               .setBallot(ballot)
+              .setTruncated(truncated)
               .setSnapshotMark(snapshot.mark())
               .setSnapshotVoters(snapshot.voters())
               .addAllSnapshotChunks(snapshot.chunks())
@@ -173,7 +185,7 @@ final class VoterLog {
     }
     entriesWritten = entries.size();
     ballotChanged = false;
-    snapshotChanged = false;
+    checkpointDue = false;
   }
 
   private void synced(long flush, long began) {
