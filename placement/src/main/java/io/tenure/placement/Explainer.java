@@ -21,7 +21,7 @@ public final class Explainer {
   public static String unmet(Policy policy, List<Site> sites) {
     int replicas = policy.replicas();
     if (sites.size() < replicas) {
-      return "%s replicas need as many hosts, and only %s can take one"
+      return "%s replicas need as many hosts, but only %s are available"
           .formatted(replicas, sites.size());
     }
     List<Site> before = sites.stream().map(site -> site.withShards(site.shards() - 1)).toList();

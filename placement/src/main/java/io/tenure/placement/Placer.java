@@ -21,7 +21,7 @@ public final class Placer {
     OPEN,
     /** It keeps its complete replicas, and has others only if they can go nowhere else. */
     FULL,
-    /** It takes nothing new, and keeps only what can go nowhere else. */
+    /** It has only replicas that can go nowhere else. */
     LEAVING
   }
 
@@ -134,15 +134,19 @@ public final class Placer {
     return host == null ? 0 : host.load;
   }
 
-  /** The least load of any host that can take a replica. */
+  /** The least load of any host that is willing to take a replica. */
   int leastLoad() {
-    return (int) offers.stream().mapToLong(offer -> offer.cost.load() - 1).min().orElse(0);
+    return (int)
+        offers.stream()
+            .filter(offer -> offer.cost.leaving() == 0)
+            .mapToLong(offer -> offer.cost.load() - 1)
+            .min()
+            .orElse(0);
   }
 
-  /** The hosts that can be given replicas, as they would be with one more. */
+  /** The available hosts, as they would be with one more replica. */
   public List<Site> open() {
     return hosts.values().stream()
-        .filter(host -> host.access != Access.LEAVING)
         .map(host -> host.site.withShards(host.site.shards() + 1))
         .toList();
   }
@@ -198,14 +202,11 @@ public final class Placer {
   }
 
   private @Nullable Candidate appraise(Host host, Copy.State state) {
-    boolean leaving = host.access == Access.LEAVING;
     if (state != Copy.State.COMPLETE) {
-      return leaving && !state.counted()
-          ? null
-          : appraiser.appraise(host.site, host.load, state, host.access != Access.OPEN);
+      return appraiser.appraise(host.site, host.load, state, host.access != Access.OPEN);
     }
     if (host.holder == null) {
-      host.holder = appraiser.appraise(host.site, host.load, state, leaving);
+      host.holder = appraiser.appraise(host.site, host.load, state, host.access == Access.LEAVING);
     }
     return host.holder;
   }

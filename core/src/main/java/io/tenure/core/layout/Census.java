@@ -4,8 +4,7 @@ import io.tenure.core.layout.LayoutStatus.ClassStatus;
 import io.tenure.core.layout.LayoutStatus.RepairPace;
 import io.tenure.core.layout.LayoutStatus.UnavailableShard;
 import io.tenure.core.layout.Tables.Table;
-import io.tenure.core.shard.ShardId;
-import io.tenure.core.shard.Shards;
+import io.tenure.core.shard.Outage;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import java.util.ArrayList;
@@ -17,23 +16,22 @@ final class Census {
   private static final int MAX_LISTED = 100;
 
   private final Terrain terrain;
-  private final Shards shards;
+  private final List<Outage> outages;
   private final List<ClassStatus> classes = new ArrayList<>();
   private final List<UnavailableShard> listed = new ArrayList<>();
   private int toCopy;
   private int waiting;
   private int atOneCopy;
-  private int unavailable;
 
-  Census(Terrain terrain, List<Table> tables, Shards shards) {
+  Census(Terrain terrain, List<Table> tables, List<Outage> outages) {
     this.terrain = terrain;
-    this.shards = shards;
+    this.outages = outages;
     tables.forEach(this::count);
   }
 
   LayoutStatus status(String cluster, RepairPace pace, List<DrainProgress> drains) {
     return new LayoutStatus(
-        cluster, classes, toCopy, waiting, atOneCopy, unavailable, listed, pace, drains);
+        cluster, classes, toCopy, waiting, atOneCopy, outages.size(), listed, pace, drains);
   }
 
   private void count(Table table) {
@@ -57,6 +55,11 @@ final class Census {
         conforming++;
       }
     }
+    outages.stream()
+        .filter(outage -> outage.shard().table() == table.number())
+        .limit(MAX_LISTED - listed.size())
+        .forEach(
+            o -> listed.add(new UnavailableShard(table.name(), o.shard().index(), o.reason())));
     classes.add(
         new ClassStatus(
             table.name(),
@@ -77,17 +80,7 @@ final class Census {
     toCopy += missing;
     waiting += Progress.waiting(shard) ? missing : 0;
     atOneCopy += complete.size() == 1 && table.policy().replicas() > 1 ? 1 : 0;
-    boolean served =
-        shard.getOpen().getNumber() != 0
-            && !shard.getPrimaryFilling()
-            && terrain.usable(shard.getOpen().getMembers(0).getHost());
-    if (!served && unavailable++ < MAX_LISTED) {
-      listed.add(
-          new UnavailableShard(
-              table.name(),
-              shard.getPlacement().getIndex(),
-              shards.whyUnavailable(ShardId.of(shard.getPlacement()))));
-    }
+
     return missing;
   }
 }

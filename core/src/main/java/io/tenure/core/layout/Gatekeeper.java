@@ -20,6 +20,7 @@ import io.tenure.placement.Site;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,12 +45,15 @@ final class Gatekeeper implements HostPolicy {
   private final Roster roster;
   private final Tables tables;
   private final Orders orders;
+  private final BooleanSupplier storeHasRoom;
   private final Pacer pacer;
   private final TermJudge terms;
   // By table, the last copy that was turned away and would be again.
   private final Map<Integer, Long> refusedBytes = new TreeMap<>();
   private @Nullable Site self;
   private long reservedBytes;
+  // The most that was free when the store had no room. Copies stay well clear of it.
+  private long exhaustedAtBytes;
   private boolean notifying;
 
   Gatekeeper(
@@ -58,7 +62,9 @@ final class Gatekeeper implements HostPolicy {
       Controller controller,
       Roster roster,
       Tables tables,
-      Orders orders) {
+      Orders orders,
+      BooleanSupplier storeHasRoom) {
+    this.storeHasRoom = storeHasRoom;
     this.ports = ports;
     this.messenger = messenger;
     this.controller = controller;
@@ -78,21 +84,24 @@ final class Gatekeeper implements HostPolicy {
   @Override
   public @Nullable String objection(int table) {
     Rule rule = excluding(table, 0, 0);
-    if (rule == null) {
-      return null;
+    if (rule != null || !storeHasRoom.getAsBoolean()) {
+      startNotices();
     }
-    startNotices();
-    return "%s breaks '%s' (%s)".formatted(ports.self(), rule, rule.reading(site(0)));
+    return rule == null
+        ? null
+        : "%s breaks '%s' (%s)".formatted(ports.self(), rule, rule.reading(site(0)));
   }
 
-  @SuppressWarnings("MissingOverride")
+  @Override
   public @Nullable String breach(int table, ShardTerm term) {
     return terms.breach(table, term);
   }
 
   @Override
   public @Nullable Reservation reserve(ShardState shard, long bytes) {
-    if (orders.paused() || Progress.waiting(shard)) {
+    // A substitute is still a member for a moment after the host that it stood in for is back.
+    boolean placed = shard.getPlacement().getHostsList().contains(ports.self().name());
+    if (!placed || orders.paused() || pacer.behind() || Progress.waiting(shard)) {
       return null;
     }
     int table = shard.getPlacement().getTable();
@@ -102,6 +111,13 @@ final class Gatekeeper implements HostPolicy {
       return null;
     }
     return new Room(table, bytes, headroom);
+  }
+
+  /** For when nothing is being written, and so nothing asks for an objection. */
+  void checkRoom() {
+    if (!storeHasRoom.getAsBoolean()) {
+      startNotices();
+    }
   }
 
   private boolean admit(int table, long bytes, double headroom) {
@@ -119,7 +135,7 @@ final class Gatekeeper implements HostPolicy {
 
   private boolean fits(int table, long bytes, double headroom) {
     long floor = Math.min(MAX_FLOOR_BYTES, ports.disk().capacityBytes() / 100 * FLOOR_PERCENT);
-    return ports.disk().freeBytes() - reservedBytes - bytes > floor
+    return ports.disk().freeBytes() - reservedBytes - bytes > Math.max(floor, 2 * exhaustedAtBytes)
         && excluding(table, reservedBytes + bytes, headroom) == null;
   }
 
@@ -159,6 +175,11 @@ final class Gatekeeper implements HostPolicy {
 
   /** Goes on after the replicas have gone, or a stale reading would bring them straight back. */
   private void notifyLeader() {
+    boolean exhausted = !storeHasRoom.getAsBoolean();
+    if (exhausted) {
+      exhaustedAtBytes = Math.max(exhaustedAtBytes, ports.disk().freeBytes());
+      tables.all().forEach(table -> refusedBytes.putIfAbsent(table.number(), 0L));
+    }
     refusedBytes
         .entrySet()
         .removeIf(last -> fits(last.getKey(), last.getValue(), Terrain.HEADROOM));
@@ -169,10 +190,12 @@ final class Gatekeeper implements HostPolicy {
           DiskNotice.newBuilder()
               .setFreeBytes(ports.disk().freeBytes())
               .setCapacityBytes(ports.disk().capacityBytes())
+              .setExhausted(exhausted)
               .addAllFullTables(refusedBytes.keySet())
               .build());
     }
-    notifying = !refusedBytes.isEmpty() || tables.all().stream().anyMatch(this::shortOfDisk);
+    notifying =
+        exhausted || !refusedBytes.isEmpty() || tables.all().stream().anyMatch(this::shortOfDisk);
     if (notifying) {
       ports.scheduler().after(NOTICE_NANOS, this::notifyLeader);
     }

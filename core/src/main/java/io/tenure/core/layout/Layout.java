@@ -59,7 +59,9 @@ public final class Layout {
     orders = new Orders(controller);
     tables = new Tables(group, roster);
     surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
-    gatekeeper = new Gatekeeper(ports, messenger, controller, roster, tables, orders);
+    gatekeeper =
+        new Gatekeeper(ports, messenger, controller, roster, tables, orders, shards::hasRoom);
+    map.onChange(_ -> gatekeeper.checkRoom());
     previews = new Previews(cluster, messenger, controller, group, this::terrain);
     new Planner(ports, controller, roster, group, map, tables, orders, surveyor).watch(health);
   }
@@ -78,7 +80,7 @@ public final class Layout {
     return terrain()
         .map(
             now ->
-                new Census(now, tables.all(), shards)
+                new Census(now, tables.all(), shards.unavailable())
                     .status(
                         cluster,
                         pace(),

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds all of a host's incoming copies to one rate, which may change while they wait. */
 final class Pacer {
+  private static final long BURST_NANOS = 500_000_000;
+
   private final Scheduler scheduler;
-  // One for each copy under way, at most.
+  // Bounded, as no copy starts while the pacer is behind.
   private final List<Async<Done>> waiting = new ArrayList<>();
   private Scheduler.@Nullable Timer timer;
   private double bytesPerNano;
@@ -31,6 +33,12 @@ final class Pacer {
     waiting.add(paid);
     release();
     return paid;
+  }
+
+  /** Whether new copies should wait. A copy of one page never waits for {@link #spend}. */
+  boolean behind() {
+    pay();
+    return owedBytes > BURST_NANOS * bytesPerNano;
   }
 
   void setRate(long bytesPerSecond) {

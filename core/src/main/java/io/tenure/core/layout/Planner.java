@@ -40,7 +40,7 @@ final class Planner {
   private static final long FOLLOW_UP_NANOS_PER_SHARD = 50_000;
 
   // Tens of milliseconds: the leader must get back to its heartbeats.
-  private static final long EFFORT_LIMIT = 8_192;
+  private static final long EFFORT_LIMIT = 4_096;
 
   private final Ports ports;
   private final Controller controller;
@@ -245,6 +245,7 @@ final class Planner {
             .toList();
     for (SurveyedHost host : survey.getHostsList()) {
       verdicts.add(host.hasDisk());
+      verdicts.add(host.getDisk().getExhausted());
       verdicts.add(host.getDisk().getFullTablesList());
       Site site = Terrain.withDisk(Site.of(host.getName(), Map.of()), host);
       for (Rule rule : rules) {

@@ -65,7 +65,7 @@ final class ShardExplainer {
     return switch (terrain.access(site.name(), table.number())) {
       case OPEN -> byRules;
       case FULL -> "it has no room for a copy; by the rules, " + byRules;
-      case LEAVING -> "it is drained";
+      case LEAVING -> terrain.draining(site.name()) ? "it is drained" : "its disk is nearly full";
     };
   }
 }

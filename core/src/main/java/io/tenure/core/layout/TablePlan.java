@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out which placements of one table should change now. It sends and stores nothing. */
 final class TablePlan {
+  private static final int REVISIONS = 2;
+
+  /** A shard's new hosts, which the placer's loads include but nothing else does yet. */
+  private record Draft(
+      ShardState shard, List<String> usable, List<Copy> copies, List<String> hosts) {}
+
   private final Table table;
   private final Policy policy;
   private final Terrain terrain;
@@ -75,18 +82,25 @@ final class TablePlan {
    * @return false if it stopped there, and another plan must go on
    */
   boolean conform(long effortLimit) {
+    var drafts = new ArrayList<Draft>();
     long effort = 0;
-    for (ShardState shard : shards) {
-      if (effort > effortLimit) {
-        return false;
-      }
+    int at = 0;
+    for (; at < shards.size() && effort <= effortLimit; at++) {
       long before = placer.effort();
+      Draft draft = beyondReach(shards.get(at)) ? null : draft(shards.get(at));
       // Shards that stay as they are do not count, or the later ones might never be reached.
-      if (!beyondReach(shard) && conform(shard)) {
+      if (draft != null) {
+        drafts.add(draft);
         effort += placer.effort() - before;
       }
     }
-    return true;
+    // The first shards chose before they could know which hosts the later ones must have. Evening
+    // that out now is free; later it would cost a copy.
+    for (int round = 0; round < REVISIONS; round++) {
+      drafts.replaceAll(this::revise);
+    }
+    drafts.forEach(d -> record(d.shard(), primaries.order(d.shard(), d.hosts()), true));
+    return at == shards.size();
   }
 
   /** Evens out replicas, and once those are even, primaries. */
@@ -120,23 +134,32 @@ final class TablePlan {
     }
   }
 
-  /** Returns whether the placement changes. */
-  private boolean conform(ShardState shard) {
+  /** Null if the shard gets no new layout, and then anything else about it has been recorded. */
+  private @Nullable Draft draft(ShardState shard) {
     List<String> placed = placed(shard);
     List<String> usable = placed.stream().filter(terrain::usable).toList();
     List<Copy> copies = copies(shard, usable);
     List<String> best = placer.place(copies);
-    List<String> hosts;
     if (best == null) {
-      hosts = makeshift(copies, usable);
-    } else if (best.size() == placed.size() && best.containsAll(placed)) {
-      hosts = placed;
-    } else {
-      hosts = pressing(shard, usable, best) || affordable.test(placed, best) ? best : placed;
+      List<String> hosts = makeshift(copies, usable);
+      placer.move(placed, hosts);
+      record(shard, primaries.order(shard, hosts), false);
+      return null;
     }
-    placer.move(placed, hosts);
-    record(shard, hosts.equals(placed) ? placed : primaries.order(shard, hosts), best != null);
-    return changes.containsKey(shard.getPlacement().getIndex());
+    boolean same = best.size() == placed.size() && best.containsAll(placed);
+    if (same || !(pressing(shard, usable, best) || affordable.test(placed, best))) {
+      record(shard, placed, true);
+      return null;
+    }
+    placer.move(placed, best);
+    return new Draft(shard, usable, copies, best);
+  }
+
+  private Draft revise(Draft draft) {
+    placer.move(draft.hosts(), draft.usable());
+    List<String> hosts = Objects.requireNonNullElse(placer.place(draft.copies()), draft.hosts());
+    placer.move(draft.usable(), hosts);
+    return new Draft(draft.shard(), draft.usable(), draft.copies(), hosts);
   }
 
   private boolean improve(ShardState shard, List<String> hosts) {
@@ -157,8 +180,9 @@ final class TablePlan {
   }
 
   private boolean unwilling(ShardState shard, String host) {
-    return !shard.getCompleteList().contains(host)
-        && terrain.access(host, table.number()) != Placer.Access.OPEN;
+    return shard.getCompleteList().contains(host)
+        ? terrain.exhausted(host)
+        : terrain.access(host, table.number()) != Placer.Access.OPEN;
   }
 
   /** With no full layout to be had: the hosts that are left, or more if the rules allow more. */

@@ -118,6 +118,11 @@ final class Terrain {
     return host != null && host.draining();
   }
 
+  boolean exhausted(String name) {
+    Host host = hosts.get(name);
+    return host != null && host.surveyed().getDisk().getExhausted();
+  }
+
   /** Whether an operator has given the host up. */
   boolean gone(String name) {
     Host host = hosts.get(name);
@@ -131,7 +136,7 @@ final class Terrain {
 
   Access access(String name, int table) {
     Host host = hosts.get(name);
-    if (host == null || host.draining()) {
+    if (host == null || host.draining() || exhausted(name)) {
       return Access.LEAVING;
     }
     return host.surveyed().getDisk().getFullTablesList().contains(table)

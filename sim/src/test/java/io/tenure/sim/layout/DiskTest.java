@@ -1,0 +1,107 @@
+package io.tenure.sim.layout;
+
+import static io.tenure.sim.layout.Rig.BY_RACK;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DiskTest {
+  private static final long MIB = 1 << 20;
+  private static final String ROOMY = "freedisk > 100MiB";
+
+  /** Elasticsearch 46128 and Ceph 22797. */
+  @Test
+  void repairWithFrozenReadingsPushesNoHostOverTheThreshold() {
+    Rig rig = frozen(Rig.of(8, 4, 32, BY_RACK, ROOMY)).populate(256, 200_000).settle();
+    // Each of these is due about 6 MiB more, and its reading says that it has hundreds.
+    List<Machine<Node>> tight = List.of(rig.host("h1"), rig.host("h2"), rig.host("h3"));
+    tight.forEach(host -> host.disk().fillUntilFree(113 * MIB));
+
+    rig.rack("r4").forEach(Machine::powerOff);
+    for (int step = 0; step < 1000; step++) {
+      rig.world.runFor(ofMillis(100));
+      assertThat(tight).allMatch(host -> host.disk().freeBytes() > 100 * MIB);
+    }
+
+    assertThat(rig.world.probe("layout_copy_turned_away")).isPositive();
+    assertThat(rig.status().replicasToCopy()).isZero();
+    assertThat(tight).allMatch(host -> host.get().layout().reservedBytes() == 0);
+    rig.assertOnePerRack();
+    rig.assertNothingLost();
+  }
+
+  /** SOLR-9381: the rule is about the data folder's own disk, as that host sees it. */
+  @Test
+  void aHostOverItsThresholdCountsForNoWriteWhateverTheControllerThinks() {
+    Rig rig = frozen(Rig.of(3, 3, 4, BY_RACK, ROOMY)).populate(1, 10).settle();
+    SimClient client = rig.group.client("use");
+    Holding held = rig.holdAll(client).getFirst();
+
+    rig.host("h2").disk().fillUntilFree(99 * MIB);
+
+    assertThatThrownBy(() -> rig.world.await(client.write(held, "no"))).hasMessageContaining(ROOMY);
+    rig.world.runFor(ofSeconds(3));
+    assertThat(rig.status().classes().getLast().reasons().getFirst())
+        .contains(ROOMY, "on h2 freedisk is");
+    rig.host("h2").disk().unfill();
+    rig.settle();
+    assertThat(rig.status().classes().getLast().conforming()).isEqualTo(4);
+    rig.group.check();
+  }
+
+  @Test
+  void aHostOverItsThresholdIsReplacedAndStaysSoUnderAFrozenReading() {
+    Rig rig = frozen(Rig.of(4, 4, 8, BY_RACK, ROOMY)).populate(16, 10).settle();
+    SimClient client = rig.group.client("use");
+    List<Holding> held = rig.holdAll(client);
+
+    rig.host("h2").disk().fillUntilFree(99 * MIB);
+    held.forEach(object -> rig.world.await(client.write(object, "elsewhere")));
+
+    assertThat(rig.loads()).doesNotContainKey("h2");
+    rig.world.runFor(ofSeconds(60));
+    assertThat(rig.loads()).doesNotContainKey("h2");
+    rig.group.check();
+  }
+
+  @Test
+  void replicasLeaveBeforeTheThresholdIsReached() {
+    Rig rig = Rig.of(4, 4, 8, BY_RACK, "freedisk > 100GiB");
+
+    rig.host("h2").disk().fillUntilFree(105L << 30);
+    rig.world.runFor(ofSeconds(10));
+
+    assertThat(rig.settle().loads()).doesNotContainKey("h2");
+    assertThat(rig.world.probe("layout_rules_unmet")).isZero();
+  }
+
+  @Test
+  void aFullDiskIsEmptiedThoughNoRuleSpeaksOfIt() {
+    Rig rig = Rig.of(4, 4, 8, BY_RACK).populate(16, 10).settle();
+    SimClient client = rig.group.client("use");
+    List<Holding> held = rig.holdAll(client);
+
+    rig.host("h2").disk().fillUntilFree(4 * MIB);
+    rig.world.runFor(ofSeconds(5));
+    held.forEach(object -> rig.world.await(client.write(object, "elsewhere")));
+    assertThat(rig.settle().loads()).doesNotContainKey("h2");
+
+    rig.host("h2").disk().unfill();
+    assertThat(rig.settle().loads()).containsEntry("h2", 6);
+  }
+
+  private static Rig frozen(Rig rig) {
+    rig.hosts().forEach(host -> host.disk().capacity(1024 * MIB));
+    rig.world.runFor(ofSeconds(3));
+    rig.hosts().forEach(host -> host.get().controller().freezeDiskReading());
+    return rig;
+  }
+}

@@ -1,0 +1,76 @@
+package io.tenure.sim.layout;
+
+import static io.tenure.sim.layout.Rig.BY_RACK;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.core.layout.StopCheck;
+import io.tenure.sim.world.Machine;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class DrainTest {
+  @Test
+  void aDrainedRackIsEmptyAcrossRestartsUntilItIsUndrained() {
+    Rig rig = Rig.of(8, 4, 128, BY_RACK).populate(32, 1_000).settle();
+
+    assertThat(rig.ask(layout -> layout.drain("r4")).hosts()).containsExactly("h4", "h8");
+    rig.settle().hosts().forEach(Machine::restart);
+    rig.settle();
+
+    assertThat(rig.ask(layout -> layout.drainProgress("rack=r4")).replicasLeft()).isZero();
+    assertThat(rig.host("h4").get().shards().replicasHeld()).isZero();
+    assertThatThrownBy(() -> rig.ask(layout -> layout.undrain("h4")))
+        .hasMessageContaining("drained as rack=r4");
+    rig.ask(layout -> layout.undrain("r4"));
+    assertThat(rig.settle().loads().values()).hasSize(8).allMatch(load -> load == 48);
+    rig.assertNothingLost();
+  }
+
+  /** CockroachDB 94809. */
+  @Test
+  void aDrainThatWouldBreakARuleStallsSaysWhyAndGoesOnWhenItCan() {
+    Rig rig = Rig.of(6, 3, 8, BY_RACK).populate(8, 100).settle();
+
+    assertThat(rig.ask(layout -> layout.drain("r3")).stall()).contains("meet 'at most 1 per rack'");
+    rig.settle().assertOnePerRack();
+    assertThat(rig.status().classes().getLast().conforming()).isEqualTo(8);
+
+    rig.rack("r3").forEach(Machine::kill);
+    rig.world.runFor(ofSeconds(5));
+    rig.rack("r3").forEach(Machine::start);
+    assertThat(rig.settle().status().classes().getLast().conforming()).isEqualTo(8);
+
+    rig.group.addHost("use", Map.of("rack", "r4")).start();
+    rig.settle().assertOnePerRack();
+    assertThat(rig.status().drains().getFirst().replicasLeft()).isZero();
+    rig.assertNothingLost();
+  }
+
+  @Test
+  void aHostIsSafeToStopOnlyIfDataAndWritesDoWithoutIt() {
+    Rig rig = Rig.of(7, 3, 32, BY_RACK).populate(128, 1_000).settle();
+    assertThat(rig.ask(layout -> layout.safeToStop("use/h2")).safe()).isTrue();
+    assertThat(rig.ask(layout -> layout.safeToStop("r2")).reasons())
+        .anyMatch(reason -> reason.startsWith("inventory: writes would be refused"));
+
+    rig.host("h6").kill();
+    rig.world.runFor(ofSeconds(10));
+    StopCheck duringRepair = rig.ask(layout -> layout.safeToStop("h2"));
+
+    assertThat(duringRepair.safe()).isFalse();
+    assertThat(duringRepair.reasons())
+        .anyMatch(reason -> reason.contains("fewer than two complete copies"));
+    assertThat(rig.settle().ask(layout -> layout.safeToStop("h2")).safe()).isTrue();
+  }
+
+  @Test
+  void aSlipOfTheKeyboardDrainsNothing() {
+    Rig rig = Rig.of(3, 3, 4, BY_RACK);
+
+    assertThatThrownBy(() -> rig.ask(layout -> layout.drain("h33")))
+        .hasMessageContaining("no host or rack 'h33'");
+    assertThat(rig.status().drains()).isEmpty();
+  }
+}

@@ -1,0 +1,160 @@
+package io.tenure.sim.layout;
+
+import static io.tenure.sim.layout.Rig.BY_RACK;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.Node;
+import io.tenure.core.layout.LayoutStatus;
+import io.tenure.core.wire.ShardState;
+import io.tenure.sim.world.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RepairTest {
+  @Test
+  void aHostThatIsBackWithinAMinuteGetsItsReplicasBackAndNothingIsCopied() {
+    Rig rig = Rig.of(8, 4, 16, BY_RACK).populate(64, 20_000).settle();
+    List<List<String>> before = rig.layouts();
+    var written = new long[1];
+    rig.group.watchDisks((_, synced) -> written[0] += synced.remaining());
+
+    rig.host("h8").kill();
+    rig.world.runFor(ofSeconds(40));
+    assertThat(rig.loads()).doesNotContainKey("h8");
+    assertThat(rig.status().replicasWaiting()).isPositive();
+    rig.host("h8").start();
+    rig.settle();
+
+    assertThat(rig.layouts()).isEqualTo(before);
+    long share = 64L * 20_000 * 3 / 8;
+    assertThat(written[0]).isLessThan(share);
+    rig.assertNothingLost();
+  }
+
+  @Test
+  void aHostThatStaysAwayIsRebuiltAfterAMinuteAndLittleElseMoves() {
+    Rig rig = Rig.of(8, 4, 256, BY_RACK).populate(64, 2_000).settle();
+    List<List<String>> before = rig.layouts();
+    int lost = rig.loads().get("h8");
+
+    rig.host("h8").powerOff();
+    rig.world.runFor(ofSeconds(75));
+
+    assertThat(rig.status().replicasToCopy()).isZero();
+    assertThat(rig.movedSince(before)).isBetween((long) lost, lost * 105L / 100);
+    rig.assertOnePerRack();
+    rig.assertNothingLost();
+  }
+
+  @Test
+  void aLastCopyIsNotLeftToWait() {
+    Rig rig = Rig.of(6, 6, 32, BY_RACK).populate(128, 2_000).settle();
+    assertThat(rig.layouts()).anyMatch(hosts -> hosts.containsAll(List.of("h5", "h6")));
+
+    rig.host("h5").kill();
+    rig.host("h6").kill();
+    rig.world.runFor(ofSeconds(10));
+
+    assertThat(rig.status().shardsAtOneCopy()).isZero();
+    assertThat(rig.status().replicasWaiting()).isPositive();
+  }
+
+  /** CockroachDB 152596. */
+  @Test
+  void lastCopiesOvertakeRepairsThatWereAlreadyQueued() {
+    Rig rig = Rig.of(6, 6, 64, BY_RACK).populate(256, 20_000).settle();
+    rig.ask(layout -> layout.throttle(16 << 10));
+    rig.host("h6").kill();
+    rig.world.runFor(ofSeconds(62));
+    rig.host("h5").kill();
+    rig.world.runFor(ofSeconds(3));
+    assertThat(rig.status().shardsAtOneCopy()).isPositive();
+
+    while (rig.status().shardsAtOneCopy() > 0) {
+      rig.world.runFor(ofSeconds(1));
+    }
+
+    LayoutStatus status = rig.status();
+    assertThat(status.replicasToCopy()).isGreaterThan(status.replicasWaiting());
+  }
+
+  @Test
+  void repairIsPausedAndThrottledLive() {
+    Rig rig = Rig.of(4, 4, 32, BY_RACK).populate(128, 20_000).settle();
+    rig.ask(layout -> layout.pause(true));
+    rig.host("h4").kill();
+    rig.world.runFor(ofSeconds(90));
+    int backlog = rig.status().replicasToCopy();
+    assertThat(backlog).isGreaterThanOrEqualTo(20);
+    rig.assertNothingLost();
+
+    rig.ask(layout -> layout.throttle(4 << 10));
+    rig.ask(layout -> layout.pause(false));
+    rig.world.runFor(ofSeconds(20));
+    assertThat(rig.status().replicasToCopy()).isBetween(1, backlog - 1);
+
+    rig.ask(layout -> layout.throttle(64 << 20));
+    rig.world.runFor(ofSeconds(3));
+    assertThat(rig.status().replicasToCopy()).isZero();
+  }
+
+  /** Ceph 22255. */
+  @Test
+  void aReservationEndsWithItsCopyWhenTheSourcesDie() {
+    Rig rig = Rig.of(3, 3, 2, BY_RACK).populate(16, 1 << 20).settle();
+    rig.ask(layout -> layout.throttle(64 << 10));
+    Machine<Node> target = rig.group.addHost("use", Map.of("rack", "r4")).start();
+    rig.world.runUntil(() -> target.get().layout().reservedBytes() > 0);
+
+    List<Machine<Node>> sources = List.copyOf(rig.hosts().subList(0, 3));
+    sources.forEach(Machine::powerOff);
+    long promised = target.get().layout().reservedBytes();
+    for (int second = 0; second < 120; second++) {
+      rig.world.runFor(ofSeconds(1));
+      // It keeps trying, and each attempt must give back what it took.
+      assertThat(target.get().layout().reservedBytes()).isLessThanOrEqualTo(promised);
+    }
+
+    sources.forEach(Machine::start);
+    rig.ask(layout -> layout.throttle(64 << 20));
+    rig.settle().assertNothingLost();
+    assertThat(rig.hosts()).allMatch(host -> host.get().layout().reservedBytes() == 0);
+  }
+
+  /** Helix 2885. */
+  @Test
+  void noCopyIsDroppedWhenThePlannerAndTheTargetDieInMidMove() {
+    Rig rig = Rig.of(6, 6, 8, BY_RACK).populate(32, 200_000).settle();
+    rig.ask(layout -> layout.throttle(16 << 10));
+    rig.ask(layout -> layout.drain("h6"));
+    rig.world.runFor(ofSeconds(2));
+    ShardState moving =
+        rig.shards().stream().filter(s -> !Rig.inPlace(s)).findFirst().orElseThrow();
+    String target =
+        moving.getPlacement().getHostsList().stream()
+            .filter(host -> !moving.getCompleteList().contains(host))
+            .findFirst()
+            .orElseThrow();
+
+    rig.hosts().stream()
+        .filter(host -> host.get().controller().leading())
+        .toList()
+        .forEach(Machine::restart);
+    rig.host(target).kill();
+    rig.host(target).disk().wipe();
+    rig.host(target).start();
+    IntStream.range(0, 100)
+        .forEach(
+            _ -> {
+              rig.world.runFor(ofSeconds(1).dividedBy(5));
+              assertThat(rig.shards()).allMatch(shard -> shard.getCompleteCount() >= 2);
+            });
+
+    rig.ask(layout -> layout.throttle(64 << 20));
+    assertThat(rig.settle().loads()).doesNotContainKey("h6");
+    rig.assertNothingLost();
+  }
+}
