@@ -5,8 +5,7 @@ import io.tenure.cli.HostClient;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.catalog.Pages;
 import io.tenure.protocol.wire.ErrorCode;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,7 +19,7 @@ import java.util.function.Consumer;
  */
 final class Census {
   private static final int RANGES_AT_ONCE = 16;
-  private static final int LOOKUPS_AT_ONCE = 16;
+  private static final int CALLS_PER_RANGE = 16;
 
   private final HostClient host;
   private final String className;
@@ -76,38 +75,33 @@ final class Census {
   }
 
   private void readRange(long from, long to) {
-    var seen = new HashSet<String>();
-    var named = new LinkedHashSet<String>();
+    Set<String> seen = ConcurrentHashMap.newKeySet();
+    Set<String> named = ConcurrentHashMap.newKeySet();
+    Consumer<ObjectInfo> sort =
+        object -> {
+          if (object.home() == null) {
+            named.add(object.id());
+          } else if (seen.add(object.id()) && !object.deleted()) {
+            found.accept(object);
+          }
+        };
     Pages.Sources sources = sources();
     String stamp;
     do {
       stamp = sources.stamp();
-      for (Pages.Source source : sources.objects()) {
-        read(
-            source,
-            from,
-            to,
-            "&states=" + states,
-            object -> {
-              if (object.home() == null) {
-                named.add(object.id());
-              } else if (seen.add(object.id()) && !object.deleted()) {
-                found.accept(object);
-              }
-            });
-      }
+      sideBySide(sources.objects(), source -> read(source, from, to, "&states=" + states, sort));
       sources = sources();
     } while (!sources.stamp().equals(stamp));
     named.removeAll(seen);
-    lookUp(named, found);
+    sideBySide(named, id -> lookUp(id, found));
   }
 
   private void readDirectory(long from, long to) {
-    var named = new LinkedHashSet<String>();
-    for (Pages.Source source : sources().directory()) {
-      read(source, from, to, "&directory", object -> named.add(object.id()));
-    }
-    lookUp(named, reachable -> {});
+    Set<String> named = ConcurrentHashMap.newKeySet();
+    sideBySide(
+        sources().directory(),
+        source -> read(source, from, to, "&directory", object -> named.add(object.id())));
+    sideBySide(named, id -> lookUp(id, reachable -> {}));
   }
 
   private void read(
@@ -139,9 +133,9 @@ final class Census {
     }
   }
 
-  private void lookUp(Set<String> ids, Consumer<ObjectInfo> each) {
-    var workers = new Workers(LOOKUPS_AT_ONCE);
-    ids.forEach(id -> workers.run(() -> lookUp(id, each)));
+  private static <T> void sideBySide(Collection<T> items, Consumer<T> work) {
+    var workers = new Workers(CALLS_PER_RANGE);
+    items.forEach(item -> workers.run(() -> work.accept(item)));
     workers.finish();
   }
 

@@ -91,8 +91,7 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
           (object, line) -> {
             if (line >= fromLine) {
               loader.add(homed(object), line);
-              progress.accept(
-                  doing + " " + total + " objects; done before line " + loader.firstOpenLine());
+              progress.accept(doing + " " + total + " objects: at line " + loader.firstOpenLine());
             }
           });
       return loader.finish();

@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Primary;
+import io.tenure.core.wire.Head;
 import io.tenure.core.wire.SendStamp;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.ErrorCode;
@@ -88,6 +89,13 @@ public final class Desk {
     var result = new Async<T>();
     line.add(() -> run(key, work).forwardTo(result));
     return result;
+  }
+
+  /** Commits an object's record. Only one that holds a state needs the class's rules to be met. */
+  Async<Done> commit(ByteString key, Head head, ByteString body) {
+    return head.getKind() == Head.Kind.HELD || !body.isEmpty()
+        ? primary().save(key, head.toByteString(), body)
+        : primary().note(key, head.toByteString());
   }
 
   public ShardMark mark(Key key) {

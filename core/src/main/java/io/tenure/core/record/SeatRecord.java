@@ -92,13 +92,7 @@ public final class SeatRecord {
   /** Commits a new head and state. */
   public Async<Done> change(Head.Builder draft, ByteString body) {
     Head next = number(draft);
-    boolean placed = next.getKind() == Head.Kind.HELD || !body.isEmpty();
-    return replicate(
-        placed
-            ? desk.primary().save(keyBytes, next.toByteString(), body)
-            : desk.primary().note(keyBytes, next.toByteString()),
-        next,
-        body);
+    return replicate(desk.commit(keyBytes, next, body), next, body);
   }
 
   /** Commits a new head over the state that is there. */

@@ -45,18 +45,12 @@ public final class Standby {
         () -> {
           requireOpen(desk, errand);
           Head kept = desk.read(key, Head.getDefaultInstance());
-          if (kept.getKind() == Head.Kind.NONE && mayBePurged(desk, errand)) {
+          if (kept.getSequence() > copy.getHead().getSequence()
+              || (kept.getKind() == Head.Kind.NONE && mayBePurged(desk, errand))) {
             throw Refusals.unavailable("the copy was overtaken on its way");
           }
-          ByteString head = copy.getHead().toByteString();
-          Async<Done> saved;
-          if (kept.getSequence() >= copy.getHead().getSequence()) {
-            saved = desk.confirm();
-          } else if (copy.getHead().getKind() == Head.Kind.HELD || !copy.getBody().isEmpty()) {
-            saved = desk.primary().save(key, head, copy.getBody());
-          } else {
-            saved = desk.primary().note(key, head);
-          }
+          // A repeat is committed again: the first try may have reached too few replicas to count.
+          Async<Done> saved = desk.commit(key, copy.getHead(), copy.getBody());
           // A seal that was under way commits first, and whoever made it may have missed this copy.
           return saved.map(done -> requireOpen(desk, errand));
         });
