@@ -1,0 +1,50 @@
+package io.tenure.cli.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportTest {
+  @Test
+  void savedResultsAddUpAndShowTheWorstFiveSeconds(@TempDir Path folder) throws IOException {
+    Results sum = Results.empty();
+    for (int process = 0; process < 2; process++) {
+      Tally tally = Tally.empty();
+      for (long second = 100; second < 160; second++) {
+        for (int call = 0; call < 100; call++) {
+          long nanos = process == 1 && second == 130 && call < 20 ? 80_000_000 : 1_000_000;
+          tally.of(Measure.LOCAL).record(nanos);
+          tally.second(second).local.record(nanos);
+          tally.second(second).granted++;
+        }
+      }
+      Results results = Results.empty();
+      results.add("use", tally);
+      results.write(folder.resolve("saved"));
+      Results.read(folder.resolve("saved")).clusters().forEach(sum::add);
+    }
+    Report.Summary total = Report.of(sum).total();
+    assertThat(total.grantedPerSecond()).isEqualTo(200);
+    assertThat(total.p99Ms(Measure.LOCAL)).isCloseTo(1, within(0.01));
+    assertThat(total.worst5s().localP99Ms()).isCloseTo(80, within(0.8));
+    assertThat(total.worst5s().fromEpochSecond()).isEqualTo(126);
+  }
+
+  @Test
+  void aRefusalCountsAsLateAndOnlyInsideTheWindow() {
+    var meter = new Meter();
+    long start = System.nanoTime();
+    meter.measure(new Meter.Timing(start, start + 10, 100));
+    var busy = Failure.newBuilder().setCode(ErrorCode.OVERLOADED).build();
+    meter.refused(Measure.LOCAL, start - 1, busy);
+    meter.refused(Measure.LOCAL, start, busy);
+    assertThat(meter.tally().of(Measure.LOCAL).percentileMs(50)).isGreaterThanOrEqualTo(60_000);
+    assertThat(meter.tally().incidents()).containsEntry("local OVERLOADED", 1L);
+  }
+}

@@ -1,0 +1,143 @@
+package io.tenure.client;
+
+import static io.tenure.protocol.wire.Request.CallCase.ACTIVATE;
+import static io.tenure.protocol.wire.Request.CallCase.DELETE;
+import static io.tenure.protocol.wire.Request.CallCase.MINT;
+import static io.tenure.protocol.wire.Request.CallCase.RELEASE;
+import static io.tenure.protocol.wire.Request.CallCase.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Response;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RepeatTest {
+  private final Rig rig = new Rig();
+
+  @Test
+  void aSilentPrimaryIsPassedByWithinTwoSeconds() {
+    Holding holding = rig.hold("p", 1);
+    rig.silent.add("b:1");
+    long start = rig.nowNanos();
+    var result = rig.write(holding, "x");
+    Rig.Sent repeat = rig.next(WRITE);
+    assertThat(repeat.host()).isEqualTo("a:1");
+    assertThat(rig.nowNanos() - start).isLessThan(1_500_000_000L);
+    repeat.succeed();
+    assertThat(result.value.getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void aLongWaitAtALiveHostIsNotTakenForSilence() {
+    var result = rig.activate("p", Claim.WAIT);
+    Rig.Sent waiting = rig.next(ACTIVATE);
+    assertThat(waiting.host()).isEqualTo("b:1");
+    rig.pass(29_000);
+    assertThat(rig.unanswered).isEmpty();
+    waiting.grant(1);
+    assertThat(result.value.isOwned()).isTrue();
+  }
+
+  @Test
+  void aRefusalAfterAnUnknownWriteIsUnknownAndEndsOwnership() {
+    Holding holding = rig.hold("p", 1);
+    var first = rig.write(holding, "x");
+    var second = rig.write(holding, "y");
+    Rig.Sent attempt = rig.next(WRITE);
+    attempt.refuse(ErrorCode.UNKNOWN);
+    Rig.Sent repeat = rig.next(WRITE);
+    assertThat(repeat.request().getWrite()).isEqualTo(attempt.request().getWrite());
+    repeat.refuse(ErrorCode.RULES_UNMET);
+    assertThat(first.code).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(second.code).isEqualTo(ErrorCode.STALE_EPOCH);
+    assertThat(rig.next(RELEASE).request().getRelease().getEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void aCleanRefusalKeepsTheObjectAndItsVersion() {
+    Holding holding = rig.hold("p", 1);
+    var refused = rig.write(holding, "x");
+    rig.next(WRITE).refuse(ErrorCode.RULES_UNMET);
+    rig.write(holding, "y");
+    assertThat(refused.code).isEqualTo(ErrorCode.RULES_UNMET);
+    assertThat(rig.next(WRITE).request().getWrite().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void aRepeatWaitsAsLongAsTheHostAsks() {
+    rig.activate("p", Claim.FAIL);
+    var busy = Failure.newBuilder().setCode(ErrorCode.OVERLOADED).setRetryAfterMs(900);
+    rig.next(ACTIVATE).answer(Response.newBuilder().setFailure(busy));
+    long start = rig.nowNanos();
+    rig.next(ACTIVATE);
+    assertThat(rig.nowNanos() - start).isGreaterThan(900_000_000L);
+  }
+
+  @Test
+  void theBudgetShedsActivationsButNotWrites() {
+    Holding holding = rig.hold("p", 1);
+    for (int i = 0; i < 20_000; i++) {
+      rig.activate("q" + i, Claim.FAIL);
+    }
+    var write = rig.write(holding, "x");
+    int attempts = 0;
+    for (int round = 0; round < 100; round++) {
+      rig.pass(20);
+      List<Rig.Sent> arrived = List.copyOf(rig.unanswered);
+      rig.unanswered.clear();
+      arrived.forEach(sent -> sent.refuse(ErrorCode.UNAVAILABLE));
+      attempts += arrived.size();
+    }
+    assertThat(attempts).isBetween(25_000, 26_100);
+    rig.next(WRITE).succeed();
+    assertThat(write.value).isNotNull();
+  }
+
+  @Test
+  void anActivationThatEndsUnknownIsFoundAndReleased() {
+    var result = rig.activate("p", Claim.WAIT.orCreate());
+    Rig.Sent first = rig.next(ACTIVATE);
+    first.refuse(ErrorCode.UNKNOWN);
+    rig.next(ACTIVATE).refuse(ErrorCode.STRANDED);
+    assertThat(result.code).isEqualTo(ErrorCode.UNKNOWN);
+    Rig.Sent undo = rig.next(ACTIVATE);
+    Activate asked = undo.request().getActivate();
+    assertThat(asked.getRequest()).isEqualTo(first.request().getActivate().getRequest());
+    assertThat(asked.getCreate()).isFalse();
+    undo.grant(4);
+    assertThat(rig.next(RELEASE).request().getRelease().getEpoch()).isEqualTo(4);
+  }
+
+  @Test
+  void aMintThatEndsUnknownIsFoundAndDeleted() {
+    rig.client.mint("c", new Rig.Result<>());
+    rig.next(MINT).refuse(ErrorCode.UNKNOWN);
+    rig.next(MINT).refuse(ErrorCode.RULES_UNMET);
+    rig.next(ACTIVATE).grant(4);
+    assertThat(rig.next(DELETE).request().getDelete().getEpoch()).isEqualTo(4);
+  }
+
+  @Test
+  void anOvertakenMintTakesANewNumber() {
+    var result = new Rig.Result<Holding>();
+    rig.client.mint("c", result);
+    rig.next(MINT).refuse(ErrorCode.INVALID);
+    Rig.Sent again = rig.next(MINT);
+    assertThat(again.request().getMint().getRequest()).isEqualTo(2);
+    again.grant(1);
+    assertThat(result.value.id()).endsWith("2");
+  }
+
+  @Test
+  void aRepeatedReleaseThatFindsANewOwnerHasSucceeded() {
+    var result = new Rig.Result<Empty>();
+    rig.hold("p", 1).release(result);
+    rig.next(RELEASE).refuse(ErrorCode.UNKNOWN);
+    rig.next(RELEASE).refuse(ErrorCode.STALE_EPOCH);
+    assertThat(result.value).isNotNull();
+  }
+}

@@ -1,0 +1,204 @@
+package io.tenure.client;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.port.ClientPorts;
+import io.tenure.client.port.Connection;
+import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.Lease;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Request.CallCase;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Routes;
+import io.tenure.protocol.wire.Tenancy;
+import io.tenure.protocol.wire.Written;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** A client on a hand-wound clock. Its hosts keep sessions by themselves; tests answer the rest. */
+final class Rig implements ClientPorts {
+  /** A request that has reached a host. */
+  record Sent(String host, Request request, Connection.Listener client) {
+    void answer(Response.Builder response) {
+      client.received(response.setId(request.getId()).build());
+    }
+
+    void refuse(ErrorCode code) {
+      answer(Response.newBuilder().setFailure(Failure.newBuilder().setCode(code)));
+    }
+
+    void grant(long epoch) {
+      answer(Response.newBuilder().setGrant(Grant.newBuilder().setEpoch(epoch)));
+    }
+
+    void succeed() {
+      answer(
+          request.hasWrite()
+              ? Response.newBuilder()
+                  .setWritten(Written.newBuilder().setVersion(request.getWrite().getVersion()))
+              : Response.newBuilder().setDone(Empty.getDefaultInstance()));
+    }
+  }
+
+  /** A call's outcome, once it has one. */
+  static final class Result<T> implements Callback<T> {
+    T value;
+    ErrorCode code;
+
+    @Override
+    public void done(T result) {
+      requireOpen();
+      value = result;
+    }
+
+    @Override
+    public void failed(Failure failure) {
+      requireOpen();
+      code = failure.getCode();
+    }
+
+    private void requireOpen() {
+      if (value != null || code != null) {
+        throw new AssertionError("a second outcome");
+      }
+    }
+  }
+
+  private record Timer(long due, long order, Runnable task) {}
+
+  final List<Sent> unanswered = new ArrayList<>();
+  final List<Long> closedSessions = new ArrayList<>();
+  final Set<String> silent = new HashSet<>();
+  final Lease.Builder lease = Lease.newBuilder().setTtlMs(10_000).setStandingMs(20_000);
+  final Routes.Builder routes = Routes.newBuilder().addHosts("a:1").addHosts("b:1");
+  final ClientCore client;
+  boolean renewing = true;
+  long session;
+
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::due).thenComparingLong(Timer::order));
+  private final RandomGenerator random = new SplittableRandom(1);
+  private long now = -3_000_000_000L;
+  private long order;
+
+  Rig() {
+    routes.addClasses(Routes.ClassRoutes.newBuilder().setClassName("c").addPrimaries(1));
+    client = new ClientCore(this, Options.of(List.of("a:1")));
+    pass(1);
+  }
+
+  @Override
+  public long nowNanos() {
+    return now;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void after(long delayNanos, Runnable task) {
+    timers.add(new Timer(now + delayNanos, order++, task));
+  }
+
+  @Override
+  public Connection connect(String address, Connection.Listener listener) {
+    return new Connection() {
+      @Override
+      public boolean send(Request request) {
+        after(0, () -> arrive(new Sent(address, request, listener)));
+        return true;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  void pass(long millis) {
+    long end = now + millis * 1_000_000;
+    while (!timers.isEmpty() && timers.peek().due() <= end) {
+      Timer timer = timers.remove();
+      now = Math.max(now, timer.due());
+      timer.task().run();
+    }
+    now = end;
+  }
+
+  /** The clock moves, and nothing runs. */
+  void freeze(long millis) {
+    now += millis * 1_000_000;
+  }
+
+  /** The oldest unanswered request of the kind, waiting up to 3 s for one. */
+  Sent next(CallCase kind) {
+    for (int waited = 0; waited < 3_000; waited++) {
+      pass(waited == 0 ? 0 : 1);
+      for (Sent sent : unanswered) {
+        if (sent.request().getCallCase() == kind) {
+          unanswered.remove(sent);
+          return sent;
+        }
+      }
+    }
+    throw new AssertionError("no " + kind + " among " + unanswered);
+  }
+
+  Result<Holding> activate(String id, Claim claim) {
+    var result = new Result<Holding>();
+    client.activate("c", id, claim, result);
+    return result;
+  }
+
+  Holding hold(String id, long epoch) {
+    Result<Holding> result = activate(id, Claim.FAIL);
+    next(CallCase.ACTIVATE).grant(epoch);
+    return result.value;
+  }
+
+  Result<Written> write(Holding holding, String state) {
+    var result = new Result<Written>();
+    holding.write(ByteString.copyFromUtf8(state), result);
+    return result;
+  }
+
+  Tenancy tenancy(String id, long epoch) {
+    return Tenancy.newBuilder()
+        .setClassName("c")
+        .setId(id)
+        .setEpoch(epoch)
+        .setSession(session)
+        .build();
+  }
+
+  private void arrive(Sent sent) {
+    if (silent.contains(sent.host())) {
+      return;
+    }
+    switch (sent.request().getCallCase()) {
+      case OPEN_SESSION -> sent.answer(Response.newBuilder().setLease(lease.setSession(++session)));
+      case CLOSE_SESSION -> {
+        closedSessions.add(sent.request().getCloseSession().getSession());
+        sent.succeed();
+      }
+      case ROUTES -> sent.answer(Response.newBuilder().setRoutes(routes));
+      case CALL_NOT_SET -> sent.succeed();
+      default -> {
+        if (sent.request().hasRenew() && renewing) {
+          sent.answer(Response.newBuilder().setLease(lease));
+        } else {
+          unanswered.add(sent);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package io.tenure.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.Lease;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import javax.net.ServerSocketFactory;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SocketTest {
+  private static final Duration SHORT = Duration.ofMillis(1);
+
+  @TempDir Path folder;
+
+  @Test
+  void carriesTheLargestStateAndManyCallsAtOnce() throws Exception {
+    try (var host = listen(ServerSocketFactory.getDefault());
+        var tenure = Tenure.connect(options(host))) {
+      exercise(tenure);
+    }
+  }
+
+  @Test
+  void doesTheSameOverTls() throws Exception {
+    SSLContext tls = tlsFor("ip:127.0.0.1");
+    try (var host = listen(tls.getServerSocketFactory());
+        var tenure = Tenure.connect(options(host), tls)) {
+      exercise(tenure);
+    }
+  }
+
+  @Test
+  void refusesACertificateForAnotherAddress() throws Exception {
+    SSLContext tls = tlsFor("dns:other.invalid");
+    try (var host = listen(tls.getServerSocketFactory())) {
+      assertThatThrownBy(() -> Tenure.connect(options(host).withTimeout(SHORT), tls))
+          .isInstanceOf(TenureException.class)
+          .hasMessageContaining("UNAVAILABLE");
+    }
+  }
+
+  @Test
+  void failsCallsOnceClosed() throws Exception {
+    try (var host = listen(ServerSocketFactory.getDefault())) {
+      var tenure = Tenure.connect(options(host));
+      Owned owned = tenure.activate("c", "p");
+      tenure.close();
+      tenure.close();
+      assertThat(owned.isOwned()).isFalse();
+      owned.close();
+      assertThatThrownBy(() -> tenure.activate("c", "p")).hasMessageContaining("closed");
+    }
+  }
+
+  @Test
+  void saysWhatIsWrongWithAnAddress() {
+    assertThatThrownBy(() -> Tenure.connect("http://eu-1:7480")).hasMessageContaining("host:port");
+    assertThatThrownBy(() -> Tenure.connect("eu-1")).hasMessageContaining("host:port");
+  }
+
+  private static void exercise(Tenure tenure) {
+    var state = new byte[Limits.STATE_BYTES];
+    new Random(1).nextBytes(state);
+    try (Owned owned = tenure.activate("c", "big")) {
+      owned.write(state);
+      assertThat(owned.read()).isEqualTo(state);
+      assertThatThrownBy(() -> owned.write(new byte[state.length + 1]))
+          .hasMessageContaining("TOO_LARGE");
+    }
+    var grants =
+        IntStream.range(0, 20_000).mapToObj(n -> tenure.activateAsync("c", "p" + n)).toList();
+    for (int n = 0; n < grants.size(); n++) {
+      assertThat(grants.get(n).join().state()).asString().isEqualTo("p" + n);
+    }
+  }
+
+  private static Options options(ServerSocket host) {
+    return Options.of(List.of("127.0.0.1:" + host.getLocalPort()));
+  }
+
+  private SSLContext tlsFor(String subject) throws Exception {
+    Path file = folder.resolve("test.p12");
+    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+    new ProcessBuilder(
+            keytool,
+            "-genkeypair",
+            "-keyalg",
+            "EC",
+            "-dname",
+            "CN=test",
+            "-ext",
+            "san=" + subject,
+            "-keystore",
+            file.toString(),
+            "-storepass",
+            "testing")
+        .start()
+        .waitFor();
+    var store = KeyStore.getInstance(file.toFile(), "testing".toCharArray());
+    var keys = KeyManagerFactory.getInstance("PKIX");
+    keys.init(store, "testing".toCharArray());
+    var trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    var context = SSLContext.getInstance("TLS");
+    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    return context;
+  }
+
+  private static ServerSocket listen(ServerSocketFactory factory) throws IOException {
+    ServerSocket listener = factory.createServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    var thread =
+        new Thread(
+            () -> {
+              while (!listener.isClosed()) {
+                try (Socket socket = listener.accept()) {
+                  serve(socket);
+                } catch (IOException ended) {
+                  // The client or the test is done.
+                }
+              }
+            });
+    thread.setDaemon(true);
+    thread.start();
+    return listener;
+  }
+
+  /** Grants each object with its id as its state, and reads back the last write. */
+  private static void serve(Socket socket) throws IOException {
+    var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+    assertThat(in.readNBytes(4)).asString().isEqualTo("TNC1");
+    ByteString saved = ByteString.EMPTY;
+    while (true) {
+      Request request = Request.parseFrom(in.readNBytes(in.readInt()));
+      var response = Response.newBuilder().setId(request.getId());
+      switch (request.getCallCase()) {
+        case OPEN_SESSION, RENEW -> response.setLease(Lease.newBuilder().setTtlMs(600_000));
+        case ACTIVATE ->
+            response.setGrant(
+                Grant.newBuilder().setEpoch(1).setState(request.getActivate().getIdBytes()));
+        case READ -> response.setContents(Contents.newBuilder().setState(saved));
+        case WRITE -> saved = request.getWrite().getState();
+        default -> response.setDone(Empty.getDefaultInstance());
+      }
+      byte[] bytes = response.build().toByteArray();
+      out.writeInt(bytes.length);
+      out.write(bytes);
+      out.flush();
+    }
+  }
+}

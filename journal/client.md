@@ -1,0 +1,25 @@
+# The client: one state machine, and how it treats doubt
+
+## Threads
+
+The lease arithmetic and the repeats are where a client breaks promises, so the simulator has to run the real code. The logic is therefore a single-threaded state machine on four methods, and sockets are a shell round it.
+
+For the shell, two blocking threads per host would have been shorter and would have made TLS free. But a client talks to every primary, so a cluster of 200 hosts would cost each game server 400 threads. Netty would have added several megabytes of dependencies, and version clashes, to every game. Chosen: one selector thread and an `SSLEngine`. All requests made in one turn of the loop leave in one write.
+
+## Noticing a silent host
+
+A timeout per call cannot be short, as a claim may rightly wait a minute and a move crosses oceans. So the client judges the *connection*: silent for two ticks of 250 ms, it is pinged, and after five it is given up. Ticks are counted rather than time, or a pause of the game server would make every host look dead at once.
+
+## An unknown write
+
+After a write ends `UNKNOWN`, the client does not know the object's version. It could keep the object and insist on repeating that write before any other, but then every caller needs code for a half-owned state. Chosen: the object is lost, and the next grant's state settles it. Callers already handle loss. The cost is one more activation after an outage longer than the timeout.
+
+## The retry budget
+
+The usual budget fails a call when the tokens run out. Here a failed write loses the object, and a dead host fails thousands of calls at once. So only activations that certainly did nothing are shed; owners' calls queue for tokens.
+
+## Wrong guesses
+
+- The client worked out a minted id from the session alone. When ids came to name the group, every simulated run failed; the prefix now comes with the lease.
+- A `TAKE` between two claimants on the same client sends no request. It was recorded as an eviction, and the checker rightly found an eviction with no taker. It is now a loss of its own kind.
+- Rising request numbers were assumed to be enough for mints. A repeated mint can be overtaken by later ones that are already deleted, and is then refused for good, so the client takes a new number.

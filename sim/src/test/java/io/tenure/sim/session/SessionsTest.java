@@ -1,0 +1,173 @@
+package io.tenure.sim.session;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.tenure.core.Node;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.controller.ClusterController;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.session.Sessions;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Lease;
+import io.tenure.protocol.wire.Tenancy;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class SessionsTest {
+  private final SimGroup group = SimGroup.serving(1, List.of("use", "deu", "jpn"), "aus");
+  private final World world = group.world();
+  private final Machine<Node> follower = host(false);
+  private final Sessions sessions = follower.get().sessions();
+  private final Lease first = world.await(sessions.open("game-1", "alice"));
+  private final long session = first.getSession();
+
+  @Test
+  void aLeaseNamesItsSeatAndTheStandingLeft() {
+    assertThat(Ids.seatOf(session)).isEqualTo(follower.get().group().seat().getId());
+    assertThat(renew().getTtlMs()).isEqualTo(10_000);
+    assertThat(renew().getStandingMs()).isBetween(15_000, 20_000);
+    assertThat(first.getStandingClassesList()).containsExactly("escrow");
+  }
+
+  @Test
+  void strangersAreRefused() {
+    assertRefused(() -> sessions.renew(session, "mallory"), ErrorCode.FORBIDDEN);
+    assertRefused(() -> sessions.close(session, "mallory"), ErrorCode.FORBIDDEN);
+    assertRefused(() -> sessions.renew(0, "alice"), ErrorCode.SESSION_EXPIRED);
+    assertRefused(() -> sessions.open("x".repeat(257), ""), ErrorCode.TOO_LARGE);
+    assertRefused(
+        () -> group.node("deu").sessions().renew(session, "alice"), ErrorCode.SESSION_EXPIRED);
+    assertRefused(() -> group.node("aus").sessions().open("", ""), ErrorCode.NOT_JOINED);
+  }
+
+  @Test
+  void aSilentSessionDiesOnlyAfterItsLeaseIsOutwaited() {
+    renew();
+    world.runFor(ofMillis(10_900));
+    assertThat(sessions.live(session)).isNotNull();
+    world.runFor(ofMillis(500));
+    assertThat(sessions.live(session)).isNull();
+    assertRefused(() -> sessions.renew(session, "alice"), ErrorCode.SESSION_EXPIRED);
+  }
+
+  @Test
+  void closingIsImmediateAndSafeToRepeat() {
+    world.await(sessions.close(session, "alice"));
+    assertThat(sessions.live(session)).isNull();
+    assertThat(world.await(sessions.close(session, "alice"))).isEqualTo(Done.DONE);
+  }
+
+  @Test
+  void aNewLeaderStartsEveryLeaseAgain() {
+    world.runFor(ofSeconds(8));
+    host(true).kill();
+    world.runFor(ofSeconds(11));
+    assertThat(renew().getSession()).isEqualTo(session);
+  }
+
+  @Test
+  void aLeaderThatIsCutOffNeitherRenewsNorEndsASession() {
+    Machine<Node> old = host(true);
+    var cut = group.isolate(List.of(old));
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> world.await(old.get().sessions().renew(session, "alice")));
+    keepRenewing(20);
+    cut.heal();
+    keepRenewing(10);
+    assertThat(old.get().sessions().live(session)).isNotNull();
+  }
+
+  @Test
+  void aRevocationIsCarriedUntilItIsOutwaitedAndThenForgotten() {
+    Async<Done> revoked = sessions.revoke(tenancy());
+    world.runFor(ofMillis(100));
+    host(true).kill();
+    keepRenewing(8);
+    assertThat(renew().getRevokedList()).containsExactly(tenancy());
+    assertThat(revoked.isDone()).isFalse();
+    world.await(revoked);
+    keepRenewing(5);
+    assertThat(renew().getRevokedList()).isEmpty();
+  }
+
+  @Test
+  void aWantedNoticeComesOnce() {
+    sessions.tellWanted(tenancy());
+    sessions.tellWanted(tenancy());
+    world.runFor(ofMillis(50));
+    assertThat(renew().getWantedList()).containsExactly(tenancy());
+    assertThat(renew().getWantedList()).isEmpty();
+  }
+
+  @Test
+  void aRetiredClusterRenewsForAMinute() {
+    group.change("deu", new Change.Retire(List.of("use"), false, null));
+    keepRenewing(55);
+    assertThat(renew().getStandingMs()).isZero();
+    world.runFor(ofSeconds(7));
+    assertRefused(() -> sessions.renew(session, "alice"), ErrorCode.SESSION_EXPIRED);
+    assertThat(sessions.live(session)).isNotNull();
+    world.runFor(ofSeconds(5));
+    assertThat(sessions.live(session)).isNull();
+  }
+
+  @Test
+  void afterARecoveryNoSessionLivesOrCountsAsDeadForOneLease() {
+    group.hosts("use").stream().filter(host -> !host.equals(follower)).forEach(Machine::kill);
+    world.runFor(ofSeconds(15));
+    ClusterController controller = follower.get().controller();
+    ClusterController.RecoveryPlan plan = world.await(controller.planRecovery());
+    world.await(controller.recover(plan.lost(), plan.rebuild()));
+    world.runUntil(() -> sessions.live(session) == null);
+    world.runFor(ofSeconds(10));
+    assertRefused(() -> sessions.catchUp(session), ErrorCode.UNAVAILABLE);
+    assertRefused(() -> sessions.renew(session, "alice"), ErrorCode.SESSION_EXPIRED);
+    world.runFor(ofSeconds(5));
+    assertThat(sessions.catchUp(session).now()).isEqualTo(Done.DONE);
+  }
+
+  private Machine<Node> host(boolean leading) {
+    return group.hosts("use").stream()
+        .filter(host -> host.running() && host.get().controller().leading() == leading)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Lease renew() {
+    return world.await(group.persist(() -> sessions.renew(session, "alice")));
+  }
+
+  private void keepRenewing(int seconds) {
+    long end = world.nowNanos() + ofSeconds(seconds).toNanos();
+    while (world.nowNanos() < end) {
+      renew();
+      world.runFor(ofSeconds(1));
+    }
+  }
+
+  private Tenancy tenancy() {
+    return Tenancy.newBuilder()
+        .setClassName("inventory")
+        .setId("p")
+        .setEpoch(3)
+        .setSession(session)
+        .build();
+  }
+
+  private void assertRefused(Supplier<Async<?>> call, ErrorCode code) {
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> world.await(call.get()))
+        .extracting(Refusal::code)
+        .isEqualTo(code);
+  }
+}
