@@ -6,8 +6,8 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.core.controller.ClusterController.Member;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.host.api.config.ChangeBodies;
+import io.tenure.host.api.config.ConfigView;
 import io.tenure.host.status.Status;
-import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -31,43 +31,47 @@ record Founding(
   void run() {
     List<LabHost> firsts = hosts.stream().filter(host -> host.name().equals("h1")).toList();
     progress.accept("Forming the clusters");
-    firsts.parallelStream().forEach(host -> once(host, "/v1/cluster/init", init(host.cluster())));
-    // Shards placed on the first hosts to arrive would only have to move again.
-    firsts.forEach(host -> await(host, () -> absentHosts(status(host), host.cluster())));
+    firsts.parallelStream().forEach(host -> await(host, () -> formCluster(host)));
 
     progress.accept("Joining " + String.join(", ", topology.joined()));
     firsts.stream()
         .filter(host -> host.cluster().equals(topology.joined().getFirst()))
-        .forEach(host -> once(host, "/v1/config", firstConfiguration()));
+        .forEach(host -> await(host, () -> foundGroup(host)));
 
     progress.accept("Waiting until the group serves");
     hosts.stream().limit(1).forEach(host -> await(host, () -> unready(status(host))));
     hosts.forEach(host -> await(host, () -> unhealthy(host)));
   }
 
-  private Object init(String cluster) {
-    Integer own = requireNonNull(topology.clusters().get(cluster)).shards();
-    Integer shards = own != null ? own : topology.shards();
-    return shards == null ? Map.of() : Map.of("shards", shards);
-  }
-
-  private Object firstConfiguration() {
-    return new ChangeBodies.Inject(
-        topology.joined(), 0L, "lab up", false, null, topology.classes(), false);
-  }
-
-  private @Nullable String absentHosts(Status status, String cluster) {
+  /** Waits for every host, since shards placed on the first to arrive would have to move again. */
+  private @Nullable String formCluster(LabHost host) {
+    Topology.Cluster wanted = requireNonNull(topology.clusters().get(host.cluster()));
     Status.Cluster found =
-        status.clusters().stream()
-            .filter(each -> each.name().equals(cluster))
+        status(host).clusters().stream()
+            .filter(each -> each.name().equals(host.cluster()))
             .findAny()
             .orElseThrow();
+    if (found.hosts().isEmpty()) {
+      Integer shards = wanted.shards() != null ? wanted.shards() : topology.shards();
+      host.client()
+          .post(
+              "/v1/cluster/init", shards == null ? Map.of() : Map.of("shards", shards), Map.class);
+    }
     long up = found.hosts().stream().filter(Member::up).count();
     long voters = found.hosts().stream().filter(Member::voter).count();
-    int wanted = requireNonNull(topology.clusters().get(cluster)).hosts();
-    return up >= wanted && voters >= found.votersWanted()
+    return up >= wanted.hosts() && voters >= found.votersWanted()
         ? null
-        : "%d of %d hosts are in %s, and %d vote".formatted(up, wanted, cluster, voters);
+        : "%d of %d hosts are in its cluster, and %d vote".formatted(up, wanted.hosts(), voters);
+  }
+
+  private @Nullable String foundGroup(LabHost host) {
+    if (host.client().get("/v1/config", ConfigView.class).version() == 0) {
+      var first =
+          new ChangeBodies.Inject(
+              topology.joined(), 0L, "lab up", false, null, topology.classes(), false);
+      host.client().post("/v1/config", first, ConfigView.class);
+    }
+    return null;
   }
 
   private @Nullable String unready(Status status) {
@@ -92,23 +96,12 @@ record Founding(
 
   /** Which clusters are joined may have changed since the file founded the group. */
   private static @Nullable String unhealthy(LabHost host) {
-    return obstacleUnless(ErrorCode.NOT_JOINED, () -> host.client().get("/health", Map.class));
-  }
-
-  /** A conflict means that it has been done: by an attempt that timed out, or an earlier run. */
-  private void once(LabHost host, String path, Object body) {
-    await(
-        host,
-        () -> obstacleUnless(ErrorCode.CONFLICT, () -> host.client().post(path, body, Map.class)));
-  }
-
-  private static @Nullable String obstacleUnless(ErrorCode harmless, Runnable call) {
-    try {
-      call.run();
-    } catch (CommandFailure failure) {
-      if (failure.code() != harmless) {
-        throw failure;
-      }
+    ConfigView held = host.client().get("/v1/config", ConfigView.class);
+    if (held.version() == 0) {
+      return "it has no configuration";
+    }
+    if (held.clusters().contains(host.cluster())) {
+      host.client().get("/health", Map.class);
     }
     return null;
   }

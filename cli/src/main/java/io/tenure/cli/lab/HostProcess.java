@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Starts, signals and ends the process of a lab's host. */
 final class HostProcess {
@@ -44,6 +45,10 @@ final class HostProcess {
         .filter(option -> option.startsWith("-XX:AOTCache="))
         .forEach(command::add);
     command.add("-Xmx" + (heap.bytes() >> 20) + "m");
+    Pattern.compile("\\s+")
+        .splitAsStream(System.getenv().getOrDefault("TENURE_JAVA_OPTS", ""))
+        .filter(option -> !option.isEmpty())
+        .forEach(command::add);
     command.addAll(List.of(Main.class.getName(), "host", host.file().toString()));
     File log = host.log().toFile();
     var builder =
