@@ -245,6 +245,14 @@
   </build>
 
   <profiles>
+    <!-- Benchmarks and the designs that lost: no part of the product, but kept compiling. -->
+    <profile>
+      <id>extras</id>
+      <modules>
+        <module>experiments/ask-all</module>
+        <module>experiments/rocksdb-store</module>
+      </modules>
+    </profile>
     <!-- Error Prone on all code and NullAway on the source. bin/test turns it on; a user's first build skips the wait. -->
     <profile>
       <id>checks</id>

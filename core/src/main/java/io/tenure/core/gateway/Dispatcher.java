@@ -1,6 +1,5 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.port.Address;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Desk;
 import io.tenure.core.record.Desks;
@@ -19,7 +18,6 @@ import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
-import java.util.concurrent.TimeUnit;
 
 /** Sorts clients' calls: to the sessions, to a shard here, or on to the host that serves it. */
 final class Dispatcher implements Gateway {
@@ -28,7 +26,6 @@ final class Dispatcher implements Gateway {
   /** Enough for a call that crosses several clusters, on top of any wait that it asked for. */
   private static final int FORWARD_MS = 10_000;
 
-  private final Messenger messenger;
   private final Atlas atlas;
   private final Desks desks;
   private final Sessions sessions;
@@ -51,7 +48,6 @@ final class Dispatcher implements Gateway {
       Sessions sessions,
       RouteTable routes,
       ObjectCalls objectCalls) {
-    this.messenger = messenger;
     this.atlas = atlas;
     this.desks = desks;
     this.sessions = sessions;
@@ -106,17 +102,17 @@ final class Dispatcher implements Gateway {
     ShardId shard = desks.shardOf(objectClass.getTable(), Ids.hash(target.id()));
     Desk desk = desks.at(shard);
     if (desk == null) {
-      return forward(desks.elsewhere(shard, caller instanceof Forwarded), caller, request);
+      return forward(shard, caller, request);
     }
     return Refusals.harmless(sessions.catchUp(target.session()))
         .then(caughtUp -> objectCalls.perform(caller, request, target, objectClass, desk));
   }
 
-  private Async<Response.Builder> forward(Address primary, Caller caller, Request request) {
+  private Async<Response.Builder> forward(ShardId shard, Caller caller, Request request) {
     var call = ForwardedCall.newBuilder().setRequest(request).setPrincipal(caller.principal());
     int timeoutMs = FORWARD_MS + Target.waitMs(request.getActivate());
-    return messenger
-        .call(primary, call.build(), Response.class, TimeUnit.MILLISECONDS.toNanos(timeoutMs))
+    return desks
+        .forward(shard, caller instanceof Forwarded, call.build(), Response.class, timeoutMs)
         .map(Response::toBuilder)
         .recover(refusal -> Async.of(Response.newBuilder().setFailure(refusal.failure())))
         .map(response -> response.setMisrouted(true));

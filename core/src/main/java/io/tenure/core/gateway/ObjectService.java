@@ -62,8 +62,8 @@ public final class ObjectService implements Gateway {
       Shards shards,
       Layout layout) {
     var atlas = new Atlas(group, controller, ports.self().cluster());
-    var desks = new Desks(ports, controller, group, shards);
-    var courier = new Courier(messenger, atlas, desks);
+    var desks = new Desks(ports, messenger, controller, group, shards);
+    var courier = new Courier(ports.scheduler(), messenger, atlas, desks);
     var records =
         new SeatRecords(atlas, courier, new Heir(ports.probe(), settings, atlas, courier));
     new Standby(atlas).serve(courier);

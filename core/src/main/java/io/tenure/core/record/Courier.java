@@ -2,6 +2,7 @@ package io.tenure.core.record;
 
 import io.tenure.core.config.Group;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.ShardId;
@@ -27,6 +28,7 @@ public final class Courier {
   /** Time for the far cluster's own work, which may be a commit on a distant standby. */
   private static final int WORK_MS = 2_000;
 
+  private final Scheduler scheduler;
   private final Messenger messenger;
   private final Atlas atlas;
   private final Group group;
@@ -34,7 +36,8 @@ public final class Courier {
   private final Map<Errand.KindCase, BiFunction<Desk, Errand, Async<ErrandAnswer>>> handlers =
       new EnumMap<>(Errand.KindCase.class);
 
-  public Courier(Messenger messenger, Atlas atlas, Desks desks) {
+  public Courier(Scheduler scheduler, Messenger messenger, Atlas atlas, Desks desks) {
+    this.scheduler = scheduler;
     this.messenger = messenger;
     this.atlas = atlas;
     this.group = atlas.group();
@@ -86,7 +89,11 @@ public final class Courier {
       throw Refusals.unavailable("cluster " + seat.getCluster() + " cannot be reached");
     }
     // The contact's own call gives up first, so that silence here means the contact is silent.
-    return call(contact, errand, errand.getTimeoutMs() + WORK_MS / 4)
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(errand.getTimeoutMs() + WORK_MS / 4L);
+    Async<ErrandAnswer> call = messenger.call(contact, errand, ErrandAnswer.class, timeoutNanos);
+    return (errand.getFetch().getClaim().getWaitMs() > 0
+            ? Watch.over(scheduler, call, () -> group.seemsDark(seat))
+            : call)
         .handle(
             answer -> {
               group.contacted(seat, contact, true);
@@ -116,13 +123,11 @@ public final class Courier {
     if (desk != null) {
       return handler.apply(desk, errand);
     }
-    return call(
-        desks.elsewhere(shard, errand.getForwarded()),
+    return desks.forward(
+        shard,
+        errand.getForwarded(),
         errand.toBuilder().setForwarded(true).build(),
+        ErrandAnswer.class,
         errand.getTimeoutMs());
-  }
-
-  private Async<ErrandAnswer> call(Address to, Errand errand, int timeoutMs) {
-    return messenger.call(to, errand, ErrandAnswer.class, TimeUnit.MILLISECONDS.toNanos(timeoutMs));
   }
 }

@@ -1,26 +1,33 @@
 package io.tenure.core.record;
 
+import com.google.protobuf.Message;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.Primary;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
 import io.tenure.protocol.Ids;
 import java.util.IdentityHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the shard of a name: its desk if this host serves it, else the host that does. */
 public final class Desks {
   private final Ports ports;
+  private final Messenger messenger;
   private final Controller controller;
   private final Group group;
   private final Shards shards;
   private final IdentityHashMap<Primary, Desk> desks = new IdentityHashMap<>();
 
-  public Desks(Ports ports, Controller controller, Group group, Shards shards) {
+  public Desks(
+      Ports ports, Messenger messenger, Controller controller, Group group, Shards shards) {
     this.ports = ports;
+    this.messenger = messenger;
     this.controller = controller;
     this.group = group;
     this.shards = shards;
@@ -54,11 +61,12 @@ public final class Desks {
   }
 
   /**
-   * Where to pass a request for a shard that this host does not serve.
+   * Passes a request on to the shard's primary. It is {@code UNKNOWN} as soon as another host is.
    *
    * @param forwarded whether it was passed on already, in which case it is refused
    */
-  public Address elsewhere(ShardId shard, boolean forwarded) {
+  public <R extends Message> Async<R> forward(
+      ShardId shard, boolean forwarded, Message request, Class<R> replyType, int timeoutMs) {
     Address address = shards.primaryAddress(shard);
     if (address == null) {
       throw Refusals.unavailable(shards.whyUnavailable(shard));
@@ -66,6 +74,9 @@ public final class Desks {
     if (forwarded || address.equals(ports.self().address())) {
       throw Refusals.unavailable("shard " + shard + " is changing its primary");
     }
-    return address;
+    return Watch.over(
+        ports.scheduler(),
+        messenger.call(address, request, replyType, TimeUnit.MILLISECONDS.toNanos(timeoutMs)),
+        () -> !address.equals(shards.primaryAddress(shard)));
   }
 }

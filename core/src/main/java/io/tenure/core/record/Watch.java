@@ -1,0 +1,39 @@
+package io.tenure.core.record;
+
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/** Ends the wait for a call that may rightly take long, once its receiver is known to be gone. */
+final class Watch {
+  private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final Scheduler scheduler;
+  private final Async<?> call;
+  private final BooleanSupplier gone;
+  private Scheduler.Timer next;
+
+  private Watch(Scheduler scheduler, Async<?> call, BooleanSupplier gone) {
+    this.scheduler = scheduler;
+    this.call = call;
+    this.gone = gone;
+    next = scheduler.after(PERIOD_NANOS, this::look);
+  }
+
+  static <T> Async<T> over(Scheduler scheduler, Async<T> call, BooleanSupplier gone) {
+    var watch = new Watch(scheduler, call, gone);
+    call.always(() -> watch.next.cancel());
+    return call;
+  }
+
+  private void look() {
+    if (gone.getAsBoolean()) {
+      call.refuse(new Refusal(ErrorCode.UNKNOWN, "the host that had the call is gone"));
+    } else {
+      next = scheduler.after(PERIOD_NANOS, this::look);
+    }
+  }
+}

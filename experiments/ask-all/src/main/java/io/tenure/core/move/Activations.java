@@ -1,0 +1,108 @@
+package io.tenure.core.move;
+
+import io.tenure.core.directory.Directory;
+import io.tenure.core.ownership.Grants;
+import io.tenure.core.ownership.Waiters;
+import io.tenure.core.port.Ports;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Courier;
+import io.tenure.core.record.Desk;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.PollAnswer;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.IfOwned;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Asks every cluster. The one that has the object sends it with its answer, so one round does. */
+public record Activations(
+    Ports ports,
+    Atlas atlas,
+    Courier courier,
+    SeatRecords records,
+    Waiters waiters,
+    Grants grants,
+    Directory directory,
+    Arrivals arrivals,
+    Survey survey) {
+
+  public Activations {
+    Poll.INSTANCE.use(atlas, courier);
+  }
+
+  public Async<Grant.Builder> activate(Desk desk, Activate claim) {
+    int seat = grants.admit(claim.getSession());
+    Poll.Pending pending = Poll.INSTANCE.begin(claim);
+    Async<Grant.Builder> grant =
+        arrivals.expecting(
+            desk,
+            claim.getId(),
+            () ->
+                Poll.INSTANCE
+                    .askAll(claim)
+                    .then(votes -> conclude(desk, seat, claim, votes, pending)));
+    grant.always(() -> Poll.INSTANCE.end(claim));
+    return grant;
+  }
+
+  private Async<Grant.Builder> conclude(
+      Desk desk, int seat, Activate claim, List<PollAnswer> votes, Poll.Pending pending) {
+    for (PollAnswer vote : votes) {
+      if (vote.hasRefusal()) {
+        throw new Refusal(vote.getRefusal());
+      }
+    }
+    Parcel parcel =
+        votes.stream()
+            .map(vote -> Parcel.in(vote.getSent(), vote.getSeat(), seat))
+            .filter(Objects::nonNull)
+            .findAny()
+            .orElse(null);
+    boolean known = votes.stream().anyMatch(PollAnswer::getKnown);
+    boolean queued = votes.stream().anyMatch(vote -> vote.getSent().getContended());
+    return waiters.claim(
+        desk,
+        seat,
+        claim,
+        (ifOwned, waited) ->
+            records
+                .current(
+                    desk,
+                    seat,
+                    claim.getId(),
+                    ifOwned,
+                    record -> grant(record, claim, ifOwned, parcel, !known && !pending.outranked))
+                .map(grant -> grant.setContended(waited || queued)));
+  }
+
+  private Async<Grant.Builder> grant(
+      SeatRecord record, Activate claim, IfOwned ifOwned, @Nullable Parcel parcel, boolean unused) {
+    Head head = record.head();
+    if (parcel != null && parcel.isNewerThan(head)) {
+      Async<Grant.Builder> installed =
+          parcel.head().getKind() == Head.Kind.HELD
+              ? grants.install(record, parcel.head(), parcel.state(), claim)
+              : grants.create(record, parcel.head(), claim);
+      return installed.map(
+          grant -> {
+            var errand = Courier.errand(record.desk().table(), parcel.from(), record.id());
+            courier.askHolder(errand.setReceived(record.head().getGeneration()));
+            return grant.setRoamed(true);
+          });
+    }
+    if (head.getKind() == Head.Kind.HELD) {
+      return grants.grant(record, claim, ifOwned);
+    }
+    if (head.getKind() == Head.Kind.DELETED || (head.getKind() == Head.Kind.NONE && unused)) {
+      return grants.create(record, head, claim);
+    }
+    throw Refusals.unavailable("another cluster is claiming the object");
+  }
+}
