@@ -20,6 +20,7 @@ The usual budget fails a call when the tokens run out. Here a failed write loses
 
 ## Wrong guesses
 
+- After giving up a host, any other seemed as good as the next. But hosts fall silent by the rack, and a second dead one cost another 1.25 s: in a simulated rack loss, writes finished at 2.9 s when the shards served at 1.8 s. The client now pings a few others while it still waits for the first.
 - The client worked out a minted id from the session alone. When ids came to name the group, every simulated run failed; the prefix now comes with the lease.
 - A `TAKE` between two claimants on the same client sends no request. It was recorded as an eviction, and the checker rightly found an eviction with no taker. It is now a loss of its own kind.
 - Rising request numbers were assumed to be enough for mints. A repeated mint can be overtaken by later ones that are already deleted, and is then refused for good, so the client takes a new number.

@@ -29,6 +29,7 @@ final class Link implements Connection.Listener {
   private final ClientPorts ports;
   private final String address;
   private final Consumer<Response> notices;
+  private final Runnable onQuiet;
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private @Nullable Connection connection;
   private long lastId;
@@ -36,11 +37,14 @@ final class Link implements Connection.Listener {
   private int silentTicks;
   private int strikes;
   private long nextProbe;
+  private long heardAt;
 
-  Link(ClientPorts ports, String address, Consumer<Response> notices) {
+  Link(ClientPorts ports, String address, Consumer<Response> notices, Runnable onQuiet) {
     this.ports = ports;
     this.address = address;
     this.notices = notices;
+    this.onQuiet = onQuiet;
+    heardAt = ports.nowNanos() - PING_TIMEOUT_NANOS;
   }
 
   /** False from a failure until the host answers a ping, which asking now and then sends. */
@@ -49,6 +53,10 @@ final class Link implements Connection.Listener {
       ping();
     }
     return strikes == 0;
+  }
+
+  boolean heardSince(long nanos) {
+    return heardAt - nanos >= 0;
   }
 
   boolean idle() {
@@ -81,6 +89,7 @@ final class Link implements Connection.Listener {
   public void received(Response response) {
     silentTicks = 0;
     strikes = 0;
+    heardAt = ports.nowNanos();
     if (response.getId() == 0) {
       notices.accept(response);
       return;
@@ -108,7 +117,7 @@ final class Link implements Connection.Listener {
   }
 
   /** A request with no call. */
-  private void ping() {
+  void ping() {
     send(Request.newBuilder(), PING_TIMEOUT_NANOS, any -> {});
   }
 
@@ -138,6 +147,8 @@ final class Link implements Connection.Listener {
         close("it fell silent");
       } else if (silentTicks == 2) {
         ping();
+      } else if (silentTicks == 3 && strikes == 0) {
+        onQuiet.run();
       }
     }
     keepTicking();

@@ -13,11 +13,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses a host for each request. Routes only save a hop, since any host passes a call on. */
 final class Router {
   private static final long REFRESH_GAP_NANOS = 200_000_000L;
   private static final long REFRESH_TIMEOUT_NANOS = 2_000_000_000L;
+  private static final long SCOUTING_NANOS = 2_000_000_000L;
+  private static final int SCOUTS = 8;
 
   private final ClientPorts ports;
   private final List<String> seeds;
@@ -29,6 +33,8 @@ final class Router {
   private Link current;
   private boolean refreshing;
   private boolean closed;
+  private boolean scouting;
+  private long scoutedAt;
 
   Router(ClientPorts ports, List<String> seeds, Consumer<Response> notices) {
     this.ports = ports;
@@ -40,19 +46,18 @@ final class Router {
 
   /** The same host for as long as it serves. */
   Link any() {
-    return current.healthy() ? current : another();
+    return trusted(current) ? current : another();
   }
 
-  /** Moves on to another host, a healthy one if there is one. */
+  /** Moves on to another host, the likeliest to answer. */
   Link another() {
     int start = ports.random().nextInt(known.size());
-    Link choice = current.healthy() ? current : known.get(start);
-    for (int i = 0; i < known.size(); i++) {
-      Link candidate = known.get((start + i) % known.size());
-      if (!candidate.equals(current) && candidate.healthy()) {
-        choice = candidate;
-        break;
-      }
+    Link choice = other(start, this::trusted);
+    if (choice == null) {
+      choice = trusted(current) ? current : other(start, Link::healthy);
+    }
+    if (choice == null) {
+      choice = current.healthy() ? current : known.get(start);
     }
     current = choice;
     return choice;
@@ -93,6 +98,35 @@ final class Router {
     new ArrayList<>(links.values()).forEach(link -> link.close("the client was closed"));
   }
 
+  /** Hosts fall silent by the rack. Before one is given up, this learns which others are alive. */
+  private void scout() {
+    if (scouting) {
+      return;
+    }
+    scouting = true;
+    scoutedAt = ports.nowNanos();
+    ports.after(SCOUTING_NANOS, () -> scouting = false);
+    int start = ports.random().nextInt(known.size());
+    int count = Math.min(SCOUTS, known.size());
+    for (int i = 0; i < count; i++) {
+      known.get((start + i * known.size() / count) % known.size()).ping();
+    }
+  }
+
+  private boolean trusted(Link link) {
+    return link.healthy() && (!scouting || link.heardSince(scoutedAt));
+  }
+
+  private @Nullable Link other(int start, Predicate<Link> fit) {
+    for (int i = 0; i < known.size(); i++) {
+      Link candidate = known.get((start + i) % known.size());
+      if (!candidate.equals(current) && fit.test(candidate)) {
+        return candidate;
+      }
+    }
+    return null;
+  }
+
   private void adopt(Routes routes) {
     routed = routes.getHostsList().stream().map(this::link).toList();
     primaries.clear();
@@ -113,6 +147,6 @@ final class Router {
   }
 
   private Link link(String address) {
-    return links.computeIfAbsent(address, unused -> new Link(ports, address, notices));
+    return links.computeIfAbsent(address, unused -> new Link(ports, address, notices, this::scout));
   }
 }

@@ -11,6 +11,7 @@ import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Response;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,22 @@ class RepeatTest {
     assertThat(rig.nowNanos() - start).isLessThan(1_500_000_000L);
     repeat.succeed();
     assertThat(result.value.getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void soIsAWholeSilentRack() {
+    List<String> rack = List.of("b:1", "c:1", "d:1", "e:1", "f:1", "g:1");
+    rig.routes.addAllHosts(rack.subList(1, rack.size()));
+    rig.pass(1_000);
+    var result = rig.activate("p", Claim.FAIL);
+    rig.next(ACTIVATE)
+        .answer(Response.newBuilder().setMisrouted(true).setGrant(Grant.newBuilder().setEpoch(1)));
+    rig.pass(1_000);
+    rig.silent.addAll(rack);
+    long start = rig.nowNanos();
+    rig.write(result.value, "x");
+    assertThat(rig.next(WRITE).host()).isEqualTo("a:1");
+    assertThat(rig.nowNanos() - start).isLessThan(1_500_000_000L);
   }
 
   @Test

@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 final class Market {
   static final int PLAYERS = 60;
   private static final int ITEMS_EACH = 5;
-  private static final int TRADERS = 12;
+  private static final int TRADERS = 20;
   private static final double TRAVEL_SHARE = 0.15;
   private static final double CROSS_REGION_SHARE = 0.3;
   private static final Duration PAUSE = Duration.ofMillis(150);

@@ -40,7 +40,9 @@ record Outcome(
 
         %s
         Trades: %d made, %d cut short and settled later; %d calls failed.
-        History: %s
+
+        %s
+
         Items: %d before, %d after; %s.
         %s
         """
