@@ -29,9 +29,10 @@ public final class Balancer {
    * Offers moves until none helps, at most one for each shard.
    *
    * @param layouts the shards that may move, which the placer's loads include
+   * @param effortLimit the {@link Placer#effort} at which to stop looking
    * @return whether anything moved
    */
-  public static boolean sweep(Placer placer, List<List<String>> layouts, Mover mover) {
+  public static boolean sweep(Placer placer, List<List<String>> layouts, long effortLimit, Mover mover) {
     int least = placer.leastLoad();
     Map<String, Queue<Integer>> shardsOf = new LinkedHashMap<>();
     for (int shard = 0; shard < layouts.size(); shard++) {
@@ -49,7 +50,7 @@ public final class Balancer {
     boolean any = false;
     while (!donors.isEmpty()) {
       Donor donor = donors.remove();
-      while (!donor.untried().isEmpty()) {
+      while (!donor.untried().isEmpty() && placer.effort() < effortLimit) {
         int shard = donor.untried().remove();
         List<String> to = moved[shard] ? null : placer.relieve(layouts.get(shard), donor.name());
         if (to != null) {
@@ -72,7 +73,7 @@ public final class Balancer {
     var settled = new ArrayList<>(layouts);
     boolean moving = true;
     while (moving) {
-      moving = sweep(placer, List.copyOf(settled), (shard, to) -> settled.set(shard, to) != null);
+      moving = sweep(placer, List.copyOf(settled), Long.MAX_VALUE, (shard, to) -> settled.set(shard, to) != null);
     }
     return settled;
   }

@@ -1,6 +1,7 @@
 package io.tenure.placement;
 
 import java.util.Arrays;
+import java.util.List;
 
 /** A host as a place for one replica: what it costs alone, and which caps it shares with others. */
 final class Candidate implements Comparable<Candidate> {
@@ -11,7 +12,7 @@ final class Candidate implements Comparable<Candidate> {
   final Cost cost;
   // By shared rule.
   final int[] groups;
-  final int[] caps;
+  private final int[] caps;
   private final long lot;
 
   Candidate(Site site, Cost cost, int[] groups, int[] caps) {
@@ -23,6 +24,24 @@ final class Candidate implements Comparable<Candidate> {
     // together, and the repair of one would fall on the same two.
     long mixed = (site.name().hashCode() + ((long) site.shards() << 32)) * 0x9E3779B97F4A7C15L;
     this.lot = (mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L;
+  }
+
+  /** The same host, for a search that heeds only these of the shared rules. */
+  Candidate seenBy(List<Integer> rules) {
+    var fewerGroups = new int[rules.size()];
+    var fewerCaps = new int[rules.size()];
+    Arrays.setAll(fewerGroups, i -> groups[rules.get(i)]);
+    Arrays.setAll(fewerCaps, i -> caps[rules.get(i)]);
+    return new Candidate(site, cost, fewerGroups, fewerCaps);
+  }
+
+  /** Whether its group has room for it beside these others. */
+  boolean fits(int rule, List<Candidate> others) {
+    int held = 0;
+    for (int i = 0; i < others.size(); i++) {
+      held += others.get(i).groups[rule] == groups[rule] ? 1 : 0;
+    }
+    return groups[rule] == FREE || held < caps[rule];
   }
 
   boolean sameGroupsAs(Candidate other) {

@@ -44,10 +44,11 @@ public final class Placer {
 
   private final Policy policy;
   private final Appraiser appraiser;
+  private final Solver solver;
   private final boolean impossible;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final TreeSet<Candidate> offers = new TreeSet<>();
-  private long effort;
+  
 
   /**
    * Starts with no hosts.
@@ -58,6 +59,7 @@ public final class Placer {
   public Placer(Policy policy, double headroom) {
     this.policy = policy;
     appraiser = new Appraiser(policy, headroom);
+    solver = new Solver(appraiser.shared());
     impossible = policy.broken(List.of()) != null;
   }
 
@@ -83,7 +85,7 @@ public final class Placer {
 
   /** How much searching it has done, in steps of some microseconds; the same on every run. */
   public long effort() {
-    return effort;
+    return solver.effort();
   }
 
   /** The best hosts for a shard, or null if the strict rules cannot be met. Changes no load. */
@@ -102,9 +104,9 @@ public final class Placer {
    * and it leaves the two hosts more even; otherwise null.
    */
   @Nullable List<String> relieve(List<String> layout, String from) {
-    Search.Found moved = search(Copy.complete(layout), policy.replicas(), from);
-    Search.Found now =
-        moved == null ? null : search(Copy.complete(layout), policy.replicas(), null);
+    List<Copy> copies = Copy.complete(layout);
+    Search.Found now = layout.size() == policy.replicas() ? price(copies) : null;
+    Search.Found moved = now == null ? null : search(copies, layout.size(), from);
     if (moved == null || now == null) {
       return null;
     }
@@ -155,13 +157,15 @@ public final class Placer {
     if (impossible) {
       return null;
     }
-    Search.Found staying = without == null ? ideal(copies, size) : null;
-    if (staying != null) {
+    // Nearly every shard is where it should be, and is known to be without a search.
+    Search.Found staying = (without == null && copies.size() == size) ? price(copies) : null;
+    if (staying != null && staying.cost().flawless()) {
       return staying;
     }
     // For this one search, the hosts that have a copy are offered at its price.
     var withdrawn = new ArrayList<Candidate>();
     var lent = new ArrayList<Candidate>();
+    var present = new ArrayList<Candidate>();
     for (Copy copy : copies) {
       Host host = hosts.get(copy.host());
       if (host == null) {
@@ -173,21 +177,20 @@ public final class Placer {
       Candidate held = appraise(host, copy.state());
       if (held != null && !copy.host().equals(without) && offers.add(held)) {
         lent.add(held);
+        if (copy.state().counted()) {
+ present.add(held);
+}
       }
     }
-    Search.Outcome outcome = Search.cheapest(appraiser.shared(), offers, size);
-    effort += 1 + outcome.steps();
+    Search.Found found = solver.cheapest(offers, size, present);
     lent.forEach(offers::remove);
     offers.addAll(withdrawn);
-    return outcome.best();
+    return found;
   }
 
-  /** The layout as it is, if nothing could be better: the answer for nearly every shard. */
-  private Search.@Nullable Found ideal(List<Copy> copies, int size) {
-    if (copies.size() != size) {
-      return null;
-    }
-    var holders = new ArrayList<Candidate>(size);
+  /** What the layout costs as it is; null if it is not allowed. */
+  private Search.@Nullable Found price(List<Copy> copies) {
+    var holders = new ArrayList<Candidate>(copies.size());
     for (Copy copy : copies) {
       Host host = hosts.get(copy.host());
       Candidate held = host == null ? null : appraise(host, copy.state());
@@ -196,9 +199,7 @@ public final class Placer {
       }
       holders.add(held);
     }
-    holders.sort(null);
-    Search.Found found = Search.cheapest(appraiser.shared(), holders, size).best();
-    return found != null && found.cost().flawless() ? found : null;
+    return solver.price(holders);
   }
 
   private @Nullable Candidate appraise(Host host, Copy.State state) {

@@ -1,7 +1,6 @@
 package io.tenure.placement;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,18 +10,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Under any one shared rule, taking the cheapest hosts first is exact. That gives a bound for
  * each rule, and usually the answer too: when one rule's layout suits the rest, nothing is cheaper.
- * Only when rules pull against each other does the search branch: first briefly over all hosts,
- * which mostly settles it, and otherwise to the end over a {@link Shortlist}.
  *
- * <p>Proving that no layout is a shade better balanced can cost far more than everything else, and
- * the {@link Balancer} mends balance anyway. So that proof alone is given up after a while.
+ * <p>The search for a first layout is never given up. The search for a better one is: soon if only
+ * balance is at stake, which the {@link Balancer} mends anyway, and otherwise only when many rules
+ * are so tangled that the proof could take hours.
  */
 final class Search {
   /** Hosts and what they cost together. */
   record Found(List<Candidate> hosts, Cost cost) {}
 
-  /** The best layout, or null if there is none, and how often the search had to branch. */
-  record Outcome(@Nullable Found best, long steps) {}
+  
 
   /**
    * The cheapest way to finish under one rule.
@@ -34,42 +31,57 @@ final class Search {
   private record Offer(Candidate host, Cost cost) {}
 
   private static final int FORBIDDEN = -1;
-  private static final int BRIEF_STEPS = 60;
-  // Enough to be exact on a few dozen hosts; with more hosts, one replica matters less.
-  private static final int BALANCE_STEPS_TIMES_HOSTS = 100_000;
+  // Steps times hosts, as a step costs more with more hosts. Both are exact on a few dozen.
+  private static final int BALANCE_WORK = 100_000;
+  private static final int IMPROVING_WORK = 2_000_000;
 
   private final List<Rule> shared;
   private final int size;
+  private final int hostCount;
   private final List<Candidate> chosen = new ArrayList<>();
+  private Cost floor = Cost.NONE;
   private @Nullable Found best;
   private long steps;
-  private long stepLimit = BRIEF_STEPS;
-  private long balanceSteps = Long.MAX_VALUE;
+  private long stepLimit;
 
-  private Search(List<Rule> shared, int size) {
+  Search(List<Rule> shared, int size, int hostCount) {
     this.shared = shared;
     this.size = size;
+    this.hostCount = hostCount;
   }
 
-  /** Chooses {@code size} of the candidates, which come cheapest first. */
-  static Outcome cheapest(List<Rule> shared, Collection<Candidate> candidates, int size) {
-    var search = new Search(shared, size);
-    if (search.undecided(candidates, Cost.NONE)) {
-      search.explore(new ArrayList<>(candidates));
+  @Nullable Found best() {
+    return best;
+  }
+
+  long steps() {
+    return steps;
+  }
+
+  /** Lets the search end as soon as it has a layout this cheap. */
+  void expectNoLessThan(Cost least) {
+    floor = least;
+  }
+
+  void consider(List<Candidate> layout) {
+    if (layout.size() == size) {
+      finishWith(layout, Cost.NONE);
     }
-    return new Outcome(search.best, search.steps);
   }
 
-  private void explore(List<Candidate> candidates) {
-    balanceSteps = BALANCE_STEPS_TIMES_HOSTS / candidates.size();
-    branch(candidates, Cost.NONE);
-    if (steps >= stepLimit && undecided(candidates, Cost.NONE)) {
-      stepLimit = Long.MAX_VALUE;
-      branch(Shortlist.of(candidates, shared.size(), size), Cost.NONE);
-    }
+  /** Does what can be done without branching; false if that settles it. Hosts come cheapest first. */
+  boolean open(Iterable<Candidate> pool) {
+    return undecided(pool, Cost.NONE);
   }
 
-  private void branch(List<Candidate> pool, Cost spent) {
+  /** Returns false if it stopped at the limit. */
+  boolean branch(List<Candidate> pool, long limit) {
+    stepLimit = limit;
+    descend(pool, Cost.NONE);
+    return steps < limit;
+  }
+
+  private void descend(List<Candidate> pool, Cost spent) {
     var tried = new ArrayList<Candidate>();
     for (int i = 0; i < pool.size() && steps < stepLimit; i++) {
       Candidate next = pool.get(i);
@@ -85,9 +97,9 @@ final class Search {
       chosen.add(next);
       Cost cost = spent.plus(next.cost).plusBreaches(breaches);
       if (chosen.size() == size) {
-        consider(List.of(), cost);
+        finishWith(List.of(), cost);
       } else {
-        branch(pool.subList(i + 1, pool.size()), cost);
+        descend(pool.subList(i + 1, pool.size()), cost);
       }
       chosen.removeLast();
     }
@@ -102,7 +114,7 @@ final class Search {
       if (relaxation == null) {
         return false;
       }
-      consider(relaxation.rest().hosts(), spent);
+      finishWith(relaxation.rest().hosts(), spent);
       // What each rule forces is owed whatever the others do, so those breaches add up.
       Cost beyondForced = relaxation.rest().cost().plusBreaches(-relaxation.forced());
       bound = bound == null || beyondForced.compareTo(bound) > 0 ? beyondForced : bound;
@@ -114,21 +126,26 @@ final class Search {
     return true;
   }
 
-  private boolean worthFinding(Cost cost) {
-    return best == null
-        || cost.compareTo(steps < balanceSteps ? best.cost() : best.cost().withoutLoad()) < 0;
+  boolean worthFinding(Cost cost) {
+    if (best == null) {
+      return true;
+    }
+    long work = steps * hostCount;
+    Cost target = work < BALANCE_WORK ? best.cost() : best.cost().withoutLoad();
+    return work < IMPROVING_WORK && cost.compareTo(target) < 0 && floor.compareTo(target) < 0;
   }
 
   private @Nullable Relaxation relax(int rule, Iterable<Candidate> pool) {
     int start = chosen.size();
     int needed = size - start;
+    List<Candidate> settled = List.copyOf(chosen);
     var offers = new ArrayList<Offer>();
     int overCap = 0;
     for (Candidate host : pool) {
-      if (forbidden(host, start)) {
+      if (forbidden(host, settled)) {
         continue;
       }
-      if (shared.isEmpty() || hasRoom(rule, host, chosen.size())) {
+      if (shared.isEmpty() || host.fits(rule, chosen)) {
         offers.add(new Offer(host, host.cost));
         chosen.add(host);
         if (chosen.size() == size) {
@@ -155,7 +172,7 @@ final class Search {
   }
 
   /** Keeps the layout that ends with these hosts, if it is allowed and the cheapest so far. */
-  private void consider(List<Candidate> rest, Cost spent) {
+  private void finishWith(List<Candidate> rest, Cost spent) {
     int start = chosen.size();
     Cost cost = spent;
     for (Candidate host : rest) {
@@ -175,7 +192,7 @@ final class Search {
   private int breachesAdded(Candidate host) {
     int breaches = 0;
     for (int rule = 0; rule < shared.size(); rule++) {
-      if (!hasRoom(rule, host, chosen.size())) {
+      if (!host.fits(rule, chosen)) {
         if (shared.get(rule).strict()) {
           return FORBIDDEN;
         }
@@ -185,22 +202,12 @@ final class Search {
     return breaches;
   }
 
-  /** Whether the first so many of the chosen hosts shut this one out. */
-  private boolean forbidden(Candidate host, int settled) {
-    for (int rule = 0; settled > 0 && rule < shared.size(); rule++) {
-      if (shared.get(rule).strict() && !hasRoom(rule, host, settled)) {
+  private boolean forbidden(Candidate host, List<Candidate> settled) {
+    for (int rule = 0; !settled.isEmpty() && rule < shared.size(); rule++) {
+      if (shared.get(rule).strict() && !host.fits(rule, settled)) {
         return true;
       }
     }
     return false;
-  }
-
-  private boolean hasRoom(int rule, Candidate host, int among) {
-    int group = host.groups[rule];
-    int held = 0;
-    for (int i = 0; i < among; i++) {
-      held += chosen.get(i).groups[rule] == group ? 1 : 0;
-    }
-    return group == Candidate.FREE || held < host.caps[rule];
   }
 }

@@ -24,7 +24,7 @@ class PlacerTest {
     assertThat(racks(0, 6)).allMatch(site -> placer.load(site.name()) == 100);
     assertThat(IntStream.range(0, 800).filter(i -> !after.get(i).equals(before.get(i))))
         .hasSize(400);
-    assertThat(Balancer.sweep(placer, after, (_, _) -> true)).isFalse();
+    assertThat(Balancer.sweep(placer, after, Long.MAX_VALUE, (_, _) -> true)).isFalse();
   }
 
   @Test

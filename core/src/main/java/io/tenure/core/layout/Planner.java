@@ -20,7 +20,9 @@ import io.tenure.placement.Rule;
 import io.tenure.placement.Site;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ final class Planner {
 
   // Tens of milliseconds: the leader must get back to its heartbeats.
   private static final long EFFORT_LIMIT = 4_096;
+  private static final long BREATH_NANOS = MILLISECONDS.toNanos(5);
 
   private final Ports ports;
   private final Controller controller;
@@ -51,11 +54,14 @@ final class Planner {
   private final Orders orders;
   private final Surveyor surveyor;
   private final Map<String, Long> lostAtNanos = new HashMap<>();
+  // By table: those that need a pass over their shards, and where a sliced pass goes on.
+  private final Set<Integer> due = new HashSet<>();
+  private final Map<Integer, Integer> resumeAt = new HashMap<>();
   private List<Object> diskVerdicts = List.of();
   private Scheduler.@Nullable Timer glance;
   private long plannedBy;
   private boolean followingUp;
-  private boolean wanted;
+  
   private boolean busy;
 
   Planner(
@@ -134,40 +140,42 @@ final class Planner {
   }
 
   private void planSoon() {
-    wanted = controller.leading();
-    if (wanted && !busy) {
+    if (controller.leading()) {
+      tables.all().forEach(table -> due.add(table.number()));
+      planAfter(0);
+    }
+  }
+
+  private void planAfter(long delayNanos) {
+    if (!busy && controller.leading() && !(due.isEmpty() && resumeAt.isEmpty())) {
       busy = true;
-      ports.scheduler().soon(() -> plan().whenDone(_ -> finished(), _ -> failed()));
+      ports.scheduler().after(delayNanos, () -> plan().whenDone(_ -> finished(), _ -> failed()));
     }
   }
 
   private void finished() {
     busy = false;
-    if (wanted) {
-      planSoon();
-    }
+    planAfter(resumeAt.isEmpty() ? 0 : BREATH_NANOS);
   }
 
   private void failed() {
     ports.probe().count("layout_plan_refused");
-    wanted = true;
-    ports.scheduler().after(FOLLOW_UP_NANOS, this::finished);
+    busy = false;
+    tables.all().forEach(table -> due.add(table.number()));
+    planAfter(FOLLOW_UP_NANOS);
   }
 
   private Async<?> plan() {
-    wanted = false;
     long version = group.configuration().getVersion();
-    if (!controller.leading() || version == 0) {
+    if (!controller.leading()) {
       return Async.DONE;
     }
     if (version < orders.plannedVersion()) {
       // Planning by older rules than the last leader's would undo its work, and could break newer.
       ports.probe().count("layout_leader_behind");
-      wanted = true;
       return group.catchUp(orders.plannedVersion());
     }
     if (version > orders.plannedVersion()) {
-      wanted = true;
       return orders.commit(LayoutCommand.newBuilder().setPlannedVersion(version));
     }
     plannedBy = version;
@@ -181,15 +189,24 @@ final class Planner {
     var terrain = new Terrain(survey, roster, orders.drained(), map);
     var budget = new MoveBudget(map.states(), !orders.paused() && terrain.everyDiskKnown());
     var changes = new ArrayList<ShardPlacement>();
+    List<Integer> numbers = tables.all().stream().map(Table::number).toList();
+    due.retainAll(numbers);
+    resumeAt.keySet().retainAll(numbers);
     for (Table table : tables.all()) {
+      // A pass that is under way is finished first; what changed meanwhile gets a pass after it.
+      if (!resumeAt.containsKey(table.number()) && !due.remove(table.number())) {
+        continue;
+      }
       var plan =
           new TablePlan(table, controller.shardCount(), terrain, budget::take, this::mayReturn);
-      boolean whole = plan.conform(EFFORT_LIMIT);
+      int stoppedAt = plan.conform(resumeAt.getOrDefault(table.number(), 0), EFFORT_LIMIT);
       int conforming = plan.changes().size();
-      if (whole) {
+      if (stoppedAt == 0) {
+        resumeAt.remove(table.number());
         plan.balance();
       } else {
-        wanted = true;
+        ports.probe().count("layout_plan_sliced");
+        resumeAt.put(table.number(), stoppedAt);
       }
       log(table, plan, conforming);
       changes.addAll(plan.changes());

@@ -29,6 +29,8 @@ import java.util.function.Supplier;
 final class Previews {
   private static final long ASK_NANOS = SECONDS.toNanos(4);
   private static final int CONTACTS_TRIED = 2;
+  // A search for every shard of the largest table, unless its rules are badly tangled.
+  private static final long EFFORT_LIMIT = 32_768;
 
   /** A cluster's previews; none, and why, if it did not answer. */
   private record Answer(String cluster, List<ClassPreview> classes, String silence) {}
@@ -176,7 +178,7 @@ final class Previews {
 
   private ClassPreview preview(Terrain now, Table table) {
     var plan = new TablePlan(table, controller.shardCount(), now, (_, _) -> true, _ -> false);
-    plan.conform(Long.MAX_VALUE);
+    int stoppedAt = plan.conform(0, EFFORT_LIMIT);
     List<ShardPlacement> outcome = plan.outcome();
     int moves = 0;
     for (ShardState shard : now.shards(table.number())) {
@@ -188,6 +190,9 @@ final class Previews {
     now.sites().forEach(site -> tags.addAll(site.tags().keySet()));
     List<String> unknown = table.policy().withUnknownTag(tags).stream().map(Rule::tag).toList();
     var reasons = new LinkedHashSet<String>();
+    if (stoppedAt > 0) {
+      reasons.add("the rules are slow to satisfy, so only " + stoppedAt + " shards were tried; repair will be slow too");
+    }
     unknown.forEach(tag -> reasons.add("no host has the tag '" + tag + "'"));
     outcome.forEach(placement -> reasons.addAll(now.complaints(table, placement)));
     return ClassPreview.newBuilder()

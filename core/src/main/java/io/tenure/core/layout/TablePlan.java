@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Works out which placements of one table should change now. It sends and stores nothing. */
 final class TablePlan {
   private static final int REVISIONS = 2;
+  // Enough to try every replica of the largest table, unless its rules are badly tangled.
+  private static final long BALANCE_EFFORT = 65_536;
 
   /** A shard's new hosts, which the placer's loads include but nothing else does yet. */
   private record Draft(
@@ -78,20 +80,17 @@ final class TablePlan {
   /**
    * Creates missing shards, replaces lost and forbidden hosts, and mends what bends a rule.
    *
-   * @param effortLimit how much of the placer's effort the changes may take
-   * @return false if it stopped there, and another plan must go on
+   * @param from the first shard to look at
+   * @param effortLimit the {@link Placer#effort} at which to stop
+   * @return the shard at which a later plan must go on, or 0 if this one reached the end
    */
-  boolean conform(long effortLimit) {
+  int conform(int from, long effortLimit) {
     var drafts = new ArrayList<Draft>();
-    long effort = 0;
-    int at = 0;
-    for (; at < shards.size() && effort <= effortLimit; at++) {
-      long before = placer.effort();
+    int at = from;
+    for (; at < shards.size() && placer.effort() < effortLimit; at++) {
       Draft draft = beyondReach(shards.get(at)) ? null : draft(shards.get(at));
-      // Shards that stay as they are do not count, or the later ones might never be reached.
       if (draft != null) {
         drafts.add(draft);
-        effort += placer.effort() - before;
       }
     }
     // The first shards chose before they could know which hosts the later ones must have. Evening
@@ -100,7 +99,7 @@ final class TablePlan {
       drafts.replaceAll(this::revise);
     }
     drafts.forEach(d -> record(d.shard(), primaries.order(d.shard(), d.hosts()), true));
-    return at == shards.size();
+    return at < shards.size() ? at : 0;
   }
 
   /** Evens out replicas, and once those are even, primaries. */
@@ -118,9 +117,7 @@ final class TablePlan {
     List<List<String>> layouts = idle.stream().map(TablePlan::placed).toList();
     var offered = new ArrayList<Integer>();
     Balancer.sweep(
-        placer,
-        layouts,
-        (at, to) -> {
+        placer, layouts, placer.effort() + BALANCE_EFFORT, (at, to) -> {
           offered.add(at);
           return improve(idle.get(at), primaries.order(idle.get(at), to));
         });
@@ -140,6 +137,9 @@ final class TablePlan {
     List<String> usable = placed.stream().filter(terrain::usable).toList();
     List<Copy> copies = copies(shard, usable);
     List<String> best = placer.place(copies);
+    if (best == null && onlySlow(shard)) {
+      return null;
+    }
     if (best == null) {
       List<String> hosts = makeshift(copies, usable);
       placer.move(placed, hosts);
@@ -183,6 +183,17 @@ final class TablePlan {
     return shard.getCompleteList().contains(host)
         ? terrain.exhausted(host)
         : terrain.access(host, table.number()) != Placer.Access.OPEN;
+  }
+
+  /**
+   * Whether all that a full layout lacks is hosts that are up but late. That mostly passes in a
+   * moment, and with nobody to stand in, placing the shard anew would only add to their load.
+   */
+  private boolean onlySlow(ShardState shard) {
+    List<String> missing = placed(shard).stream().filter(host -> !terrain.usable(host)).toList();
+    return !missing.isEmpty()
+        && placed(shard).size() == policy.replicas()
+        && missing.stream().allMatch(host -> terrain.up(host) && mayReturn.test(host));
   }
 
   /** With no full layout to be had: the hosts that are left, or more if the rules allow more. */

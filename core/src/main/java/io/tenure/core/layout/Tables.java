@@ -65,8 +65,7 @@ final class Tables {
   }
 
   private Table directory() {
-    long hosts = roster.hosts().stream().filter(host -> !roster.lost(host.peer().name())).count();
-    int replicas = Math.clamp(hosts, 1, DIRECTORY_REPLICAS);
+    int replicas = Math.clamp(roster.hosts().size(), 1, DIRECTORY_REPLICAS);
     return new Table(
         ShardId.DIRECTORY,
         "(directory)",

@@ -26,7 +26,7 @@ final class Terrain {
   /** By how much a host should clear a {@code freedisk} bound; see {@link Placer}. */
   static final double HEADROOM = 0.1;
 
-  private record Host(Site site, SurveyedHost surveyed, boolean draining, boolean lost) {}
+  private record Host(Site site, SurveyedHost surveyed, boolean draining, boolean up) {}
 
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final Map<Integer, List<ShardState>> shards = new HashMap<>();
@@ -38,7 +38,7 @@ final class Terrain {
       if (host != null) {
         Site site = withDisk(site(host), surveyed);
         boolean draining = drained.stream().anyMatch(target -> target.covers(site));
-        hosts.put(site.name(), new Host(site, surveyed, draining, roster.lost(site.name())));
+        hosts.put(site.name(), new Host(site, surveyed, draining, host.up()));
       }
     }
     for (ShardState shard : map.states()) {
@@ -118,6 +118,12 @@ final class Terrain {
     return host != null && host.draining();
   }
 
+  /** Whether its heartbeats arrive, though it may be too slow to use. */
+  boolean up(String name) {
+    Host host = hosts.get(name);
+    return host != null && host.up();
+  }
+
   boolean exhausted(String name) {
     Host host = hosts.get(name);
     return host != null && host.surveyed().getDisk().getExhausted();
@@ -125,8 +131,7 @@ final class Terrain {
 
   /** Whether an operator has given the host up. */
   boolean gone(String name) {
-    Host host = hosts.get(name);
-    return host == null || host.lost();
+    return !hosts.containsKey(name);
   }
 
   boolean everyDiskKnown() {

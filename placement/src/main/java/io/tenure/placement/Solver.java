@@ -1,0 +1,108 @@
+package io.tenure.placement;
+
+import io.tenure.placement.Search.Found;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the {@link Search} in three stages, each only if the one before leaves the answer open:
+ * without branching; briefly over all hosts; and to the end over a {@link Shortlist}.
+ *
+ * <p>The last stage starts with no shared rule, and adds those that its answers break. Rules that
+ * clash are thus weighed over a few kinds of host, without the thousands of kinds that some
+ * innocent rule about machines tells apart.
+ */
+final class Solver {
+  private static final int BRIEF_STEPS = 60;
+
+  private final List<Rule> shared;
+  private long effort;
+
+  Solver(List<Rule> shared) {
+    this.shared = shared;
+  }
+
+  long effort() {
+    return effort;
+  }
+
+  /**
+   * The best {@code size} of the candidates, or null if none meet the strict rules.
+   *
+   * @param present the layout to beat, so that one is never exchanged for a worse
+   */
+  @Nullable Found cheapest(Collection<Candidate> cheapestFirst, int size, List<Candidate> present) {
+    var search = new Search(shared, size, cheapestFirst.size());
+    search.consider(present);
+    effort++;
+    if (search.open(cheapestFirst)) {
+      var pool = new ArrayList<>(cheapestFirst);
+      if (!run(search, pool, BRIEF_STEPS) && search.open(pool)) {
+        addRulesAsNeeded(search, pool, size);
+      }
+    }
+    return search.best();
+  }
+
+  /** Null unless these hosts meet the strict rules. */
+  @Nullable Found price(List<Candidate> layout) {
+    var search = new Search(shared, layout.size(), layout.size());
+    search.consider(layout);
+    return search.best();
+  }
+
+  private void addRulesAsNeeded(Search whole, List<Candidate> pool, int size) {
+    Map<String, Candidate> byName = new HashMap<>();
+    pool.forEach(host -> byName.put(host.site.name(), host));
+    var heeded = new ArrayList<Integer>();
+    Cost floor = Cost.NONE;
+    while (true) {
+      var part = new Search(heeded.stream().map(shared::get).toList(), size, pool.size());
+      part.expectNoLessThan(floor);
+      List<Candidate> seen = pool.stream().map(host -> host.seenBy(heeded)).toList();
+      effort += pool.size() / 16;
+      if (part.open(seen)) {
+        run(part, Shortlist.of(seen, heeded.size(), size), Long.MAX_VALUE);
+      }
+      Found found = part.best();
+      if (found == null) {
+        return;
+      }
+      List<Candidate> layout = found.hosts().stream().map(h -> byName.get(h.site.name())).toList();
+      whole.consider(layout);
+      floor = found.cost();
+      Integer broken = coarsestBroken(layout, heeded, pool);
+      if (broken == null || !whole.worthFinding(floor)) {
+        return;
+      }
+      heeded.add(broken);
+    }
+  }
+
+  private boolean run(Search search, List<Candidate> pool, long stepLimit) {
+    boolean finished = search.branch(pool, stepLimit);
+    effort += search.steps();
+    return finished;
+  }
+
+  /** Of the unheeded rules whose caps the layout exceeds, the one with the fewest groups. */
+  private @Nullable Integer coarsestBroken(
+      List<Candidate> layout, List<Integer> heeded, List<Candidate> pool) {
+    return IntStream.range(0, shared.size())
+        .boxed()
+        .filter(rule -> !heeded.contains(rule))
+        .filter(rule -> layout.stream().anyMatch(host -> !host.fits(rule, without(layout, host))))
+        .min(Comparator.comparingLong(rule -> pool.stream().mapToInt(h -> h.groups[rule]).distinct().count()))
+        .orElse(null);
+  }
+
+  private static List<Candidate> without(List<Candidate> layout, Candidate host) {
+    return layout.stream().filter(other -> !other.equals(host)).toList();
+  }
+}
