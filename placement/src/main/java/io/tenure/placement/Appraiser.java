@@ -46,8 +46,8 @@ final class Appraiser {
     for (Rule rule : policy.rules()) {
       if (!rule.strict() && rule.excludes(judged, policy.replicas())) {
         breaches++;
-        if (rule.form() instanceof Form.Every(Condition condition)) {
-          miss += Math.round(condition.miss(judged) * 1e9);
+        if (rule.form() instanceof Form.Every(Condition condition) && !condition.holds(site)) {
+          miss += Math.round(coarse(condition.miss(site)) * 1e9);
         }
       }
     }
@@ -64,5 +64,10 @@ final class Appraiser {
     }
     var cost = new Cost(leaving ? 1 : 0, breaches, copying, miss, (long) load + added);
     return new Candidate(site, cost, groups, caps);
+  }
+
+  /** Misses within the headroom of each other tie, or a few bytes would decide every shard. */
+  private double coarse(double miss) {
+    return headroom == 0 ? miss : Math.floor(miss / headroom) * headroom;
   }
 }

@@ -32,7 +32,8 @@ public final class Balancer {
    * @param effortLimit the {@link Placer#effort} at which to stop looking
    * @return whether anything moved
    */
-  public static boolean sweep(Placer placer, List<List<String>> layouts, long effortLimit, Mover mover) {
+  public static boolean sweep(
+      Placer placer, List<List<String>> layouts, long effortLimit, Mover mover) {
     int least = placer.leastLoad();
     Map<String, Queue<Integer>> shardsOf = new LinkedHashMap<>();
     for (int shard = 0; shard < layouts.size(); shard++) {
@@ -73,7 +74,12 @@ public final class Balancer {
     var settled = new ArrayList<>(layouts);
     boolean moving = true;
     while (moving) {
-      moving = sweep(placer, List.copyOf(settled), Long.MAX_VALUE, (shard, to) -> settled.set(shard, to) != null);
+      moving =
+          sweep(
+              placer,
+              List.copyOf(settled),
+              Long.MAX_VALUE,
+              (shard, to) -> settled.set(shard, to) != null);
     }
     return settled;
   }

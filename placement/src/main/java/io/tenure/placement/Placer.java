@@ -48,7 +48,6 @@ public final class Placer {
   private final boolean impossible;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final TreeSet<Candidate> offers = new TreeSet<>();
-  
 
   /**
    * Starts with no hosts.
@@ -178,8 +177,8 @@ public final class Placer {
       if (held != null && !copy.host().equals(without) && offers.add(held)) {
         lent.add(held);
         if (copy.state().counted()) {
- present.add(held);
-}
+          present.add(held);
+        }
       }
     }
     Search.Found found = solver.cheapest(offers, size, present);

@@ -19,8 +19,6 @@ final class Search {
   /** Hosts and what they cost together. */
   record Found(List<Candidate> hosts, Cost cost) {}
 
-  
-
   /**
    * The cheapest way to finish under one rule.
    *
@@ -69,7 +67,9 @@ final class Search {
     }
   }
 
-  /** Does what can be done without branching; false if that settles it. Hosts come cheapest first. */
+  /**
+   * Does what can be done without branching; false if that settles it. Hosts come cheapest first.
+   */
   boolean open(Iterable<Candidate> pool) {
     return undecided(pool, Cost.NONE);
   }

@@ -98,7 +98,9 @@ final class Solver {
         .boxed()
         .filter(rule -> !heeded.contains(rule))
         .filter(rule -> layout.stream().anyMatch(host -> !host.fits(rule, without(layout, host))))
-        .min(Comparator.comparingLong(rule -> pool.stream().mapToInt(h -> h.groups[rule]).distinct().count()))
+        .min(
+            Comparator.comparingLong(
+                rule -> pool.stream().mapToInt(h -> h.groups[rule]).distinct().count()))
         .orElse(null);
   }
 

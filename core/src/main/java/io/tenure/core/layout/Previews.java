@@ -191,7 +191,10 @@ final class Previews {
     List<String> unknown = table.policy().withUnknownTag(tags).stream().map(Rule::tag).toList();
     var reasons = new LinkedHashSet<String>();
     if (stoppedAt > 0) {
-      reasons.add("the rules are slow to satisfy, so only " + stoppedAt + " shards were tried; repair will be slow too");
+      reasons.add(
+          "the rules are slow to satisfy, so only "
+              + stoppedAt
+              + " shards were tried; repair will be slow too");
     }
     unknown.forEach(tag -> reasons.add("no host has the tag '" + tag + "'"));
     outcome.forEach(placement -> reasons.addAll(now.complaints(table, placement)));

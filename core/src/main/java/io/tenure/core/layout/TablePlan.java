@@ -117,7 +117,10 @@ final class TablePlan {
     List<List<String>> layouts = idle.stream().map(TablePlan::placed).toList();
     var offered = new ArrayList<Integer>();
     Balancer.sweep(
-        placer, layouts, placer.effort() + BALANCE_EFFORT, (at, to) -> {
+        placer,
+        layouts,
+        placer.effort() + BALANCE_EFFORT,
+        (at, to) -> {
           offered.add(at);
           return improve(idle.get(at), primaries.order(idle.get(at), to));
         });
