@@ -167,6 +167,21 @@ class DecidingTest {
   }
 
   @Test
+  void anHeirThatGoesDarkMidHandoverCanBeRetiredInTurn() {
+    Rig rig = Rig.of("abcde", "");
+    rig.change("c", new Change.Retire(names("a"), false, "b"));
+    rig.converge();
+    rig.hosts("b").forEach(Machine::powerOff);
+    rig.change("c", retire("b"));
+    rig.converge();
+    assertThat(rig.status("d").stranded())
+        .filteredOn(list -> list.className() != null)
+        .extracting(list -> list.subject() + " waits for " + list.waitsFor())
+        .containsExactly("1 waits for [b]", "2 waits for [b]");
+    assertThat(rig.allActive("cde")).isTrue();
+  }
+
+  @Test
   void aClusterThatSleptThroughItsRemovalAndReturnComesBackInANewSeat() {
     Rig rig = Rig.of("abc", "");
     rig.hosts("c").forEach(Machine::pause);

@@ -169,6 +169,7 @@ class GossipTest {
     gone.forEach(host -> host.moveTo(new Address("scrapped-" + host.name())));
     var other = new Rig(rig.world);
     other.build("c", 3);
+    rig.change("a", new Change.Inject(Rig.names("abc"), false, null));
     rig.world.runFor(ofSeconds(25));
     assertThat(other.group("c").configuration().getVersion()).isZero();
 

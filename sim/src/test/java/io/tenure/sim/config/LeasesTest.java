@@ -123,7 +123,7 @@ class LeasesTest {
   }
 
   @Test
-  void aCutOffClusterStopsGrantingThenSavingAndCanThenBeAbandoned() {
+  void aCutOffClusterStopsGrantingThenSavingBeforeItCanBeAbandoned() {
     var rig = new Rig(new World(1));
     rig.settings = settings(ofSeconds(30), true);
     rig.found("abc", "").isolate("c");

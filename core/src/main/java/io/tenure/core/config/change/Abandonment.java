@@ -15,11 +15,17 @@ import java.util.List;
 
 /** Giving up a retired cluster, the only change that loses data. */
 final class Abandonment {
+  /** An epoch has nine bits for the era. */
+  private static final int LAST_ERA = 511;
+
   private Abandonment() {}
 
   /** The next configuration's chains have been pruned, so every superseded list is unfinished. */
   static void apply(Configuration.Builder next, String name, Surroundings world) {
     List<Seat> seats = retiredSeats(next, name);
+    if (next.getEra() == LAST_ERA) {
+      throw invalid("a group can abandon %d clusters in its life, and this one has", LAST_ERA);
+    }
     requireOutwaited(next.getLeases(), seats.getLast(), world);
     requireNothingToSave(next.build(), seats, world);
     List<Integer> ids = seats.stream().map(Seat::getId).toList();
