@@ -98,6 +98,15 @@ public final class SimGroup {
     return enlist(host.cloneAt(new Address("clone" + hosts.size() + ":7400")));
   }
 
+  /** Kills both hosts. Each has the other's address when it next starts. */
+  public void swapAddresses(Machine<Node> one, Machine<Node> other) {
+    Address first = one.address();
+    one.moveTo(other.address());
+    other.moveTo(first);
+    byAddress.put(one.address(), one);
+    byAddress.put(other.address(), other);
+  }
+
   /** Starts every host, and forms each cluster that is not formed yet. */
   public void init(int shards) {
     clusters.values().forEach(members -> members.forEach(Machine::start));
@@ -247,17 +256,7 @@ public final class SimGroup {
   }
 
   private Node boot(Ports ports) {
-    Address address = ports.self().address();
-    Machine<Node> host =
-        byAddress.compute(
-            address,
-            (key, known) ->
-                known != null && known.address().equals(key)
-                    ? known
-                    : hosts.stream()
-                        .filter(moved -> moved.address().equals(key))
-                        .findFirst()
-                        .orElseThrow());
+    Machine<Node> host = at(ports.self().address());
     var seeds = new ArrayList<>(seeds(host.cluster()));
     clusters.keySet().stream()
         .filter(other -> !other.equals(host.cluster()))

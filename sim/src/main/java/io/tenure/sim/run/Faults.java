@@ -43,7 +43,8 @@ final class Faults {
     network = world.network();
     kinds =
         plan.troubles().stream()
-            .filter(kind -> kind.isFault() && kind != Trouble.GAME_SERVERS)
+            .filter(
+                kind -> kind.isFault() && kind != Trouble.GAME_SERVERS && kind != Trouble.DISASTER)
             .toList();
     plan.exposed().forEach(cluster -> forgetful.put(cluster, dice.pick(group.hosts(cluster))));
   }
@@ -128,12 +129,13 @@ final class Faults {
       case FULL_DISK -> fill(host, 0);
       case CORRUPTION, WIPE, ROLL_BACK, CLONE ->
           forget(kind, forgetful.getOrDefault(cluster, host));
+      case ADDRESS_SWAP -> swapAddresses(host, victim(cluster));
       case CLOCKS -> {
         host.stepWallClock(Duration.ofHours(dice.between(-9000, 9000)));
         yield () -> {};
       }
-      case GAME_SERVERS, MEMBERSHIP, CLASS_CHANGES, MAINTENANCE, ABANDON ->
-          throw new IllegalArgumentException(kind + " is not a fault of machines");
+      case DISASTER, GAME_SERVERS, MEMBERSHIP, CLASS_CHANGES, MAINTENANCE, ABANDON ->
+          throw new IllegalArgumentException(kind + " is brought about elsewhere");
     };
   }
 
@@ -194,6 +196,12 @@ final class Faults {
       world.trace().note(name + " ends");
       setting.accept(0);
     };
+  }
+
+  private Runnable swapAddresses(Machine<Node> host, Machine<Node> other) {
+    world.trace().note(host + " and " + other + " swap addresses");
+    group.swapAddresses(host, other);
+    return () -> List.of(host, other).forEach(Machine::start);
   }
 
   private Runnable loseAll(Class<?> type, String cluster) {

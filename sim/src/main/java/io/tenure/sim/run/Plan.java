@@ -39,6 +39,10 @@ record Plan(
 
   private static final List<String> REGIONS = List.of("use", "deu", "jpn", "aus", "bra", "zaf");
 
+  /** One rack has every record only if no other fault has just left it out of a shard. */
+  private static final Set<Trouble> BESIDE_DISASTER =
+      EnumSet.of(Trouble.DUPLICATION, Trouble.CLOCKS, Trouble.GAME_SERVERS, Trouble.MEMBERSHIP);
+
   record Site(String name, int hosts, int racks) {
     @Override
     public String toString() {
@@ -47,10 +51,11 @@ record Plan(
   }
 
   static Plan roll(Dice dice, Set<Trouble> allowed) {
+    boolean disaster = dice.oneIn(16) && allowed.contains(Trouble.DISASTER);
     var sites = new ArrayList<Site>();
     for (String name : REGIONS.subList(0, dice.pick(List.of(1, 2, 3, 3, 3, 4, 4, 4, 5, 6)))) {
       int hosts = dice.pick(List.of(3, 3, 4, 4, 5, 6));
-      sites.add(new Site(name, hosts, dice.between(3, hosts)));
+      sites.add(new Site(name, hosts, dice.between(3, disaster ? 3 : hosts)));
     }
     List<String> all = sites.stream().map(Site::name).toList();
     List<String> joined =
@@ -63,6 +68,11 @@ record Plan(
       }
     }
     troubles.retainAll(allowed);
+    troubles.remove(Trouble.DISASTER);
+    if (disaster) {
+      troubles.retainAll(BESIDE_DISASTER);
+      troubles.add(Trouble.DISASTER);
+    }
     List<String> exposed = all;
     if (dice.oneIn(4) && all.size() > 1) {
       exposed = List.of(dice.pick(all));
@@ -70,7 +80,10 @@ record Plan(
     }
     var inventory =
         new ClassSpec(
-            CHANGING, dice.oneIn(5) ? 2 : 3, false, List.of("at most 1 per rack", DISK_RULE));
+            CHANGING,
+            dice.oneIn(5) && !disaster ? 2 : 3,
+            false,
+            List.of("at most 1 per rack", DISK_RULE));
     Settings usual = Settings.DEFAULTS;
     // The usual hour before a cluster may be abandoned would outlast every run.
     var settings =

@@ -83,6 +83,9 @@ public final class SeededRun {
     faults.start();
     operators.start();
     world.runFor(plan.span());
+    if (plan.allows(Trouble.DISASTER)) {
+      new Disaster(group, dice).strike(dice.pick(plan.exposed()));
+    }
 
     operators.stop();
     faults.heal();

@@ -21,6 +21,8 @@ public enum Trouble {
   WIPE,
   ROLL_BACK,
   CLONE,
+  ADDRESS_SWAP,
+  DISASTER,
   CLOCKS,
   GAME_SERVERS,
   MEMBERSHIP,

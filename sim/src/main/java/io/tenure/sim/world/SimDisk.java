@@ -241,17 +241,6 @@ public final class SimDisk {
         }
 
         @Override
-        public void fetch(long offset, ByteBuffer into, Runnable filled) {
-          world.schedule(
-              random.nextLong(latencyNanos + 1),
-              process,
-              () -> {
-                pages.read(offset, into);
-                filled.run();
-              });
-        }
-
-        @Override
         public void write(long offset, ByteBuffer data, Runnable synced) {
           // Not copied, so a caller that reuses the buffer too early spoils its own file.
           ByteBuffer view = data.duplicate();
