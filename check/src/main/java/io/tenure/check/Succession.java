@@ -86,7 +86,8 @@ final class Succession {
   private void checkInherited(Call grant) {
     boolean fresh = grant.version() == 0 && grant.state() == 0;
     if (deleted != null) {
-      if (!fresh || grant.minted()) {
+      // A delete can be lost with an abandoned cluster, like any write.
+      if (!fresh || (grant.minted() && !lossAccepted())) {
         findings.add(Promise.DELETED_STAYS_DELETED, deleted, grant);
       }
       return;
@@ -98,7 +99,7 @@ final class Succession {
     }
     if (fresh) {
       boolean recreated = maybeDeleted && !grant.minted();
-      if (!recreated && !any(call -> call.acceptLoss() && call.mayHaveHappened())) {
+      if (!recreated && !lossAccepted()) {
         findings.add(Promise.WRITTEN_NEVER_LOST, last, grant);
       }
     } else if (any(
@@ -130,6 +131,10 @@ final class Succession {
         findings.add(Promise.ONE_STATE_PER_VERSION, shown);
       }
     }
+  }
+
+  private boolean lossAccepted() {
+    return any(call -> call.acceptLoss() && call.mayHaveHappened());
   }
 
   private boolean any(Predicate<Call> test) {

@@ -158,6 +158,8 @@ class CheckerTest {
     assertThat(broken(grant(1, 1, 11), plain(Op.DELETE, 1, OK), grant(2, 1, 11)))
         .containsExactly(Promise.DELETED_STAYS_DELETED);
     id = "~5-1";
+    assertThat(broken(grant(1, 0, 0), plain(Op.DELETE, 1, OK), grant(2, 0, 0).asking(false, true)))
+        .isEmpty();
     assertThat(broken(grant(1, 0, 0), plain(Op.DELETE, 1, OK), grant(2, 0, 0)))
         .containsExactly(Promise.DELETED_STAYS_DELETED);
   }

@@ -28,7 +28,6 @@ final class Faults {
   private final Ambush ambush;
   private final List<Trouble> kinds;
   private final Map<String, Machine<Node>> forgetful = new HashMap<>();
-  private final Map<String, SimDisk.Snapshot> backups = new HashMap<>();
   private final List<Runnable> cures = new ArrayList<>();
   private boolean inOutage;
   private boolean healed;
@@ -142,29 +141,34 @@ final class Faults {
   private Runnable forget(Trouble kind, Machine<Node> host) {
     SimDisk disk = host.disk();
     world.trace().note(kind + " of the disk of " + host);
-    switch (kind) {
-      case CLONE -> {
-        return group.cloneOf(host).start()::kill;
-      }
+    return switch (kind) {
+      case CLONE -> group.cloneOf(host).start()::kill;
       case CORRUPTION -> {
         if (!disk.list().isEmpty()) {
           disk.corrupt(dice.pick(disk.list()));
         }
-        return dice.oneIn(2) ? host::restart : () -> {};
+        yield dice.oneIn(2) ? host::restart : () -> {};
       }
       case WIPE -> {
         host.kill();
         disk.wipe();
+        yield host::start;
       }
       default -> {
-        SimDisk.Snapshot backup = backups.put(host.cluster(), disk.snapshot());
-        if (backup != null) {
-          host.kill();
-          disk.restore(backup);
-        }
+        SimDisk.Snapshot backup = disk.snapshot();
+        yield () -> rollBack(host, backup);
       }
-    }
-    return host::start;
+    };
+  }
+
+  /** An old disk is most dangerous when no running process remembers better. */
+  private void rollBack(Machine<Node> host, SimDisk.Snapshot backup) {
+    world.trace().note("the disk of " + host + " is rolled back");
+    Runnable others = dice.oneIn(2) ? powerOff(group.hosts(host.cluster())) : () -> {};
+    host.kill();
+    host.disk().restore(backup);
+    host.start();
+    others.run();
   }
 
   /** The controller's leader is the most interesting host to lose. */
@@ -183,10 +187,14 @@ final class Faults {
     return group.tags(host).equals(group.tags(other));
   }
 
-  private static Runnable powerOff(List<Machine<Node>> chosen) {
+  /** Some machines take longer to boot than others. */
+  private Runnable powerOff(List<Machine<Node>> chosen) {
     var hosts = List.copyOf(chosen);
     hosts.forEach(Machine::powerOff);
-    return () -> hosts.forEach(Machine::start);
+    return () ->
+        hosts.forEach(
+            host ->
+                world.after(dice.oneIn(3) ? dice.millis(100, 8000) : Duration.ZERO, host::start));
   }
 
   private Runnable spoil(String name, DoubleConsumer setting, double probability) {
