@@ -11,9 +11,9 @@ import io.tenure.core.wire.RosterNames;
 import io.tenure.core.wire.RosterResult;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,34 +73,38 @@ final class VoterKeeper {
       watchingSinceNanos = now;
     }
     reviewedNanos = now;
-    var failing = new TreeSet<String>();
-    var defunct = new TreeSet<String>();
-    for (Voter voter : voters) {
-      // By its answers in Raft, not its heartbeats: only those keep a quorum alive.
-      long silence = voter.name().equals(ports.self().name()) ? 0 : consensus.silenceNanos(voter);
-      if (silence > 2 * LeaderLink.BEAT_NANOS) {
-        failing.add(voter.name());
-      }
-      long patience = logIsGone(voter) ? LeaderLink.SILENCE_NANOS : PATIENCE_NANOS;
-      if (Math.min(silence, now - watchingSinceNanos) > patience) {
-        defunct.add(voter.name());
-      }
-    }
+    var health = new LinkedHashMap<Voter, VoterPlan.Health>();
+    voters.forEach(voter -> health.put(voter, healthOf(voter, now)));
     List<String> names = voters.stream().map(Voter::name).toList();
-    switch (VoterPlan.next(roster.hosts(), names, ports.self().name(), failing, defunct)) {
+    switch (VoterPlan.next(roster.hosts(), health)) {
       case VoterPlan.Add(var candidates) -> {
         // At random, so that one host with a stuck disk does not hold up every attempt.
         Peer host = candidates.get(ports.random().nextInt(candidates.size())).peer();
         LOG.info("{} adds {} to the voters {}", ports.self(), host.name(), names);
         await(consensus.add(host));
       }
-      case VoterPlan.Remove(var name) -> {
-        LOG.info("{} removes {} from the voters {}", ports.self(), name, names);
+      case VoterPlan.Remove(var voter) -> {
+        LOG.info("{} removes {} from the voters {}", ports.self(), voter.name(), names);
         ports.probe().count("controller_voter_removed");
-        await(consensus.remove(voters.get(names.indexOf(name))));
+        await(consensus.remove(voter));
       }
-      case VoterPlan.Stay() -> publish(names.stream().sorted().toList());
+      case VoterPlan.Stay() -> publish(names.stream().distinct().sorted().toList());
     }
+  }
+
+  /** By its answers in Raft, not its heartbeats: only those keep a quorum alive. */
+  private VoterPlan.Health healthOf(Voter voter, long now) {
+    if (voter.serial() == consensus.serial()) {
+      return VoterPlan.Health.LEADING;
+    }
+    long silence = consensus.silenceNanos(voter);
+    long patience = logIsGone(voter) ? LeaderLink.SILENCE_NANOS : PATIENCE_NANOS;
+    if (Math.min(silence, now - watchingSinceNanos) > patience) {
+      return VoterPlan.Health.DEFUNCT;
+    }
+    return silence > 2 * LeaderLink.BEAT_NANOS
+        ? VoterPlan.Health.SILENT
+        : VoterPlan.Health.ANSWERING;
   }
 
   private boolean logIsGone(Voter voter) {

@@ -1,81 +1,111 @@
 package io.tenure.core.controller;
 
+import io.tenure.core.controller.raft.Voter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
-/** Which one change brings the voters nearer to the right number, alive and spread over racks. */
+/**
+ * Which one change brings the voters nearer to the right number, alive and spread over racks. A
+ * successor is added before a voter is removed: the other way round, three voters pass through two,
+ * where one lost disk stops the cluster even if the removed voter was only cut off.
+ */
 final class VoterPlan {
   sealed interface Step {}
 
   /** Any one of these, which are equally good. */
   record Add(List<Roster.Host> candidates) implements Step {}
 
-  record Remove(String name) implements Step {}
+  record Remove(Voter voter) implements Step {}
 
   record Stay() implements Step {}
 
-  private VoterPlan() {}
+  enum Health {
+    LEADING,
+    ANSWERING,
+    SILENT,
+    /** Silent, and no longer waited for. */
+    DEFUNCT
+  }
+
+  private final List<Roster.Host> hosts;
+  private final Map<Voter, Health> voters;
+  private final Map<String, String> rackOfVoter = new TreeMap<>();
+  private final Map<String, Integer> votersPerRack = new TreeMap<>();
+
+  private VoterPlan(List<Roster.Host> hosts, Map<Voter, Health> voters) {
+    this.hosts = hosts;
+    this.voters = voters;
+    voters.forEach(
+        (voter, health) -> {
+          if (health != Health.DEFUNCT) {
+            rackOfVoter.put(voter.name(), "");
+          }
+        });
+    for (Roster.Host host : hosts) {
+      if (rackOfVoter.replace(host.peer().name(), rack(host)) != null) {
+        votersPerRack.merge(rack(host), 1, Integer::sum);
+      }
+    }
+  }
 
   static int wanted(int hosts) {
     return hosts >= 5 ? 5 : hosts >= 3 ? 3 : 1;
   }
 
-  /**
-   * @param failing voters that are not taking part just now
-   * @param defunct those of them that are no longer waited for
-   */
-  static Step next(
-      List<Roster.Host> hosts,
-      List<String> voters,
-      String leader,
-      Set<String> failing,
-      Set<String> defunct) {
-    int wanted = wanted(hosts.size());
-    var rackOf = new TreeMap<String, String>();
-    var perRack = new TreeMap<String, Integer>();
-    for (Roster.Host host : hosts) {
-      if (voters.contains(host.peer().name())) {
-        rackOf.put(host.peer().name(), rack(host));
-        perRack.merge(rack(host), 1, Integer::sum);
-      }
-    }
-    List<Roster.Host> spares =
-        hosts.stream().filter(host -> host.up() && !voters.contains(host.peer().name())).toList();
+  static Step next(List<Roster.Host> hosts, Map<Voter, Health> voters) {
+    return new VoterPlan(hosts, voters).next();
+  }
 
-    for (String name : voters) {
+  private Step next() {
+    int wanted = wanted(hosts.size());
+    List<String> names = voters.keySet().stream().map(Voter::name).toList();
+    List<Roster.Host> idle =
+        hosts.stream().filter(h -> h.up() && !rackOfVoter.containsKey(h.peer().name())).toList();
+    List<Roster.Host> spares = idle.stream().filter(h -> !names.contains(h.peer().name())).toList();
+
+    List<Voter> defunct = with(Health.DEFUNCT);
+    if (!defunct.isEmpty()) {
       // A host whose log is gone, or too old to resume, can be its own successor.
-      boolean returned = hosts.stream().anyMatch(h -> h.up() && h.peer().name().equals(name));
-      if (defunct.contains(name)
-          && (returned || !spares.isEmpty() || voters.size() > Math.min(wanted, 3))) {
-        return new Remove(name);
+      if (voters.size() <= wanted && !idle.isEmpty()) {
+        return add(spares.isEmpty() ? idle : spares);
       }
+      return voters.size() > Math.min(wanted, 3) ? new Remove(defunct.getFirst()) : new Stay();
     }
+    boolean healthy = with(Health.SILENT).isEmpty();
     if (voters.size() > wanted) {
-      Comparator<String> crowding =
-          Comparator.comparing(name -> perRack.getOrDefault(rackOf.getOrDefault(name, ""), 0));
-      return failing.isEmpty()
-          ? new Remove(
-              voters.stream().filter(name -> !name.equals(leader)).max(crowding).orElseThrow())
+      Comparator<Voter> crowding =
+          Comparator.comparing(v -> crowd(rackOfVoter.getOrDefault(v.name(), "")));
+      return healthy
+          ? new Remove(with(Health.ANSWERING).stream().max(crowding).orElseThrow())
           : new Stay();
     }
     // Two voters fail twice as often as one, so they are only a step on the way to three.
     if (spares.size() < (voters.size() == 1 ? 2 : 1)) {
       return new Stay();
     }
-    int fewest = spares.stream().mapToInt(host -> count(perRack, host)).min().orElseThrow();
-    int most = perRack.values().stream().max(Integer::compare).orElse(0);
     // The voter that this makes one too many is removed next, from the most crowded rack.
-    boolean spreads = failing.isEmpty() && fewest + 1 < most;
-    return voters.size() < wanted || spreads
-        ? new Add(spares.stream().filter(host -> count(perRack, host) == fewest).toList())
-        : new Stay();
+    int most = votersPerRack.values().stream().max(Integer::compare).orElse(0);
+    boolean spreads = healthy && leastCrowd(spares) + 1 < most;
+    return voters.size() < wanted || spreads ? add(spares) : new Stay();
   }
 
-  private static int count(Map<String, Integer> perRack, Roster.Host host) {
-    return perRack.getOrDefault(rack(host), 0);
+  private Step add(List<Roster.Host> from) {
+    int least = leastCrowd(from);
+    return new Add(from.stream().filter(host -> crowd(rack(host)) == least).toList());
+  }
+
+  private List<Voter> with(Health health) {
+    return voters.keySet().stream().filter(voter -> voters.get(voter) == health).toList();
+  }
+
+  private int leastCrowd(List<Roster.Host> among) {
+    return among.stream().mapToInt(host -> crowd(rack(host))).min().orElseThrow();
+  }
+
+  private int crowd(String rack) {
+    return votersPerRack.getOrDefault(rack, 0);
   }
 
   private static String rack(Roster.Host host) {

@@ -23,7 +23,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ChaosTest {
   static LongStream seeds() {
     long first = Long.getLong("firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("seeds", 40));
+    return LongStream.concat(
+        LongStream.range(first, first + Long.getLong("seeds", 40)),
+        LongStream.of(151, 361, 395, 926, 1046, 1471)); // Each once left no leader for good.
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -134,6 +134,26 @@ class ElectionTest {
   }
 
   @Test
+  void threeVotersNeverBecomeTwoWhileOneIsReplaced() {
+    Rig rig = Rig.formed(10, 4, 4);
+    Machine<Host> leader = rig.leader();
+    List<Machine<Host>> followers = rig.followers();
+    // The spare seems up, but cannot be appointed.
+    rig.world
+        .network()
+        .cutOneWay(List.of(leader), List.of(followers.getFirst(), rig.spares().getFirst()));
+    rig.world.runFor(Duration.ofSeconds(15));
+
+    leader.kill();
+    leader.disk().wipe();
+    leader.start();
+    rig.world.network().heal();
+
+    rig.settle();
+    assertThat(rig.write(leader, "carries on")).isPositive();
+  }
+
+  @Test
   void votersGrowAndSpreadAsHostsJoin() {
     Rig rig = Rig.formed(8, 2, 1);
     assertThat(rig.voterNames()).hasSize(1);

@@ -221,6 +221,10 @@ public final class Consensus {
         || (held != null && log.era() == fence && held.serial() >= voter.serial())) {
       throw new Refusal(ErrorCode.CONFLICT, "the appointment is out of date");
     }
+    boolean mayResume = member != null || (rejoining != null && !rejoining.heardFrom(from.name()));
+    if (mayResume && Voter.of(appointment.getVoters()).contains(held)) {
+      throw new Refusal(ErrorCode.CONFLICT, "this host still has its log, and will not drop it");
+    }
     LOG.info("{} is appointed a voter by {}", ports.self(), from);
     stop();
     runs.merge(appointment.getRunsList());

@@ -81,10 +81,15 @@ final class Rejoining {
     return voters.contains(self) && answered >= needed;
   }
 
-  /** An answer lapses when its sender restarts. */
   private boolean hasAnswered(Voter voter) {
-    VoterAnswer answer = answers.get(voter.name());
-    return answer != null && !runs.outdates(answer.getRunsList(), voter.name());
+    // A predecessor on this host has no log left, and so nothing to tell.
+    return voter.name().equals(self.name()) ? !voter.equals(self) : heardFrom(voter.name());
+  }
+
+  /** An answer lapses when its sender restarts. */
+  boolean heardFrom(String host) {
+    VoterAnswer answer = answers.get(host);
+    return answer != null && !runs.outdates(answer.getRunsList(), host);
   }
 
   ControlMark floor() {
