@@ -192,6 +192,8 @@ final class LeaderLink {
       follower.take(from.address(), push);
     } else if (push.getEra() >= identity.era()) {
       tryOnce(from.address());
+    } else {
+      consensus.heardInEra(from, push.getEra());
     }
   }
 

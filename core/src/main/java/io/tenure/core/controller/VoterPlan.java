@@ -76,7 +76,7 @@ final class VoterPlan {
     boolean healthy = with(Health.SILENT).isEmpty();
     if (voters.size() > wanted) {
       Comparator<Voter> crowding =
-          Comparator.comparing(v -> crowd(rackOfVoter.getOrDefault(v.name(), "")));
+          Comparator.comparingInt(v -> crowd(rackOfVoter.getOrDefault(v.name(), "")));
       return healthy
           ? new Remove(with(Health.ANSWERING).stream().max(crowding).orElseThrow())
           : new Stay();

@@ -77,6 +77,24 @@ class RecoveryTest {
     assertThat(returning.get().roster().lost(returning.name())).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostVotersThatReturnTogetherDoNotRunASecondController(boolean onlyPaused) {
+    List<Machine<Host>> lost = outsideRack("r3");
+    lost.forEach(onlyPaused ? Machine::pause : Machine::kill);
+    rig.world.runFor(Duration.ofSeconds(3));
+    rig.world.await(operator().recover(names(lost), true));
+
+    lost.forEach(onlyPaused ? Machine::resume : Machine::start);
+    rig.world.runFor(Duration.ofSeconds(1));
+    assertThat(rig.leaders()).hasSize(1).doesNotContainAnyElementsOf(lost);
+
+    rig.world.network().cut(lost, rig.without(lost));
+    lost.forEach(Machine::restart);
+    rig.world.runFor(Duration.ofSeconds(10));
+    assertThat(rig.leaders()).hasSize(1).doesNotContainAnyElementsOf(lost);
+  }
+
   @Test
   void nothingHappensUnlessTheOperatorNamedWhatIsLost() {
     List<Machine<Host>> lost = outsideRack("r3");

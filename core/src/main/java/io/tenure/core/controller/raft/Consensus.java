@@ -22,8 +22,8 @@ import io.tenure.core.wire.VoterRun;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,10 +38,6 @@ public final class Consensus {
   private static final long ASK_EVERY_NANOS = Duration.ofMillis(200).toNanos();
   private static final long FLOOR_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long APPOINT_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /** How often a sole voter asks other hosts whether it is still that, before it believes so. */
-  private static final int ASKS_WHEN_ALONE = 5;
-
   private static final int MAX_BACK_OFF_ROUNDS = 10;
 
   private final Ports ports;
@@ -82,7 +78,7 @@ public final class Consensus {
       machine.install(Applier.join(log.snapshot().chunks()));
     }
     Voter self = log.self();
-    if (self != null && log.era() == era) {
+    if (self != null && log.era() == era && !log.retired()) {
       rejoin(self);
     }
   }
@@ -259,7 +255,15 @@ public final class Consensus {
     messenger.send(runs.addressOf(to), envelope.setEra(log.era()).addAllRuns(runs.all()).build());
   }
 
+  /** Stops a voter that a recovery left behind, before it and its like run a second controller. */
+  public void heardInEra(Peer from, long era) {
+    if (era < machine.applied().getEra()) {
+      tell(from, era);
+    }
+  }
+
   private void receive(Peer from, RaftEnvelope envelope) {
+    heardInEra(from, envelope.getEra());
     if (envelope.getEra() != fence || !Voter.of(envelope.getTo()).equals(log.self())) {
       return;
     }
@@ -293,35 +297,32 @@ public final class Consensus {
   private void rejoin(Voter self) {
     stop();
     runs.begin(ports.self(), self);
-    var attempt = new Rejoining(self, log, runs, () -> neighbours.othersIn(everything()));
+    var attempt =
+        new Rejoining(
+            ports.self().address(), self, log, runs, () -> neighbours.othersIn(everything()));
     rejoining = attempt;
     // A host and its clone would otherwise take the place from each other at every round trip.
     long backOff = Math.clamp(rejoins++ - 1L, 0, MAX_BACK_OFF_ROUNDS) * ASK_EVERY_NANOS;
     log.afterSync(
-        () -> ports.scheduler().after(ports.random().nextLong(backOff + 1), () -> ask(attempt, 0)));
+        () -> ports.scheduler().after(ports.random().nextLong(backOff + 1), () -> ask(attempt)));
   }
 
-  private void ask(Rejoining attempt, int asked) {
+  private void ask(Rejoining attempt) {
     if (!attempt.equals(rejoining)) {
       return;
     }
-    var targets = new LinkedHashSet<Address>();
-    attempt.voters().forEach(voter -> targets.add(runs.addressOf(voter)));
-    attempt.successors().forEach(host -> targets.add(host.address()));
-    if (asked > 0 || attempt.alone()) {
-      targets.addAll(neighbours.some());
-    }
-    targets.remove(ports.self().address());
-    if (attempt.alone() && (targets.isEmpty() || asked >= ASKS_WHEN_ALONE) && attempt.complete()) {
+    Set<Address> targets = attempt.nextRound(neighbours.some());
+    if (attempt.complete()) {
       resume(attempt);
       return;
     }
     var question = VoterQuestion.newBuilder().setEra(fence).addAllRuns(runs.all()).build();
     targets.forEach(target -> messenger.send(target, question));
-    ports.scheduler().after(ASK_EVERY_NANOS, () -> ask(attempt, asked + 1));
+    ports.scheduler().after(ASK_EVERY_NANOS, () -> ask(attempt));
   }
 
   private void answer(Peer from, VoterQuestion question) {
+    heardInEra(from, question.getEra());
     if (question.getEra() < fence
         || from.name().equals(ports.self().name())
         || neighbours.mayBeClone(from)) {
@@ -340,13 +341,19 @@ public final class Consensus {
   }
 
   private void answered(Peer from, VoterAnswer answer) {
+    if (answer.getApplied().getEra() > log.era() && serial() != 0) {
+      LOG.warn("{} stops voting: {} says that the cluster was recovered", ports.self(), from);
+      ports.probe().count("controller_voter_retired");
+      stop();
+      log.retire();
+    }
     learn(answer.getRunsList());
     Rejoining attempt = rejoining;
     if (attempt == null || runs.outdates(answer.getRunsList(), ports.self().name())) {
       return;
     }
     attempt.add(from.name(), answer);
-    if (!attempt.alone() && attempt.complete()) {
+    if (attempt.complete()) {
       resume(attempt);
     }
   }

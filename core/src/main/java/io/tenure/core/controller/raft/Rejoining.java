@@ -1,10 +1,13 @@
 package io.tenure.core.controller.raft;
 
+import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.wire.ControlMark;
 import io.tenure.core.wire.VoterAnswer;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -13,19 +16,32 @@ import java.util.function.Supplier;
  * part until it has answers from enough of them to overlap any quorum that it was once in.
  */
 final class Rejoining {
+  /** How often a sole voter asks other hosts whether it is still that, before it believes so. */
+  private static final int ROUNDS_WHEN_ALONE = 5;
+
+  private final Address here;
   private final Voter self;
   private final Runs runs;
   private final Map<String, VoterAnswer> answers = new TreeMap<>();
   private final boolean aloneOnDisk;
   private final boolean truncated;
+
+  /** Hosts that a sole voter was about to make voters, and may have since this disk was copied. */
   private final List<Peer> successors;
+
   private final ControlMark ownLast;
   private ControlMark bestLog;
+
+  /** By the best log reported, since this disk's list may be long out of date. */
   private List<Voter> voters;
+
   private ControlMark floor;
   private int term;
+  private int rounds;
+  private boolean askedAround;
 
-  Rejoining(Voter self, VoterLog log, Runs runs, Supplier<List<Peer>> otherHosts) {
+  Rejoining(Address here, Voter self, VoterLog log, Runs runs, Supplier<List<Peer>> otherHosts) {
+    this.here = here;
     this.self = self;
     this.runs = runs;
     ownLast = log.last();
@@ -53,24 +69,25 @@ final class Rejoining {
     }
   }
 
-  /** By the best log reported, since this disk's list may be long out of date. */
-  List<Voter> voters() {
-    return voters;
-  }
-
-  boolean alone() {
-    return aloneOnDisk;
-  }
-
-  /** Hosts that a sole voter was about to make voters, and may have since this disk was copied. */
-  List<Peer> successors() {
-    return successors;
+  /** Whom to ask now. Other hosts are tried too once it seems that voters have moved. */
+  Set<Address> nextRound(List<Address> others) {
+    var targets = new LinkedHashSet<Address>();
+    voters.forEach(voter -> targets.add(runs.addressOf(voter)));
+    successors.forEach(host -> targets.add(host.address()));
+    if (rounds > 0 || aloneOnDisk) {
+      targets.addAll(others);
+    }
+    targets.remove(here);
+    askedAround = targets.isEmpty() || rounds >= ROUNDS_WHEN_ALONE;
+    rounds++;
+    return targets;
   }
 
   boolean complete() {
     if (aloneOnDisk) {
       // The library would elect it at once, so there must be no sign of any later history.
-      return !truncated
+      return askedAround
+          && !truncated
           && floor.equals(ownLast)
           && successors.stream().allMatch(host -> answers.containsKey(host.name()));
     }

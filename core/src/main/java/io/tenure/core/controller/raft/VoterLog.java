@@ -34,6 +34,7 @@ final class VoterLog {
   private VoterBallot ballot;
   private Snapshot snapshot;
   private boolean truncated;
+  private boolean retired;
 
   private int entriesWritten;
   private boolean ballotChanged;
@@ -50,6 +51,7 @@ final class VoterLog {
     self = stored.hasSelf() ? Voter.of(stored.getSelf()) : null;
     ballot = stored.getBallot();
     truncated = stored.getTruncated();
+    retired = stored.getRetired();
     snapshot =
         new Snapshot(
             stored.getSnapshotMark(), stored.getSnapshotVoters(), stored.getSnapshotChunksList());
@@ -98,6 +100,16 @@ final class VoterLog {
     return truncated;
   }
 
+  boolean retired() {
+    return retired;
+  }
+
+  void retire() {
+    retired = true;
+    checkpointDue = true;
+    flush();
+  }
+
   long lastSyncNanos() {
     return lastSyncNanos;
   }
@@ -105,6 +117,7 @@ final class VoterLog {
   /** Gives up the present log, for another voter's. */
   void restart(Voter voter, Snapshot first) {
     self = voter;
+    retired = false;
     entries.clear();
     ballot = ballot.toBuilder().setTerm(first.mark().getTerm()).clearVotedFor().build();
     install(first);
@@ -171,6 +184,7 @@ final class VoterLog {
           VoterCheckpoint.newBuilder()
               .setBallot(ballot)
               .setTruncated(truncated)
+              .setRetired(retired)
               .setSnapshotMark(snapshot.mark())
               .setSnapshotVoters(snapshot.voters())
               .addAllSnapshotChunks(snapshot.chunks())
