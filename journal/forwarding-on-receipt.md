@@ -13,6 +13,8 @@ Azure's round trips and seed 1. Times are simulated and count from the decision.
 | Forward on receipt | 122 ms | 315 ms | 96,000 |
 | Forward on receipt, 5% loss | 122 ms | 796 ms | 121,000 |
 
+With loss, seeds 2 and 3 spread in 423 and 122 ms and settled in 1,207 and 1,935 ms.
+
 Forwarding is within a few milliseconds of one trip to the farthest region, so it is the default.
 
 The earlier model of gossip by itself gave 15 s for push-pull on the timer, and that was the wrong thing
@@ -25,7 +27,7 @@ flag has no such help, and its 14 s is the true speed of the timer.
 
 Random peers leave a host out now and then, and each choice opens a new connection. A host instead sends
 to those 1, 2, 4, 8… places after it among its cluster's live hosts: eight fixed peers in a cluster of 215,
-and eight routes to each host, which is why 5% loss did not move the spread. Only the source sends across
+and eight routes to each host. Only the source sends across
 clusters. If every host did, a change would cost 39,000 wide-area messages, and every host would hold a
 connection to every cluster.
 
