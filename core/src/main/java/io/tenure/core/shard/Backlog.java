@@ -1,20 +1,28 @@
 package io.tenure.core.shard;
 
 import io.tenure.core.port.Scheduler;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /** Gathers things to look at, each once, and hands them over together when the input is handled. */
 final class Backlog<T> {
   private final Scheduler scheduler;
+  private final int slice;
   private final Consumer<List<T>> handler;
-  private final Set<T> items = new LinkedHashSet<>();
+  private final SequencedSet<T> items = new LinkedHashSet<>();
 
   Backlog(Scheduler scheduler, Consumer<List<T>> handler) {
+    this(scheduler, Integer.MAX_VALUE, handler);
+  }
+
+  /** Hands over no more than a slice at a time, and lets other input in between. */
+  Backlog(Scheduler scheduler, int slice, Consumer<List<T>> handler) {
     this.scheduler = scheduler;
+    this.slice = slice;
     this.handler = handler;
   }
 
@@ -30,8 +38,13 @@ final class Backlog<T> {
   }
 
   private void drain() {
-    List<T> batch = List.copyOf(items);
-    items.clear();
+    var batch = new ArrayList<T>();
+    while (!items.isEmpty() && batch.size() < slice) {
+      batch.add(items.removeFirst());
+    }
+    if (!items.isEmpty()) {
+      scheduler.after(0, this::drain);
+    }
     handler.accept(batch);
   }
 }

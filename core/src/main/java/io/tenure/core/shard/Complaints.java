@@ -6,7 +6,6 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.PeerComplaint;
-import io.tenure.core.wire.ShardMember;
 import java.util.List;
 
 /** Tells the controller's leader of peers that are late, or whose connections broke. */
@@ -22,8 +21,11 @@ final class Complaints {
     messenger.onDisconnect(new Backlog<>(scheduler, this::reset)::add);
   }
 
-  void late(List<ShardMember> peers) {
-    send(PeerComplaint.newBuilder().addAllLate(peers));
+  void send(PeerComplaint.Builder complaint) {
+    Address leader = controller.leader();
+    if (leader != null) {
+      messenger.send(leader, complaint.build());
+    }
   }
 
   private void reset(List<Address> addresses) {
@@ -35,13 +37,8 @@ final class Complaints {
         complaint.addReset(Terms.member(host.peer()));
       }
     }
-    send(complaint);
-  }
-
-  private void send(PeerComplaint.Builder complaint) {
-    Address leader = controller.leader();
-    if (leader != null && complaint.getLateCount() + complaint.getResetCount() > 0) {
-      messenger.send(leader, complaint.build());
+    if (complaint.getResetCount() > 0) {
+      send(complaint);
     }
   }
 }

@@ -12,14 +12,19 @@ import org.jspecify.annotations.Nullable;
 final class Disputes {
   private record Dispute(String reporter, String accused) {}
 
-  private final Map<Dispute, Integer> heard = new LinkedHashMap<>();
+  private record Span(long firstNanos, long lastNanos) {}
+
+  private final Map<Dispute, Span> heard = new LinkedHashMap<>();
 
   boolean isEmpty() {
     return heard.isEmpty();
   }
 
-  void add(String reporter, String accused) {
-    heard.merge(new Dispute(reporter, accused), 1, Integer::sum);
+  void add(String reporter, String accused, long nowNanos) {
+    heard.merge(
+        new Dispute(reporter, accused),
+        new Span(nowNanos, nowNanos),
+        (old, fresh) -> new Span(old.firstNanos(), nowNanos));
   }
 
   void clear() {
@@ -28,21 +33,22 @@ final class Disputes {
 
   /**
    * The host in most disputes, or of two in as many the one more accused. A complaint that was not
-   * repeated was a hiccup, and gets nobody blamed.
+   * kept up for so long was a hiccup, and gets nobody blamed.
    */
-  @Nullable String commonFactor(Predicate<String> usable) {
-    List<Dispute> open =
-        heard.keySet().stream()
-            .filter(dispute -> usable.test(dispute.reporter()) && usable.test(dispute.accused()))
-            .toList();
+  @Nullable String commonFactor(Predicate<String> usable, long keptUpNanos) {
+    Predicate<Dispute> standing =
+        dispute -> usable.test(dispute.reporter()) && usable.test(dispute.accused());
+    List<Dispute> open = heard.keySet().stream().filter(standing).toList();
     var weights = new TreeMap<String, Long>();
     long involved = open.size() + 1L;
     for (Dispute dispute : open) {
       weights.merge(dispute.reporter(), involved, Long::sum);
       weights.merge(dispute.accused(), involved + 1, Long::sum);
     }
-    return open.stream()
-        .filter(dispute -> heard.getOrDefault(dispute, 0) > 1)
+    return heard.entrySet().stream()
+        .filter(each -> each.getValue().lastNanos() - each.getValue().firstNanos() >= keptUpNanos)
+        .map(Map.Entry::getKey)
+        .filter(standing)
         .flatMap(dispute -> List.of(dispute.accused(), dispute.reporter()).stream())
         .max(Comparator.comparingLong(host -> weights.getOrDefault(host, 0L)))
         .orElse(null);

@@ -88,13 +88,22 @@ final class Leader {
     return spell;
   }
 
+  boolean open() {
+    return open;
+  }
+
   long questions() {
     return questions;
   }
 
   /** Seals earlier terms and sends the members this one's tail. Refused if it cannot be read. */
   void enter(ShardTerm next) {
-    tail.makeWhole(replica.disk().tail());
+    if (next.getMembersCount() > 1) {
+      tail.makeWhole(replica.disk().tail());
+    } else {
+      // With nobody to send it to, a damaged entry costs its record and not the shard.
+      tail.extendTo(replica.disk().last());
+    }
     term = next;
     open = false;
     counted = (int) next.getMembersList().stream().filter(each -> !each.getLeaving()).count();

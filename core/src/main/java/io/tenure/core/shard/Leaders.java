@@ -5,7 +5,6 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
-import io.tenure.core.wire.TermProgress;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.time.Duration;
@@ -20,34 +19,25 @@ import org.slf4j.LoggerFactory;
 /** The shards that this host leads: follows the map, and tells the controller how terms go. */
 final class Leaders {
   private static final Logger LOG = LoggerFactory.getLogger(Leaders.class);
-  private static final long RETRY_NANOS = Duration.ofMillis(50).toNanos();
-  private static final long UNREADABLE_RETRY_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long UNREADABLE_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Ports ports;
   private final MapLedger map;
   private final Replicas replicas;
   private final Outbox outbox;
-  private final Complaints complaints;
   private final Admission admission;
   private final Long2ObjectMap<Leader> byShard = new Long2ObjectLinkedOpenHashMap<>();
   private final Tail.Budget budget = Tail.Budget.forHost();
-  private final Backlog<Leader> unreported;
+  private final Reports reports;
   private final List<Consumer<Primary>> listeners = new ArrayList<>();
 
-  Leaders(
-      Ports ports,
-      MapLedger map,
-      Replicas replicas,
-      Outbox outbox,
-      Complaints complaints,
-      Admission admission) {
+  Leaders(Ports ports, MapLedger map, Replicas replicas, Outbox outbox, Admission admission) {
     this.ports = ports;
     this.map = map;
     this.replicas = replicas;
     this.outbox = outbox;
-    this.complaints = complaints;
     this.admission = admission;
-    unreported = new Backlog<>(ports.scheduler(), this::sendReports);
+    reports = new Reports(ports.scheduler(), map);
   }
 
   @Nullable Primary primary(long shard) {
@@ -77,10 +67,10 @@ final class Leaders {
     }
     Leader leader = byShard.get(shard.packed());
     if (leader != null && leader.term().getNumber() == term.getNumber()) {
-      report(leader);
       if (!state.hasNext()) {
         leader.opened();
       }
+      report(leader);
     }
   }
 
@@ -128,7 +118,7 @@ final class Leaders {
   }
 
   void report(Leader leader) {
-    unreported.add(leader);
+    reports.check(leader);
   }
 
   private void enter(Replica replica, ShardTerm term) {
@@ -144,25 +134,9 @@ final class Leaders {
       LOG.warn("Cannot lead shard {}: {}", replica.id, damaged.reason());
       ports.probe().count("shard_tail_unreadable");
       resign(shard);
-      complaints.late(List.of(term.getMembers(0)));
+      reports.decline(replica.id, term.getNumber());
+      // If no other member can lead, a copy may yet mend the damage.
       ports.scheduler().after(UNREADABLE_RETRY_NANOS, () -> follow(replica.id));
-    }
-  }
-
-  private void sendReports(List<Leader> leaders) {
-    var reports = new ArrayList<TermProgress>();
-    for (Leader leader : leaders) {
-      ShardState state = map.state(leader.replica().id);
-      TermProgress news = state == null ? null : leader.news(state);
-      if (news != null) {
-        reports.add(news);
-      }
-    }
-    if (!reports.isEmpty()) {
-      map.report(reports)
-          .whenDone(
-              done -> unreported.addAll(leaders),
-              refusal -> ports.scheduler().after(RETRY_NANOS, () -> unreported.addAll(leaders)));
     }
   }
 }

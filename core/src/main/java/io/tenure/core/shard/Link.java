@@ -2,6 +2,7 @@ package io.tenure.core.shard;
 
 import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.RunRemark;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardBatchAck;
@@ -25,6 +26,8 @@ final class Link {
   /** Ages are counted in ticks, so that a host's own pause does not make its peers seem late. */
   private static final int LATE_TICKS = 5;
 
+  private static final int STUCK_TICKS = 20;
+
   private static final class Flight {
     final ShardBatch batch;
     final List<Backup.Sent> runs;
@@ -38,7 +41,7 @@ final class Link {
     }
   }
 
-  final ShardMember peer;
+  private final ShardMember peer;
   private final @Nullable Address address;
   private final Messenger messenger;
   private final Consumer<Link> onReady;
@@ -121,8 +124,8 @@ final class Link {
     checkReady();
   }
 
-  /** Repeats what is unanswered, less and less often, and says whether the peer is late. */
-  boolean tick() {
+  /** Repeats what is unanswered, less and less often, and complains of a late peer. */
+  void tick(PeerComplaint.Builder complaint) {
     flights.removeIf(flight -> flight.runs.stream().allMatch(run -> run.backup().retired()));
     for (Flight flight : flights) {
       int ticks = ++flight.ticks;
@@ -131,7 +134,12 @@ final class Link {
       }
     }
     checkReady();
-    return busy() && flights.getFirst().ticks >= LATE_TICKS;
+    int age = busy() ? flights.getFirst().ticks : 0;
+    if (age >= STUCK_TICKS) {
+      complaint.addStuck(peer);
+    } else if (age >= LATE_TICKS) {
+      complaint.addLate(peer);
+    }
   }
 
   private void sendBatch() {

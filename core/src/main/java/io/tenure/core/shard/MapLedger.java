@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -29,7 +29,7 @@ final class MapLedger
   /** Keeps a command to about a hundred kilobytes. */
   static final int SHARDS_PER_COMMAND = 1024;
 
-  private final Map<ShardId, ShardState> states = new TreeMap<>();
+  private final NavigableMap<ShardId, ShardState> states = new TreeMap<>();
   private final List<Consumer<List<ShardId>>> listeners = new ArrayList<>();
   private final Function<ShardMapCommand, Async<ShardMapResult>> commit;
   private long recoveredAt;
@@ -72,6 +72,17 @@ final class MapLedger
     return submit(reports, part -> ShardMapCommand.newBuilder().addAllProgress(part));
   }
 
+  /** The most replicas that any table's shards have. */
+  int mostReplicas() {
+    int most = 0;
+    for (var first = states.firstEntry();
+        first != null;
+        first = states.ceilingEntry(new ShardId(first.getKey().table() + 1, 0))) {
+      most = Math.max(most, first.getValue().getPlacement().getReplicas());
+    }
+    return most;
+  }
+
   /** Every term below this is sealed on each host that has applied it. */
   long recoveredAt() {
     return recoveredAt;
@@ -101,7 +112,10 @@ final class MapLedger
       ShardId shard = ShardId.unpack(progress.getShard());
       ShardState state = states.get(shard);
       if (state != null && progress.getTerm() > recoveredAt) {
-        put(shard, progressed(state, progress), changed);
+        put(
+            shard,
+            progress.getDeclined() ? declined(state, progress) : progressed(state, progress),
+            changed);
       }
     }
     announce(changed);
@@ -147,6 +161,16 @@ final class MapLedger
         .build();
   }
 
+  private static ShardState declined(ShardState state, TermProgress progress) {
+    if (progress.getTerm() != state.getNext().getNumber()) {
+      return state;
+    }
+    String host = state.getNext().getMembers(0).getHost();
+    return state.getDeclinedList().contains(host)
+        ? state
+        : state.toBuilder().addDeclined(host).build();
+  }
+
   private static ShardState progressed(ShardState state, TermProgress progress) {
     ShardState.Builder result = state.toBuilder();
     if (progress.getTerm() == state.getNext().getNumber()) {
@@ -156,7 +180,7 @@ final class MapLedger
       var former = new TreeSet<>(state.getFormerList());
       former.addAll(Terms.hosts(state.getOpen()));
       Terms.hosts(state.getNext()).forEach(former::remove);
-      result.setOpen(state.getNext()).clearNext().clearRecovering();
+      result.setOpen(state.getNext()).clearNext().clearRecovering().clearDeclined();
       result.clearFormer().addAllFormer(former);
     } else if (progress.getTerm() != state.getOpen().getNumber()) {
       return state;

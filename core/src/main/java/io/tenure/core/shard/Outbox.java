@@ -5,6 +5,7 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.store.Store;
+import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardMember;
 import java.time.Duration;
@@ -111,18 +112,16 @@ final class Outbox {
 
   private void tick() {
     ticking = false;
-    var late = new ArrayList<ShardMember>();
+    PeerComplaint.Builder complaint = PeerComplaint.newBuilder();
     for (Link link : links.values()) {
-      if (link.busy() && link.tick()) {
-        late.add(link.peer);
-      }
       if (link.busy()) {
+        link.tick(complaint);
         tickSoon();
       }
     }
-    if (!late.isEmpty()) {
+    if (complaint.getLateCount() + complaint.getStuckCount() > 0) {
       ports.probe().count("shard_peer_late");
-      complaints.late(late);
+      complaints.send(complaint);
     }
   }
 }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Replication implements Shards {
   private static final long SWEEP_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A host that started thousands of terms in one go would seem silent meanwhile. */
+  private static final int SHARDS_AT_A_TIME = 128;
+
   private final Ports ports;
   private final Roster roster;
   private final MapLedger map;
@@ -34,21 +37,23 @@ public final class Replication implements Shards {
     this.ports = ports;
     this.roster = roster;
     map = new MapLedger(controller);
-    suspicions = new Suspicions(ports, messenger, controller, roster);
+    suspicions = new Suspicions(ports, messenger, controller, roster, map);
     new TermIssuer(ports, messenger, controller, roster, map, suspicions).listen();
 
     admission = new Admission(ports.scheduler(), store);
     replicas = new Replicas(store, ports.probe());
     var complaints = new Complaints(ports.scheduler(), messenger, controller, roster);
     var outbox = new Outbox(ports, messenger, roster, store, complaints);
-    leaders = new Leaders(ports, map, replicas, outbox, complaints, admission);
+    leaders = new Leaders(ports, map, replicas, outbox, admission);
     copier =
         new Copier(ports, messenger, roster, map, replicas, admission, leaders::coverageChanged);
     follower =
         new Follower(ports, messenger, store, map, replicas, leaders, admission, copier::consider);
     new DiskService(ports.self(), store, replicas, leaders).serve(messenger, controller);
 
-    map.onChange(new Backlog<ShardId>(ports.scheduler(), all -> all.forEach(this::follow))::addAll);
+    map.onChange(
+        new Backlog<ShardId>(ports.scheduler(), SHARDS_AT_A_TIME, all -> all.forEach(this::follow))
+            ::addAll);
     store.onDamage(disk -> damaged(disk.id()));
   }
 

@@ -35,7 +35,9 @@ final class Succession {
    * any disk: a member of the open term that never stopped, or one already chosen to succeed it.
    */
   static @Nullable String survivor(ShardState state, Hosts hosts) {
-    if (state.hasNext() && hosts.stillRuns(Terms.primary(state))) {
+    if (state.hasNext()
+        && hosts.stillRuns(Terms.primary(state))
+        && !state.getDeclinedList().contains(state.getNext().getMembers(0).getHost())) {
       return state.getNext().getMembers(0).getHost();
     }
     if (state.getRecovering()) {
@@ -143,12 +145,16 @@ final class Succession {
         .orElse(null);
   }
 
-  /** Complete first; then the planner's choice; then no change, which fails no request. */
+  /**
+   * Able to lead first; then complete; then the planner's choice; then no change, which fails no
+   * request.
+   */
   private static int merit(ShardState state, String host) {
     int placedAt = state.getPlacement().getHostsList().indexOf(host);
     boolean complete = state.getCompleteList().contains(host);
     boolean leads = state.hasOpen() && state.getOpen().getMembers(0).getHost().equals(host);
-    return (complete ? 8 : 0)
+    return (state.getDeclinedList().contains(host) ? 0 : 16)
+        + (complete ? 8 : 0)
         + (complete && placedAt == 0 ? 4 : 0)
         + (leads ? 2 : 0)
         + (placedAt >= 0 ? 1 : 0);

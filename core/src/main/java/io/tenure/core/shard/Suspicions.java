@@ -6,8 +6,7 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.wire.HealthProbe;
-import io.tenure.core.wire.HealthProbeReply;
+import io.tenure.core.shard.Prober.Finding;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
 import java.time.Duration;
@@ -25,35 +24,30 @@ import org.slf4j.LoggerFactory;
  */
 final class Suspicions implements HostHealth {
   private static final Logger LOG = LoggerFactory.getLogger(Suspicions.class);
-  private static final long PROBE_NANOS = Duration.ofMillis(400).toNanos();
   private static final long HEARING_NANOS = Duration.ofMillis(450).toNanos();
   private static final long FIRST_BAN_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MAX_DOUBLINGS = 4;
   private static final long FORGIVEN_AFTER_NANOS = Duration.ofMinutes(1).toNanos();
-
-  private enum Finding {
-    ANSWERS,
-    SILENT,
-    GONE
-  }
 
   private record Blame(Peer process, String reason) {}
 
   private record Strikes(int doublings, long atNanos) {}
 
   private final Ports ports;
-  private final Messenger messenger;
+  private final Prober prober;
   private final Controller controller;
   private final Roster roster;
+  private final MapLedger map;
   private final Map<String, Blame> blamed = new HashMap<>();
   private final Map<String, Strikes> strikes = new HashMap<>();
-  private final Map<Peer, Async<Finding>> probes = new HashMap<>();
   private final Disputes disputes = new Disputes();
   private final List<Runnable> listeners = new ArrayList<>();
 
-  Suspicions(Ports ports, Messenger messenger, Controller controller, Roster roster) {
+  Suspicions(
+      Ports ports, Messenger messenger, Controller controller, Roster roster, MapLedger map) {
     this.ports = ports;
-    this.messenger = messenger;
+    this.map = map;
+    prober = new Prober(ports.scheduler(), messenger);
     this.controller = controller;
     this.roster = roster;
     messenger.on(PeerComplaint.class, Messenger.Scope.CLUSTER, this::hear);
@@ -96,18 +90,21 @@ final class Suspicions implements HostHealth {
         checkReset(accused);
       }
     }
-    for (ShardMember member : complaint.getLateList()) {
+    var slow = new ArrayList<>(complaint.getStuckList());
+    // With nobody to take a late host's place, blaming it would turn slow writes into refused ones.
+    if (complaint.getLateCount() > 0 && hasSpareHost()) {
+      slow.addAll(complaint.getLateList());
+    }
+    for (ShardMember member : slow) {
       Peer accused = Terms.running(member, roster);
-      if (reporter.equals(accused)) {
-        blame(reporter, "it cannot read its own log");
-      } else if (accused != null && usable(accused.name())) {
+      if (accused != null && usable(accused.name())) {
         checkLate(reporter, accused);
       }
     }
   }
 
   private void checkReset(Peer accused) {
-    Async<Finding> finding = probe(accused);
+    Async<Finding> finding = prober.probe(accused);
     finding.always(
         () -> {
           if (finding.now() == Finding.GONE) {
@@ -117,7 +114,7 @@ final class Suspicions implements HostHealth {
   }
 
   private void checkLate(Peer reporter, Peer accused) {
-    Async<Finding> finding = probe(accused);
+    Async<Finding> finding = prober.probe(accused);
     finding.always(
         () -> {
           switch (finding.now()) {
@@ -127,7 +124,7 @@ final class Suspicions implements HostHealth {
               if (disputes.isEmpty()) {
                 ports.scheduler().after(HEARING_NANOS, this::settleDisputes);
               }
-              disputes.add(reporter.name(), accused.name());
+              disputes.add(reporter.name(), accused.name(), ports.scheduler().nowNanos());
             }
           }
         });
@@ -135,7 +132,7 @@ final class Suspicions implements HostHealth {
 
   private void settleDisputes() {
     String name;
-    while ((name = disputes.commonFactor(this::usable)) != null) {
+    while ((name = disputes.commonFactor(this::usable, HEARING_NANOS / 2)) != null) {
       Roster.Host host = roster.host(name);
       if (host == null || !blameIfFew(host.peer(), "replication to or from it is late")) {
         break;
@@ -179,7 +176,7 @@ final class Suspicions implements HostHealth {
       lift(blame);
       return;
     }
-    Async<Finding> finding = probe(process);
+    Async<Finding> finding = prober.probe(process);
     finding.always(
         () -> {
           if (finding.now() == Finding.ANSWERS) {
@@ -197,33 +194,12 @@ final class Suspicions implements HostHealth {
     }
   }
 
-  private Async<Finding> probe(Peer process) {
-    Async<Finding> open = probes.get(process);
-    if (open != null) {
-      return open;
-    }
-    long deadline = ports.scheduler().nowNanos() + PROBE_NANOS;
-    Async<Finding> finding =
-        messenger
-            .call(
-                process.address(),
-                HealthProbe.getDefaultInstance(),
-                HealthProbeReply.class,
-                PROBE_NANOS)
-            .handle(
-                reply ->
-                    Async.of(
-                        reply.getIncarnation() == process.incarnation()
-                            ? Finding.ANSWERS
-                            : Finding.GONE),
-                refusal ->
-                    Async.of(
-                        ports.scheduler().nowNanos() - deadline < -PROBE_NANOS / 10
-                            ? Finding.GONE
-                            : Finding.SILENT));
-    probes.put(process, finding);
-    finding.always(() -> probes.remove(process));
-    return finding;
+  private boolean hasSpareHost() {
+    return roster.hosts().stream()
+        .filter(host -> usable(host.peer().name()))
+        .skip(map.mostReplicas())
+        .findAny()
+        .isPresent();
   }
 
   private void announce() {

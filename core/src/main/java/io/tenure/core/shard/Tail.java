@@ -107,6 +107,14 @@ final class Tail {
     }
   }
 
+  /** Makes room for entries that are on the disk and need not be sent. */
+  void extendTo(long position) {
+    while (last() < position) {
+      changes.add(
+          new Change(ShardEntry.getDefaultInstance(), ShardEntry.getDefaultInstance(), false));
+    }
+  }
+
   /** Returns what the first entry's caller waits on, if anyone still does. */
   @Nullable Async<Done> commitFirst() {
     committed++;

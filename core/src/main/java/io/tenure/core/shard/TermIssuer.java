@@ -171,7 +171,7 @@ final class TermIssuer implements Succession.Hosts {
           shards.forEach(committing::remove);
           backlog.addAll(shards);
         };
-    LOG.info(
+    LOG.debug(
         "Issuing new terms for {} shards, the first of them {}", shards.size(), shards.getFirst());
     map.issue(issues)
         .whenDone(

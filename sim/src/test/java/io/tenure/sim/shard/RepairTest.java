@@ -6,7 +6,6 @@ import static io.tenure.sim.shard.ShardCluster.members;
 import static io.tenure.sim.shard.ShardCluster.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
@@ -164,11 +163,35 @@ class RepairTest extends OnSpareHosts {
     assertThat(cluster.onDisk(a, "k")).isEqualTo(body);
   }
 
+  @Test
+  void aMemberWithADamagedTailDeclinesToLeadUntilItIsMended() {
+    String body = "a very particular sword ".repeat(10);
+    cluster.place(a, b);
+    cluster.save("k", body);
+    fill(10, 5000);
+    cluster.machine(b).restart();
+    cluster.world.runFor(Duration.ofSeconds(3));
+    cluster.settle();
+    damage(cluster.machine(b).disk(), body);
+    cluster.copying = false;
+    cluster.world.network().drop(flight -> flight.body() instanceof CopyPage);
+    cluster.world.await(cluster.primary().amend(bytes("k"), bytes("granted")));
+
+    cluster.place(b, a);
+    cluster.until(() -> cluster.world.probe("shard_tail_unreadable") > 0);
+    assertThat(cluster.read("k")).isEqualTo(body);
+    cluster.copying = true;
+    cluster.world.network().heal();
+    cluster.settle();
+    assertThat(cluster.onDisk(b, "k")).isEqualTo(body);
+  }
+
   private static void damage(SimDisk disk, String text) {
     for (String file : disk.list()) {
-      ByteString contents = disk.contents(file);
-      int at = contents.toString(StandardCharsets.ISO_8859_1).indexOf(text);
-      if (at >= 0) {
+      String contents = disk.contents(file).toString(StandardCharsets.ISO_8859_1);
+      for (int at = contents.indexOf(text);
+          at >= 0;
+          at = contents.indexOf(text, at + text.length())) {
         disk.corrupt(file, at + 20);
       }
     }

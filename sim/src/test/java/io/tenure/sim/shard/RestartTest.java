@@ -49,6 +49,7 @@ class RestartTest extends OnSpareHosts {
     cluster.save("k", "two");
     kill(a, b, c);
     cluster.machine(a).disk().restore(old);
+    cluster.place(List.of(ShardCluster.placement(SHARD, 3, List.of(a, d, e))));
 
     cluster.machine(a).start();
     assertUnavailable();

@@ -5,6 +5,7 @@ import static io.tenure.sim.shard.ShardCluster.members;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.sim.world.Machine;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SmallClusterTest {
@@ -26,6 +27,20 @@ class SmallClusterTest {
     cluster.settle();
     assertThat(members(cluster.state(SHARD))).containsExactly("h2");
     assertThat(cluster.read("k")).isEqualTo("one");
+  }
+
+  @Test
+  void withNoSpareHostASlowOneIsWaitedFor() {
+    var cluster = new ShardCluster(3, 3);
+    cluster.place("h1", "h2", "h3");
+    String slow = cluster.host("h2").controller.leading() ? "h3" : "h2";
+    // A sync can take four times this: late, but short of the 2 s at which a host counts as stuck.
+    cluster.machine(slow).disk().latency(Duration.ofMillis(450));
+    for (int n = 0; n < 10; n++) {
+      cluster.world.await(cluster.startSave("k", "slow, and not refused"));
+    }
+    assertThat(cluster.world.probe("shard_peer_late")).isPositive();
+    assertThat(cluster.world.probe("shard_host_blamed")).isZero();
   }
 
   @Test
