@@ -38,12 +38,6 @@ public interface Disk {
     /** Fills the buffer, or as much of it as the file has. Sees every write that has synced. */
     void read(long offset, ByteBuffer into);
 
-    /** As {@link #read}, but off this thread, for bulk. {@code filled} may run at once. */
-    default void fetch(long offset, ByteBuffer into, Runnable filled) {
-      read(offset, into);
-      filled.run();
-    }
-
     /** The buffer is the disk's until {@code synced} runs. A crash before may keep any part. */
     void write(long offset, ByteBuffer data, Runnable synced);
   }

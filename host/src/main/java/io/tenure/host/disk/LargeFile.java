@@ -74,12 +74,6 @@ final class LargeFile implements Disk.File {
   }
 
   @Override
-  public void fetch(long offset, ByteBuffer into, Runnable filled) {
-    requireOpen();
-    lanes.run(name, () -> fill(offset, into), filled);
-  }
-
-  @Override
   public void write(long offset, ByteBuffer data, Runnable synced) {
     requireOpen();
     if (offset + data.remaining() > size) {

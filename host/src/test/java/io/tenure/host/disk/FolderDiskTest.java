@@ -37,7 +37,7 @@ class FolderDiskTest {
       assertThat(disk.list()).containsExactly("log", "vote");
       assertThat(disk.load("vote")).isEqualTo(VOTE);
       var into = ByteBuffer.allocate(bytes.length + 10);
-      await(done -> disk.open("log").fetch(3, into, done));
+      disk.open("log").read(3, into);
       assertThat(into.flip()).isEqualTo(ByteBuffer.wrap(bytes));
     }
   }
