@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tenure.cli.CommandFailure;
 import io.tenure.core.controller.ClusterController.Member;
 import io.tenure.core.layout.LayoutStatus;
+import io.tenure.core.layout.LayoutStatus.ClassStatus;
 import io.tenure.host.api.config.ChangeBodies;
 import io.tenure.host.api.config.ConfigView;
 import io.tenure.host.status.Status;
@@ -87,11 +88,14 @@ record Founding(
     return status.settled() ? null : "the configuration waits for " + status.lagging();
   }
 
+  /** Shards whose rules cannot be met are not waited for, since a lab may be there to show that. */
   private static boolean placed(@Nullable LayoutStatus layout) {
     return layout != null
         && !layout.classes().isEmpty()
+        && layout.unavailableShards()
+            <= layout.classes().stream().mapToInt(ClassStatus::unmet).sum()
         && layout.classes().stream()
-            .allMatch(each -> each.conforming() + each.relaxed() + each.unmet() == each.shards());
+            .allMatch(each -> each.conforming() + each.relaxed() + each.unmet() >= each.shards());
   }
 
   /** Which clusters are joined may have changed since the file founded the group. */

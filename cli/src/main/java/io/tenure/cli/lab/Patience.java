@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One deadline for a series of things that can only be polled for. */
 final class Patience {
   private static final long FIRST_GAP_NANOS = 5_000_000;
-  private static final long LONGEST_GAP_NANOS = 200_000_000;
+  private static final long LONGEST_GAP_NANOS = 1_000_000_000;
 
   private final Duration limit;
   private final long startNanos = System.nanoTime();
@@ -26,7 +26,7 @@ final class Patience {
         throw CommandFailure.refused("gave up after " + limit.toSeconds() + " s: " + found);
       }
       LockSupport.parkNanos(gap);
-      gap = Math.min(gap + gap / 4, LONGEST_GAP_NANOS);
+      gap = Math.min(gap + gap / 8, LONGEST_GAP_NANOS);
     }
   }
 }

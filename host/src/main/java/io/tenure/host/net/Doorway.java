@@ -1,6 +1,8 @@
 package io.tenure.host.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tenure.core.port.Scheduler;
@@ -59,6 +61,7 @@ final class Doorway extends ByteToMessageDecoder {
       switch (format) {
         case Link.FORMAT -> host.accept(outbox);
         case ClientConnection.FORMAT -> client.accept(outbox);
+        case "GET ", "POST", "DELE" -> redirect(context);
         default -> refuse(context, format);
       }
       if (!refused) {
@@ -67,10 +70,26 @@ final class Doorway extends ByteToMessageDecoder {
     }
   }
 
+  /** Mistaking a host's two ports is the commonest slip. */
+  private void redirect(ChannelHandlerContext context) {
+    refused = true;
+    String answer =
+        """
+        HTTP/1.1 400 Bad Request\r
+        content-type: application/json\r
+        connection: close\r
+        \r
+        {"error":"INVALID","message":"this is the host's --listen port; HTTP is on its --http port"}
+        """;
+    context
+        .writeAndFlush(Unpooled.copiedBuffer(answer, StandardCharsets.US_ASCII))
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+
   private void refuse(ChannelHandlerContext context, String format) {
     refused = true;
     String reason =
-        "the format '%s' is unknown here; this port speaks %s to hosts and %s to clients, and no HTTP"
+        "the format '%s' is unknown here; this port speaks %s to hosts and %s to clients"
             .formatted(format.replaceAll("[^ -~]", "?"), Link.FORMAT, ClientConnection.FORMAT);
     log.warn("Refused {}: {}", context.channel().remoteAddress(), reason);
     outbox.add(

@@ -184,6 +184,15 @@ class TcpNetworkTest {
     }
   }
 
+  @Test
+  void httpIsPointedToTheOtherPort() throws Exception {
+    try (Socket socket = connect(new End(), "GET / HTTP/1.1\r\n\r\n")) {
+      assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+          .startsWith("HTTP/1.1 400")
+          .contains("--http");
+    }
+  }
+
   private static Packet packet(int size) {
     var body = Contents.newBuilder().setState(ByteString.copyFrom(new byte[size])).build();
     return new Packet(-1, 2, size, -size, body);

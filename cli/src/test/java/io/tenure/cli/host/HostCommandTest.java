@@ -1,0 +1,49 @@
+package io.tenure.cli.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A host that did start would never return. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HostCommandTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          listen: 127.0.0.1:0        | --tag=freedisk=1  | freedisk is built in
+          listen: 127.0.0.1:0        | --name=a/b        | cannot name a host
+          listen: 127.0.0.1:0        | --join=127.0.0.1  | is not an address such as
+          listen: 127.0.0.1:0        | --quota=5         | is not a size
+          listen: 0.0.0.0:0          | --tag=rack=r1     | say --insecure
+          listen: 0.0.0.0:0          | --insecure        | --advertise
+          settings: {standing: 0s}   | --tag=rack=r1     | host.yaml:5: settings: standing must be
+          settings: {standings: 20s} | --tag=rack=r1     | host.yaml:5: settings.standings: unknown key
+          """)
+  void badInputIsRefusedBeforeAnythingIsMade(String line, String option, String message)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve("host.yaml"),
+            "cluster: use\nname: h1\ndata: data\nhttp: 127.0.0.1:0\n" + line);
+    String[] args = {"host", file.toString(), option};
+    var errors = new StringWriter();
+    int status = Main.commandLine(args).setErr(new PrintWriter(errors)).execute(args);
+    assertThat(errors.toString()).contains(message);
+    assertThat(status).isEqualTo(CommandFailure.BAD_INPUT);
+    assertThat(folder.resolve("data")).doesNotExist();
+  }
+}

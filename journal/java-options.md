@@ -1,0 +1,35 @@
+# Java options for a host
+
+## The problem
+
+Hosts should idle under 200 MiB and start quickly, since a demo runs a dozen on two cores and a scale
+run thousands. With G1's defaults and a 512 MiB limit, the first lab's hosts sat at 182 to 496 MiB
+resident after opening their shards, though under 20 MiB of heap was live.
+
+## Collectors
+
+Three hosts on 4 cores of a machine that was busy with other work, 1,024 shards a table, no
+ahead-of-time cache, 2,000 activations a second with their writes for 12 s. One run each (Serial two),
+so only large differences count.
+
+| | Idle, MiB | Local p99, ms | Pauses: median, longest, ms |
+|---|---|---|---|
+| G1, defaults | 197 to 201 | 30 | 7.9, 48 |
+| G1 squeezed: 16 MiB at start, a 10 ms goal, at most half the heap free | 124 to 140 | 104 | 6.9, 41 |
+| **G1: 64 MiB at start, a 20 ms goal** | 161 to 173 | 18 | 8.3, 53 |
+| Serial, 32 MiB young | 135 to 150 | 16 and 16 | 3.0, 62 and 4.2, 86 |
+
+All but the first also had compact object headers and trimmed the native heap.
+
+Squeezing G1 was the first guess, and wrong: it doubled the number of pauses and tripled the p99.
+Serial is as good or better at this size, but it collects the old generation in one pause that grows
+with the live heap, and a pause of 500 ms gets a host replaced in its shards. That was reasoned, not
+measured. G1 stays, with a collection after a quiet minute to give a burst's memory back. ZGC and
+Shenandoah were not tried.
+
+## Starting
+
+An ahead-of-time cache halves the start: 0.55 s and 0.87 s of CPU, against 1.1 s and 1.6 s. It is
+trained by a rehearsal, a four-host group in one process that does the main job once. That takes
+about 10 s for each build, so only commands that start hosts wait for it. picocli's classes are too
+old a format to be cached.

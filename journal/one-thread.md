@@ -1,0 +1,37 @@
+# One thread for the sockets and the core
+
+## The problem
+
+A cycle (activate, write, release, on three replicas) has a budget of about 37 µs of server CPU. It
+involves some 18 messages. Waking a sleeping thread costs a system call on each side, so a hand-off
+for each message would take much of the budget before any work is done.
+
+## Options
+
+| | Hand-offs for a message | |
+|---|---|---|
+| Netty's I/O threads, and a core thread behind a queue | one in, one out | Parsing and encoding use other cores |
+| One event loop that runs both | none | A host uses about one core; slow work in the core delays the sockets |
+
+Only the second was built, on the count above. A larger machine runs several hosts, which the design
+has to be good at anyway. The one hand-off left is to the disk writer.
+
+A turn reads every ready socket, runs what the core put off with `soon`, and then flushes each
+connection once. So batches grow with load, and no timer delays a lone request.
+
+## Details that matter
+
+- Netty logs an exception in a task or handler and carries on. Every entry to the core is wrapped, and
+  an exception halts the process.
+- Netty runs queued tasks for up to a second before it polls again. Work that keeps putting off more
+  work is therefore moved to a zero-delay timer after eight rounds.
+- Both directions share a connection. That halves the sockets, and replies carry the TCP
+  acknowledgements. The price is a goodbye frame: a reset means "replace this member now", so closing
+  an idle link must not look like one.
+- A new incarnation's hello replaces the link to the old one. After a power loss nothing else would.
+
+## What it cost
+
+In the first lab (12 cold hosts on 4 cores), opening 3,072 shards at once kept a host's one thread
+from answering in time. Its peers reported it, and the planner placed every shard again, twice. Long
+work in the core has to be cut into slices.
