@@ -1,0 +1,97 @@
+"""A group of real host processes, for as long as a section needs it."""
+
+import json
+import shutil
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from suite.bench import Bench, Json, Word, run, say
+from suite.machine import SERVERS, core_list, cpu_seconds
+
+
+def classes(inventories_survive: str = "rack") -> Json:
+    rules = ["at most 1 per rack"]
+    return {
+        "inventory": {"replicas": 3, "survive": inventories_survive, "rules": rules},
+        "escrow": {"replicas": 3, "survive": "cluster", "rules": rules},
+    }
+
+
+@dataclass(frozen=True)
+class Host:
+    id: str
+    cluster: str
+    rack: str
+    pid: int
+    address: str
+    http: str
+    data: Path
+
+
+@dataclass(frozen=True)
+class Lab:
+    bench: Bench
+    folder: Path
+    client_cores: Sequence[int]
+    java_options: str
+
+    def hosts(self, cluster: str | None = None) -> list[Host]:
+        """Those that are running."""
+        return [
+            Host(
+                f"{host['cluster']}/{host['name']}",
+                host["cluster"],
+                host["rack"],
+                host["pid"],
+                host["address"],
+                host["http"],
+                Path(host["data"]),
+            )
+            for host in json.loads((self.folder / "hosts.json").read_text())
+            if host["state"] == "running" and cluster in (None, host["cluster"])
+        ]
+
+    def cpu_seconds(self) -> float:
+        return cpu_seconds(host.pid for host in self.hosts())
+
+    def control(self, *words: Word) -> None:
+        command = self.bench.tenure("lab", *words, "--dir", self.folder)
+        run(command, {"TENURE_JAVA_OPTS": self.java_options})
+
+    def command(self, *words: Word) -> str:
+        return run(self.bench.tenure(*words, "--host", self.hosts()[0].http))
+
+
+@contextmanager
+def group(bench: Bench, topology: Json, java_options: str = "") -> Iterator[Lab]:
+    """Hosts and clients share all the cores."""
+    hosts = sum(cluster["hosts"] for cluster in topology["clusters"].values())
+    defaults = {
+        "joined": list(topology["clusters"]),
+        "classes": classes(),
+        "heap": f"{bench.machine.heap_mib(hosts, most=2048)}MiB",
+    }
+    # Or each host would size its collector and compiler as if it had the whole machine.
+    cores = max(2, min(4, len(bench.machine.cores) // hosts))
+    options = f"-XX:ActiveProcessorCount={cores} {java_options}"
+    lab = Lab(bench, bench.new_path("lab"), bench.machine.cores, options)
+    say(f"starting {hosts} hosts")
+    try:
+        lab.control("up", bench.new_file("topology", defaults | topology), "--timeout", "5m")
+        yield lab
+    finally:
+        if (lab.folder / "hosts.json").exists():
+            lab.control("down")
+        for data in lab.folder.glob("hosts/*/*/data"):
+            shutil.rmtree(data)
+
+
+@contextmanager
+def three_servers(bench: Bench) -> Iterator[Lab]:
+    """One cluster, on the cores that the peers' three servers get. Clients have the rest."""
+    with group(bench, {"clusters": {"use": {"hosts": SERVERS}}}) as lab:
+        for host, cores in zip(lab.hosts(), bench.machine.server_cores(), strict=True):
+            run(["taskset", "--all-tasks", "--cpu-list", "--pid", core_list(cores), host.pid])
+        yield Lab(bench, lab.folder, bench.machine.client_cores(), lab.java_options)

@@ -1,0 +1,131 @@
+"""Runs `tenure load`, which checks every answer, and then `tenure check` on a sample."""
+
+import json
+import re
+import subprocess
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+
+from suite.bench import Failed, Json, Word, run, sleep_until, wait_for
+from suite.lab import Lab
+from suite.machine import core_list
+
+ONE_OBJECT_IN = 100
+PRELOAD_LIMIT_SECONDS = 1800
+
+
+@dataclass(frozen=True)
+class Report:
+    """The JSON of docs/load.md."""
+
+    json: Json
+
+    @property
+    def rate(self) -> float:
+        return float(self.json["total"]["grantedPerSecond"])
+
+    @property
+    def refused(self) -> int:
+        return int(self.json["total"]["refused"])
+
+    @property
+    def evicted(self) -> int:
+        incidents = self.json["total"]["incidents"]
+        return sum(count for what, count in incidents.items() if what.startswith("lost"))
+
+    @property
+    def worst_5s(self) -> float:
+        return float(self.json["total"]["worst5s"]["localP99Ms"])
+
+    def count(self, wait: str) -> int:
+        return int(self.json["total"]["waits"][wait]["count"])
+
+    def p50(self, wait: str) -> float:
+        return float(self.json["total"]["waits"][wait]["p50Ms"])
+
+    def p99(self, wait: str) -> float:
+        return float(self.json["total"]["waits"][wait]["p99Ms"])
+
+    def p99s(self, *waits: str) -> Json:
+        return {wait: self.p99(wait) for wait in waits if wait in self.json["total"]["waits"]}
+
+
+@dataclass(frozen=True)
+class Load:
+    """A run that is under way."""
+
+    lab: Lab
+    process: "subprocess.Popen[bytes]"
+    folder: Path
+    seconds: int
+
+    def start(self) -> float:
+        """The second of the epoch at which the warm-up ends."""
+
+        def announced() -> list[str]:
+            return re.findall(r"Measuring for \d+ s from (\S+)\n", self._progress())
+
+        def known() -> bool:
+            return self.process.poll() is not None or bool(announced())
+
+        wait_for("the preload", known, PRELOAD_LIMIT_SECONDS)
+        if not announced():
+            raise Failed(f"the load did not start:\n{self._progress()[-1500:]}")
+        return datetime.fromisoformat(announced()[0]).timestamp()
+
+    def wait_until(self, second: float) -> None:
+        sleep_until(self.start() + second)
+
+    def server_cpu_seconds(self) -> float:
+        """Waits through the measured window."""
+        self.wait_until(0)
+        before = self.lab.cpu_seconds()
+        self.wait_until(self.seconds)
+        return self.lab.cpu_seconds() - before
+
+    def report(self) -> Report:
+        status = self.process.wait()
+        printed = (self.folder / "report.json").read_text()
+        if status != 0:
+            raise Failed(f"the load exited {status}:\n{self._progress()[-500:]}{printed[-1000:]}")
+        run(self.lab.bench.tenure("check", self.folder / "history.jsonl"))
+        return Report(json.loads(printed))
+
+    def report_of(self, clusters: Sequence[str]) -> Report:
+        """After `report`."""
+        merge = ["--merge", str(self.folder / "saved.json"), "--clusters", ",".join(clusters)]
+        return Report(json.loads(run(self.lab.bench.tenure("load", "--json", *merge))))
+
+    def _progress(self) -> str:
+        return (self.folder / "progress").read_text()
+
+
+@contextmanager
+def offering(lab: Lab, workload: Json, warmup: int, seconds: int, *more: Word) -> Iterator[Load]:
+    """`workload` has only what differs from the standard one."""
+    bench = lab.bench
+    folder = bench.new_path("load")
+    folder.mkdir()
+    file = bench.new_file("workload", workload | {"warmup": f"{warmup}s", "duration": f"{seconds}s"})
+    threads = min(bench.machine.load_threads(), max(1, workload["objects"] // 10_000))
+    command = [
+        *("taskset", "--cpu-list", core_list(lab.client_cores)),
+        *bench.tenure("load", file, "--dir", lab.folder, "--json", "--threads", threads),
+        *("--history", folder / "history.jsonl", "--sample", ONE_OBJECT_IN),
+        *("--save", folder / "saved.json", *more),
+    ]
+    with (folder / "report.json").open("w") as out, (folder / "progress").open("w") as progress:
+        process = subprocess.Popen(list(map(str, command)), stdout=out, stderr=progress)
+    try:
+        yield Load(lab, process, folder, seconds)
+    finally:
+        process.kill()
+        process.wait()
+
+
+def offer(lab: Lab, workload: Json, warmup: int, seconds: int, *more: Word) -> Report:
+    with offering(lab, workload, warmup, seconds, *more) as load:
+        return load.report()
