@@ -34,6 +34,7 @@ final class Audit {
   }
 
   void run() {
+    requireLeaders();
     requireActiveHosts();
     List<SimClient> clients = joined.stream().map(name -> group.client(name, PROMPT)).toList();
     var visits = new ArrayList<Async<Done>>();
@@ -58,6 +59,18 @@ final class Audit {
     demand("CONFIGURATION_NOT_STUCK", group.inject(host, new Change.ApplyClasses(classes)));
   }
 
+  /** Retired clusters too, since handover reads from them. */
+  private void requireLeaders() {
+    for (String cluster : group.clusters()) {
+      for (var host : group.hosts(cluster)) {
+        String problem = host.get().controller().problem();
+        if (problem != null) {
+          throw new BrokenInvariant("EVERY_HOST_ACTIVE", problem);
+        }
+      }
+    }
+  }
+
   private void requireActiveHosts() {
     long version = group.configurations().latest().getVersion();
     for (String cluster : joined) {
@@ -66,13 +79,8 @@ final class Audit {
         if (!view.active() || view.configuration().getVersion() != version) {
           throw new BrokenInvariant(
               "EVERY_HOST_ACTIVE",
-              "%s has version %d of %d; active: %b; problem: %s"
-                  .formatted(
-                      host,
-                      view.configuration().getVersion(),
-                      version,
-                      view.active(),
-                      host.get().controller().problem()));
+              "%s has version %d of %d; active: %b"
+                  .formatted(host, view.configuration().getVersion(), version, view.active()));
         }
       }
     }
