@@ -154,6 +154,20 @@ class ElectionTest {
   }
 
   @Test
+  void halfOfAnEvenGroupCommitsNothing() {
+    Rig rig = Rig.formed(11, 5, 5);
+    rig.followers().getFirst().kill();
+    rig.world.runFor(Duration.ofSeconds(10));
+    assertThat(rig.voterNames()).hasSize(4);
+    List<Machine<Host>> half = List.of(rig.leader(), rig.followers().getFirst());
+    rig.world.network().cut(half, rig.without(half));
+
+    assertThatThrownBy(() -> rig.write(half.getFirst(), "on two of four"))
+        .isInstanceOf(Refusal.class);
+    assertThat(rig.agreed).isEmpty();
+  }
+
+  @Test
   void votersGrowAndSpreadAsHostsJoin() {
     Rig rig = Rig.formed(8, 2, 1);
     assertThat(rig.voterNames()).hasSize(1);

@@ -1,8 +1,10 @@
 package io.tenure.sim.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.sim.controller.Rig.Host;
 import io.tenure.sim.world.Machine;
@@ -98,6 +100,32 @@ class RestartTest {
 
     assertThat(written.isDone()).isTrue();
     assertThat(rig.agreed.values()).containsExactly("in the later term");
+  }
+
+  @Test
+  void aLeaderDoesNotCountAnAcknowledgementThatItsSenderForgot() {
+    Rig rig = Rig.formed(10, 5, 5);
+    Machine<Host> leader = rig.leader();
+    Machine<Host> forgetful = rig.followers().get(0);
+    Machine<Host> late = rig.followers().get(1);
+    SimDisk.Snapshot backup = forgetful.disk().snapshot();
+    rig.world.network().cut(List.of(leader), rig.without(List.of(forgetful, leader)));
+    Async<Long> written = leader.get().write("on the leader's disk and one more");
+    rig.world.runFor(Duration.ofMillis(10));
+
+    // It rejoins on the word of the three that never had the entry; then one of them gets it.
+    rig.world.network().heal();
+    rig.world.network().cut(List.of(leader), rig.without(List.of(leader)));
+    forgetful.powerOff();
+    forgetful.disk().restore(backup);
+    forgetful.start();
+    rig.world.runFor(Duration.ofMillis(10));
+    rig.world.network().heal();
+    rig.world.network().cut(List.of(leader, late), rig.without(List.of(leader, late)));
+    rig.world.runFor(Duration.ofSeconds(3));
+
+    assertThatThrownBy(written::now).isInstanceOf(Refusal.class);
+    assertThat(rig.agreed).isEmpty();
   }
 
   @Test

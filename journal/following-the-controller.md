@@ -1,0 +1,27 @@
+# Every host follows the controller's log
+
+## The problem
+
+Each host needs the shard map and the session table, within milliseconds of a change, in clusters of up to 1,000 hosts. The figures here are arithmetic unless said otherwise; only the chosen options were built.
+
+| Option | Verdict |
+|---|---|
+| Make every host a Raft learner | The library allows two. Each would also sync every entry |
+| Hosts ask on their heartbeat | A shard's failover is three commits in a row, so up to 1.2 s of waiting |
+| The leader pushes committed entries; a host fetches what it missed | Chosen. The leader keeps nothing for each host |
+
+After a push the leader rests 20 µs for each host, so 1,000 hosts cost it at most 50,000 messages a second, and five hosts wait 0.1 ms. Idle, 1,000 simulated hosts send about 5,000 a second.
+
+Voters get the pushes too. An entry is applied by whichever path brings it first, so a host's position never goes back when it becomes a voter, or restarts its part in Raft.
+
+## A leader's commands are never forwarded
+
+"This session has expired" and "this host is down" come from one leader's clock. Retried like other commands, they could commit under the next leader, which has just renewed that session. So a command given while leading is refused when the term ends.
+
+## Recovery is a founding
+
+`cluster init` and `cluster recover` both begin an era: one voter, with an image, and the others added in the usual way. Editing the old group's members in place would have left no way to tell its messages from the new group's. The survivors are fenced into the new era before the best of them is chosen, so none of them has applied anything that the new era lacks.
+
+At first the survivors only ignored the old era. But lost racks tend to power up together, and would have elected their own leader. Now a survivor answers, and the old voter retires.
+
+Forgetting a dead host after some time was ruled out: a shard may be waiting for its disk, and only an operator knows that it will not return.
