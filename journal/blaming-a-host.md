@@ -31,13 +31,14 @@ From the fault until every shard has acknowledged a write. Simulated: six hosts 
 
 On four real processes with 2,304 replicas each, at 1,000 activations a second on a busy shared machine,
 the slowest write took 0.88 s across a kill and 1.50 s across a pause (one run). After the kill the terms
-were issued within 150 ms, so most of the time went on starting 2,304 of them.
+were issued within 150 ms, so most of the time went on starting 2,304 of them. With the changes
+below, a second run gave 0.78 s and 1.35 s.
 
 ## What was wrong at first
 
 - On cold processes short of cores, opening 3,072 shards in one go kept a host's thread busy for over
   500 ms. Healthy hosts were blamed, and a three-host cluster refused writes. Terms now start 128 at a
-  time.
+  time, and seven cold hosts on two cores then opened theirs with nobody blamed.
 - Blame only helps if there is a substitute. Giving the accused longer to answer was tried first, and a
   steadily slow host was still blamed as the common factor. Complaints now say whether a batch is late
   or stuck (2 s), and a cluster with no spare host heeds only the second.

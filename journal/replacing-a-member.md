@@ -32,7 +32,7 @@ Each was patched into a scratch copy of the code and run against `io.tenure.sim.
 | Planted rule | What goes wrong | Caught by |
 |---|---|---|
 | A restarted replica resumes its term | A deposed primary commits | `aRestartedReplicaDoesNotResumeItsTerm` |
-| One restarted disk may reopen a shard | A rolled-back one loses writes | 23 of 100 random seeds |
+| One restarted disk may reopen a shard | A rolled-back one loses writes | `theLaterOfTwoDisksWinsOverOneThatWasRolledBack`, and 22 of 100 random seeds |
 | A wiped disk counts as an answer with a log | The shard reopens empty | `twoWipedDisksWaitForTheThirdAndNeverOpenEmpty` |
 | Only a complete replica may lead | One wiped disk strands the shard | `anIncompleteMemberReopensTheShardAndFillsItFromAFormerOne` |
 | A primary serves before its gaps are filled | Old records are not found | The same |

@@ -111,9 +111,10 @@ public final class Replication implements Shards {
 
   @Override
   public String whyUnavailable(ShardId shard) {
-    return "shard %s is unavailable: %s"
+    return "shard %s of cluster %s is unavailable: %s"
         .formatted(
             shard,
+            ports.self().cluster(),
             Objects.requireNonNullElse(
                 Outage.reason(map.state(shard), roster), "its primary waits for its replicas"));
   }
