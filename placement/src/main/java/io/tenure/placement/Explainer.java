@@ -123,7 +123,7 @@ public final class Explainer {
     long failing = groups.stream().filter(Form.FAILS::equals).count();
     return switch (form) {
       case Form.Spread(int _, String tag) ->
-          "%s distinct %s%s"
+          "%s values of %s%s"
               .formatted(
                   groups.stream().filter(group -> !group.equals(Form.FAILS)).distinct().count(),
                   tag,

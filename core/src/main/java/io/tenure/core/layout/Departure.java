@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What it takes for some hosts to leave the cluster, for good or for a while. */
@@ -56,7 +57,7 @@ final class Departure {
                         exposed,
                         needed == 1 ? "no complete copy" : "fewer than two complete copies"));
           }
-          String unmet = unmetWithout(table, shards);
+          String unmet = unmetWithout(hosts::contains, table, shards);
           if (unmet != null) {
             reasons.add(table.name() + ": writes would be refused, as " + unmet);
           }
@@ -82,9 +83,9 @@ final class Departure {
   }
 
   private @Nullable String stall(Table table, List<ShardState> shards) {
-    String unmet = unmetWithout(table, shards);
+    String unmet = unmetWithout(terrain::draining, table, shards);
     if (unmet != null) {
-      return "without it " + unmet + ". Add a host, change the rules, or undrain it";
+      return "without drained hosts, " + unmet + ". Add a host, change the rules, or undrain it";
     }
     if (shards.stream().allMatch(shard -> terrain.completeInReach(shard).isEmpty())) {
       return "no complete copy of " + shards.size() + " shards is in reach; bring their hosts back";
@@ -105,10 +106,9 @@ final class Departure {
   }
 
   /** Why the other hosts cannot carry these shards; null if they can. */
-  private @Nullable String unmetWithout(Table table, List<ShardState> shards) {
-    Placer placer =
-        terrain.placer(
-            table, site -> !hosts.contains(site.name()) && !terrain.draining(site.name()));
+  private @Nullable String unmetWithout(
+      Predicate<String> absent, Table table, List<ShardState> shards) {
+    Placer placer = terrain.placer(table, site -> !absent.test(site.name()));
     for (ShardState shard : shards) {
       List<String> placed = shard.getPlacement().getHostsList();
       List<String> instead = placer.place(Progress.copies(shard, placed));

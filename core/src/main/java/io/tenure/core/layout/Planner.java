@@ -42,7 +42,7 @@ final class Planner {
   private static final long FOLLOW_UP_NANOS_PER_SHARD = 50_000;
 
   // Tens of milliseconds: the leader must get back to its heartbeats.
-  private static final long EFFORT_LIMIT = 4_096;
+  private static final long EFFORT_LIMIT = 2_048;
   private static final long BREATH_NANOS = MILLISECONDS.toNanos(5);
 
   private final Ports ports;

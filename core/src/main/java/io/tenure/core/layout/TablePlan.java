@@ -38,6 +38,7 @@ final class TablePlan {
   private final List<ShardState> shards = new ArrayList<>();
   private final Map<Integer, ShardPlacement> changes = new TreeMap<>();
   private @Nullable String unmet;
+  private boolean putOff;
 
   /**
    * Starts from the table as it is; shards that do not exist yet count as placed nowhere.
@@ -104,8 +105,8 @@ final class TablePlan {
 
   /** Evens out replicas, and once those are even, primaries. */
   void balance() {
-    // Loads mean little while a lost host may yet come back for its share.
-    if (outcome().stream().anyMatch(placed -> placed.getAwaitedCount() > 0)) {
+    // Loads mean little while moves are queued, or a lost host may yet come back for its share.
+    if (putOff || outcome().stream().anyMatch(placed -> placed.getAwaitedCount() > 0)) {
       return;
     }
     List<ShardState> idle =
@@ -151,6 +152,7 @@ final class TablePlan {
     }
     boolean same = best.size() == placed.size() && best.containsAll(placed);
     if (same || !(pressing(shard, usable, best) || affordable.test(placed, best))) {
+      putOff |= !same;
       record(shard, placed, true);
       return null;
     }
@@ -159,6 +161,9 @@ final class TablePlan {
   }
 
   private Draft revise(Draft draft) {
+    if (draft.copies().isEmpty()) {
+      return draft;
+    }
     placer.move(draft.hosts(), draft.usable());
     List<String> hosts = Objects.requireNonNullElse(placer.place(draft.copies()), draft.hosts());
     placer.move(draft.usable(), hosts);
