@@ -32,6 +32,11 @@ public final class ClientCore {
         context.deadline(), Callback.of(session -> callback.done(session.id()), callback::failed));
   }
 
+  public boolean hasSession() {
+    Session session = keeper.current();
+    return session != null && session.valid();
+  }
+
   public void activate(String className, String id, Claim claim, Callback<Holding> callback) {
     claim(className, id, claim, callback);
   }

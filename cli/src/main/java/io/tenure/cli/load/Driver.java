@@ -1,12 +1,12 @@
 package io.tenure.cli.load;
 
-import io.tenure.cli.CommandFailure;
-import io.tenure.client.Callback;
 import io.tenure.client.ClientCore;
 import io.tenure.client.Observer;
 import io.tenure.client.Options;
 import io.tenure.client.net.EventLoop;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,19 +38,15 @@ final class Driver implements AutoCloseable {
       Function<String, Observer> observers) {
     this.workload = workload;
     this.stripe = stripe;
-    List<String> driven =
-        regions.stream().filter(region -> !region.hosts().isEmpty()).map(Region::name).toList();
+    List<String> driven = regions.stream().filter(Region::driven).map(Region::name).toList();
     arrivals = new SplittableRandom(workload.seed << 32 ^ Objects.hash(driven, stripe.number()));
     var draws = new Draws(workload, arrivals.split());
     CompletableFuture.runAsync(
             () -> {
               for (Region region : regions) {
-                if (driven.contains(region.name())) {
-                  Options options =
-                      Options.of(region.hosts())
-                          .withLabel("load " + stripe.number())
-                          .withObserver(observers.apply(region.name()));
-                  var site = new Site(loop, region, stripe, draws, options);
+                if (region.driven()) {
+                  var servers = new Servers(loop, choices(regions, region, observers));
+                  var site = new Site(loop, region, stripe, draws, servers);
                   traffic.put(regions.indexOf(region), new Traffic(site, regions, traffic::get));
                 }
               }
@@ -60,7 +56,7 @@ final class Driver implements AutoCloseable {
   }
 
   CompletableFuture<?> connect() {
-    return forEach(at -> all(at.site().servers().stream().map(server -> connect(at, server))));
+    return forEach(at -> at.site().servers.connect());
   }
 
   long count(Region.Pool pool) {
@@ -97,7 +93,7 @@ final class Driver implements AutoCloseable {
     forEach(
             at ->
                 all(
-                    Stream.concat(at.site().servers().stream(), at.quitters().stop().stream())
+                    Stream.concat(at.site().servers.stop(), at.quitters().stop().stream())
                         .map(Driver::close)))
         .thenRunAsync(
             () ->
@@ -161,17 +157,19 @@ final class Driver implements AutoCloseable {
     }
   }
 
-  private static CompletableFuture<?> connect(Traffic at, ClientCore server) {
-    var connected = new CompletableFuture<Long>();
-    server.awaitSession(
-        Callback.of(
-            connected::complete,
-            failure ->
-                connected.completeExceptionally(
-                    CommandFailure.refused(
-                        "cluster %s gives no session: %s"
-                            .formatted(at.site().region.name(), failure.getMessage())))));
-    return connected;
+  /** The region's own cluster, and then those that follow it in the list. */
+  private List<Options> choices(
+      List<Region> regions, Region own, Function<String, Observer> observers) {
+    var order = new ArrayList<>(regions);
+    Collections.rotate(order, -regions.indexOf(own));
+    return order.stream()
+        .filter(region -> !region.hosts().isEmpty())
+        .map(
+            region ->
+                Options.of(region.hosts())
+                    .withLabel("load " + stripe.number())
+                    .withObserver(observers.apply(region.name())))
+        .toList();
   }
 
   private static CompletableFuture<?> close(ClientCore server) {

@@ -47,9 +47,9 @@ final class Escrows {
               onEnd.accept(holding);
             });
     if (open == null) {
-      site.anyServer().mint(workload.escrowClass, visit);
+      site.servers.any().mint(workload.escrowClass, visit);
     } else {
-      site.anyServer().activate(workload.escrowClass, open.id(), claim, visit);
+      site.servers.any().activate(workload.escrowClass, open.id(), claim, visit);
     }
   }
 }

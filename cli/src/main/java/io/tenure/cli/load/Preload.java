@@ -66,7 +66,8 @@ final class Preload {
                             failure.getMessage())));
           }
         };
-    site.anyServer()
+    site.servers
+        .any()
         .activate(
             site.workload.inventoryClass,
             id,

@@ -35,7 +35,7 @@ final class Quitters {
 
   /** Starts the next one. It gets work once it has a session, so no wait includes connecting. */
   void start() {
-    var quitter = new Quitter(site.newServer());
+    var quitter = new Quitter(site.servers.extra());
     running.add(quitter);
     quitter.server.awaitSession(Callback.of(session -> current = quitter, failure -> {}));
     site.loop.after(

@@ -6,9 +6,10 @@ import java.util.List;
  * A cluster and the objects that start there.
  *
  * @param share its part of the traffic and of the objects
- * @param hosts where its clients connect; empty if this process does not drive it
+ * @param hosts where its clients connect; empty if unknown
+ * @param driven whether this process offers its traffic
  */
-record Region(String name, double share, List<String> hosts) {
+record Region(String name, double share, List<String> hosts, boolean driven) {
   /** Only travellers roam, so that the rest stay local however long the run. */
   private static final double TRAVELLER_SHARE = 0.1;
 

@@ -88,7 +88,8 @@ final class Regions {
                 new Region(
                     name,
                     weights.getOrDefault(name, 0.0) / total,
-                    drives(driven, name) ? hosts(name, cluster, found) : List.of())));
+                    hosts(name, cluster, found, drives(driven, name)),
+                    drives(driven, name))));
     return regions;
   }
 
@@ -96,12 +97,12 @@ final class Regions {
     return driven.isEmpty() || driven.contains(cluster);
   }
 
-  private static List<String> hosts(String name, Workload.Cluster cluster, Found found) {
+  private static List<String> hosts(
+      String name, Workload.Cluster cluster, Found found, boolean needed) {
+    List<String> hosts =
+        Objects.requireNonNullElse(cluster.hosts(), found.hosts().getOrDefault(name, List.of()));
     try {
-      return Options.of(
-              Objects.requireNonNullElse(
-                  cluster.hosts(), found.hosts().getOrDefault(name, List.of())))
-          .hosts();
+      return hosts.isEmpty() && !needed ? hosts : Options.of(hosts).hosts();
     } catch (IllegalArgumentException bad) {
       throw CommandFailure.badInput(
           "cluster " + name + " needs `hosts` in the workload: " + bad.getMessage());

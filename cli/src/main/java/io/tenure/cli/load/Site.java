@@ -1,29 +1,21 @@
 package io.tenure.cli.load;
 
 import io.tenure.client.Callback;
-import io.tenure.client.ClientCore;
 import io.tenure.client.Holding;
 import io.tenure.client.Loss;
-import io.tenure.client.Options;
 import io.tenure.client.net.EventLoop;
 import io.tenure.protocol.wire.Empty;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** One driver's game servers in one cluster. Everything here runs on the driver's thread. */
 final class Site {
-  /**
-   * More than one, so that claims on a shared object meet at the hosts and not only in a client.
-   */
-  private static final int SERVERS = 2;
-
   final EventLoop loop;
   final Region region;
   final Stripe stripe;
   final Draws draws;
   final Workload workload;
+  final Servers servers;
   final Meter meter = new Meter();
 
   /**
@@ -31,31 +23,15 @@ final class Site {
    */
   final int[] versions;
 
-  private final Options options;
-  private final List<ClientCore> servers;
-
-  Site(EventLoop loop, Region region, Stripe stripe, Draws draws, Options options) {
+  Site(EventLoop loop, Region region, Stripe stripe, Draws draws, Servers servers) {
     this.loop = loop;
     this.region = region;
     this.stripe = stripe;
     this.draws = draws;
-    this.options = options;
+    this.servers = servers;
     workload = draws.workload();
     versions = new int[count(Region.Pool.HOME)];
     Arrays.fill(versions, 1);
-    servers = Stream.generate(this::newServer).limit(SERVERS).toList();
-  }
-
-  ClientCore newServer() {
-    return new ClientCore(loop, options);
-  }
-
-  List<ClientCore> servers() {
-    return servers;
-  }
-
-  ClientCore anyServer() {
-    return servers.get(draws.random().nextInt(SERVERS));
   }
 
   int count(Region.Pool pool) {

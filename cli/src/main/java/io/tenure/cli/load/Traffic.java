@@ -70,7 +70,7 @@ final class Traffic {
       shared(due);
     } else if (draws.chance(workload.newShare)) {
       var visit = visit(due, plan(Measure.FIRST_EVER, 0, Visit.Ending.RELEASE), holding -> {});
-      activate(site.anyServer(), newPrefix + created++, claim.orCreate(), visit);
+      activate(site.servers.any(), newPrefix + created++, claim.orCreate(), visit);
     } else if (regions.size() > 1 && roams()) {
       roam(due);
     } else {
@@ -92,7 +92,7 @@ final class Traffic {
         new Visit.Plan(
             Measure.LOCAL, site.versions[at], 0, 1, draws::inventoryBytes, Visit.Ending.RELEASE);
     atHome(
-        site.servers().getFirst(),
+        site.servers.any(),
         at,
         now,
         plan,
@@ -124,7 +124,7 @@ final class Traffic {
             draws::inventoryBytes,
             Visit.Ending.RELEASE);
     activate(
-        site.anyServer(), site.region.id(Pool.SHARED, rank), claim, visit(due, plan, any -> {}));
+        site.servers.any(), site.region.id(Pool.SHARED, rank), claim, visit(due, plan, any -> {}));
   }
 
   /** A traveller may turn out to be here already; another then roams in its place. */
@@ -155,7 +155,7 @@ final class Traffic {
                 roamsOwed = Math.min(roamsOwed + 1, MAX_ROAMS_OWED);
               }
             });
-    activate(site.anyServer(), id, claim, visit);
+    activate(site.servers.any(), id, claim, visit);
   }
 
   private void local(long due) {
@@ -166,7 +166,7 @@ final class Traffic {
     if (quitter == null) {
       Measure meant = orphan != null ? Measure.TAKE_OVER : Measure.LOCAL;
       var plan = plan(meant, site.versions[at], Visit.Ending.RELEASE);
-      atHome(site.anyServer(), at, due, plan, holding -> {});
+      atHome(site.servers.any(), at, due, plan, holding -> {});
     } else {
       var plan = plan(Measure.LOCAL, site.versions[at], Visit.Ending.ABANDON);
       atHome(quitter.server, at, due, plan, holding -> quitters.visited(quitter, at));

@@ -55,6 +55,7 @@ final class Visit implements Callback<Holding> {
 
   @Override
   public void failed(Failure failure) {
+    site.servers.refused(failure);
     boolean owned = failure.getCode() == ErrorCode.OWNED;
     site.meter.refused(owned ? Measure.CONTENDED : plan.meant(), due, failure);
     if (failure.getCode() == ErrorCode.NOT_FOUND) {

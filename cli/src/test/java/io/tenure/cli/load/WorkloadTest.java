@@ -44,9 +44,7 @@ class WorkloadTest {
         Regions.of(Workload.standard(), List.of("c1"), () -> new Regions.Found(names, hosts));
     assertThat(regions.getFirst().share()).isCloseTo(0.18, within(0.01));
     assertThat(regions.getLast().share()).isCloseTo(0.02, within(0.002));
-    assertThat(regions)
-        .filteredOn(region -> !region.hosts().isEmpty())
-        .containsExactly(regions.get(1));
+    assertThat(regions).filteredOn(Region::driven).containsExactly(regions.get(1));
   }
 
   @Test

@@ -1,0 +1,131 @@
+package io.tenure.cli.load;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.client.Callback;
+import io.tenure.client.ClientCore;
+import io.tenure.client.Options;
+import io.tenure.client.net.EventLoop;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The game servers that one region's players use. While their own cluster is dark, retired or not
+ * yet added, they play in the next one, as a game would send them.
+ */
+final class Servers {
+  /**
+   * More than one, so that claims on a shared object meet at the hosts and not only in a client.
+   */
+  private static final int PER_CLUSTER = 2;
+
+  private static final long CHECK_NANOS = 250_000_000L;
+
+  /** Time for a cluster to give sessions, and for refusals from the last one to come in. */
+  private static final long SETTLING_NANOS = 3_000_000_000L;
+
+  private final EventLoop loop;
+  private final List<Options> clusters;
+  private final List<List<ClientCore>> started = new ArrayList<>();
+  private @Nullable ClientCore scout;
+  private int current;
+  private long movedAt;
+  private boolean stopped;
+
+  /** The clusters are in order of preference, the region's own first. */
+  Servers(EventLoop loop, List<Options> clusters) {
+    this.loop = loop;
+    this.clusters = clusters;
+    use(0);
+  }
+
+  /** Completes once some cluster gives sessions, with the failure of the last if none does. */
+  CompletableFuture<Boolean> connect() {
+    var connected = new CompletableFuture<Boolean>();
+    connect(connected);
+    return connected;
+  }
+
+  ClientCore any() {
+    return started.get(current).get(loop.random().nextInt(PER_CLUSTER));
+  }
+
+  /** One more server in the cluster now in use, which the caller must close. */
+  ClientCore extra() {
+    return new ClientCore(loop, clusters.get(current));
+  }
+
+  void refused(Failure failure) {
+    if (failure.getCode() == ErrorCode.NOT_JOINED && settled()) {
+      moveOn();
+    }
+  }
+
+  /** Hands over every server, to be closed. */
+  Stream<ClientCore> stop() {
+    stopped = true;
+    return Stream.concat(started.stream().flatMap(List::stream), Stream.ofNullable(scout));
+  }
+
+  private void connect(CompletableFuture<Boolean> connected) {
+    any()
+        .awaitSession(
+            Callback.of(
+                session -> {
+                  connected.complete(true);
+                  check();
+                },
+                failure -> {
+                  if (failure.getCode() == ErrorCode.NOT_JOINED && current + 1 < clusters.size()) {
+                    moveOn();
+                    connect(connected);
+                  } else {
+                    connected.completeExceptionally(
+                        CommandFailure.refused(
+                            "no session can be opened: " + failure.getMessage()));
+                  }
+                }));
+  }
+
+  private void check() {
+    if (stopped) {
+      return;
+    }
+    if (settled() && started.get(current).stream().noneMatch(ClientCore::hasSession)) {
+      moveOn();
+    }
+    if (scout != null && scout.hasSession()) {
+      scout.close(() -> {});
+      scout = null;
+      use(0);
+    }
+    loop.after(CHECK_NANOS, this::check);
+  }
+
+  private boolean settled() {
+    return loop.nowNanos() - movedAt > SETTLING_NANOS;
+  }
+
+  private void moveOn() {
+    if (clusters.size() == 1 || stopped) {
+      return;
+    }
+    if (scout == null) {
+      // Old sessions outlast a retirement, but only a joined cluster opens a new one.
+      scout = new ClientCore(loop, clusters.getFirst());
+    }
+    use(current % (clusters.size() - 1) + 1);
+  }
+
+  private void use(int cluster) {
+    current = cluster;
+    movedAt = loop.nowNanos();
+    if (cluster == started.size()) {
+      started.add(Stream.generate(this::extra).limit(PER_CLUSTER).toList());
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.tenure.cli.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.cli.Main;
+import io.tenure.cli.lab.Lab;
+import io.tenure.host.json.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoadCommandTest {
+  private static final String TOPOLOGY =
+      """
+      clusters: {use: {hosts: 1}, deu: {hosts: 1}}
+      joined: [use, deu]
+      shards: 4
+      classes:
+        inventory: {replicas: 1, survive: rack}
+        escrow: {replicas: 1, survive: rack}
+      """;
+
+  private static final String WORKLOAD =
+      """
+      rate: 200
+      objects: 1000
+      duration: 2s
+      warmup: 0s
+      hold-max: 50ms
+      roaming-share: 0.2
+      new-share: 0.2
+      shared-objects: 4
+      """;
+
+  @Test
+  void drivesALabAndRecordsAHistoryThatPasses(@TempDir Path folder) throws IOException {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY);
+    Path workload = Files.writeString(folder.resolve("load.yaml"), WORKLOAD);
+    Path history = folder.resolve("history.jsonl");
+    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
+      String host = lab.host("use/h1").http();
+      String json =
+          run("load", workload, "--host", host, "--threads=2", "--history", history, "--json");
+      Report report = Json.TOLERANT.readValue(json, Report.class);
+      assertThat(report.clusters()).containsOnlyKeys("use", "deu");
+      assertThat(report.total().waits())
+          .containsKeys("local", "roaming", "first-ever", "minted", "write");
+    }
+    assertThat(run("check", history)).contains("every promise held");
+  }
+
+  private static String run(Object... words) {
+    String[] args = Arrays.stream(words).map(String::valueOf).toArray(String[]::new);
+    var out = new StringWriter();
+    assertThat(Main.commandLine(args).setOut(new PrintWriter(out)).execute(args))
+        .as("%s", out)
+        .isZero();
+    return out.toString();
+  }
+}
