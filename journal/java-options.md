@@ -33,3 +33,9 @@ An ahead-of-time cache halves the start: 0.55 s and 0.87 s of CPU, against 1.1 s
 trained by a rehearsal, a four-host group in one process that does the main job once. That takes
 about 10 s for each build, so only commands that start hosts wait for it. picocli's classes are too
 old a format to be cached.
+
+## Many hosts to a core
+
+A fresh host spends more CPU in the optimising compiler than in its own work: 2.9 s against 2.8 s in
+a leader's first minute. The demo's 13 hosts on 2 shared cores had a local p99 of 432 ms, and 98 ms with
+that compiler off (one run each). A busy host needs it, so it is a lab's choice and not the default.

@@ -32,6 +32,9 @@ connection once. So batches grow with load, and no timer delays a lone request.
 
 ## What it cost
 
+At 31,000 cycles a second on three hosts, the network layer and the encoding that it calls were about
+3% of the core thread's Java samples. The store and replication were most of the rest.
+
 In the first lab (12 cold hosts on 4 cores), opening 3,072 shards at once kept a host's one thread
 from answering in time. Its peers reported it, and the planner placed every shard again, twice. Long
 work in the core has to be cut into slices.

@@ -3,7 +3,6 @@ package io.tenure.cli.lab;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.Main;
 import io.tenure.cli.file.Resources;
-import io.tenure.cli.file.Size;
 import io.tenure.cli.host.HostCommand;
 import java.io.File;
 import java.io.IOException;
@@ -34,7 +33,7 @@ final class HostProcess {
   }
 
   /** With the same Java and classes as this process. */
-  static HostProcess launch(LabHost host, Size heap) {
+  static HostProcess launch(LabHost host, List<String> javaOptions) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     Resources.text(HostCommand.class, "jvm.options")
@@ -44,7 +43,7 @@ final class HostProcess {
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.startsWith("-XX:AOTCache="))
         .forEach(command::add);
-    command.add("-Xmx" + (heap.bytes() >> 20) + "m");
+    command.addAll(javaOptions);
     Pattern.compile("\\s+")
         .splitAsStream(System.getenv().getOrDefault("TENURE_JAVA_OPTS", ""))
         .filter(option -> !option.isEmpty())

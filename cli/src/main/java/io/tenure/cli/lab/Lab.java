@@ -3,7 +3,6 @@ package io.tenure.cli.lab;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.cli.CommandFailure;
-import io.tenure.cli.file.Size;
 import io.tenure.cli.file.StrictFile;
 import io.tenure.cli.host.HostFile;
 import io.tenure.host.lab.Cut;
@@ -148,13 +147,13 @@ public final class Lab implements AutoCloseable {
    * A few for each core at a time, as a JVM that starts is busy and one that has started is not.
    */
   private List<LabHost> launch(List<LabHost> hosts, Patience patience) {
-    Size heap = folder.state().heap();
+    List<String> options = folder.state().javaOptions();
     int together = 3 * Runtime.getRuntime().availableProcessors();
     var started = new ArrayList<LabHost>();
     for (List<LabHost> batch : hosts.stream().gather(Gatherers.windowFixed(together)).toList()) {
       var processes = new ArrayList<HostProcess>();
       try {
-        batch.forEach(host -> processes.add(HostProcess.launch(host, heap)));
+        batch.forEach(host -> processes.add(HostProcess.launch(host, options)));
       } finally {
         processes.forEach(process -> started.add(process.host()));
         folder.record(started);

@@ -1,10 +1,8 @@
 package io.tenure.cli.lab;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.tenure.cli.CommandFailure;
-import io.tenure.cli.file.Size;
 import io.tenure.cli.file.StrictFile;
 import io.tenure.cli.host.HostFile;
 import io.tenure.host.lab.Cut;
@@ -22,13 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a lab remembers between commands. Several may run at once. */
 final class LabFolder {
-  private static final Size USUAL_HEAP = Size.parse("512MiB");
-
   /** A file lock belongs to the whole process, so its threads need a lock of their own. */
   private static final Object THREADS = new Object();
 
   /** {@code hosts} has every host's id, those on other machines too. */
-  record State(List<String> hosts, Size heap, List<Cut> cuts) {}
+  record State(List<String> hosts, List<String> javaOptions, List<Cut> cuts) {}
 
   private final Path path;
 
@@ -42,8 +38,8 @@ final class LabFolder {
 
   /** Writes the file of each host that runs here. None is listed until it has been started. */
   List<LabHost> prepare(Plan plan, @Nullable Long owner) {
-    Size heap = requireNonNullElse(plan.topology().heap(), USUAL_HEAP);
-    StrictFile.write(stateFile(), new State(plan.hostIds(), heap, List.of()));
+    StrictFile.write(
+        stateFile(), new State(plan.hostIds(), plan.topology().allJavaOptions(), List.of()));
     if (!exists()) {
       StrictFile.write(hostsFile(), List.of());
     }
@@ -93,7 +89,7 @@ final class LabFolder {
         () -> {
           State old = state();
           StrictFile.write(
-              stateFile(), new State(old.hosts(), old.heap(), change.apply(old.cuts())));
+              stateFile(), new State(old.hosts(), old.javaOptions(), change.apply(old.cuts())));
         });
   }
 

@@ -25,11 +25,13 @@ record Topology(
     @Nullable Integer shards,
     @Nullable Size quota,
     @Nullable Size heap,
+    @Nullable List<String> javaOptions,
     boolean frozenDiskReadings,
     @Nullable Map<String, Extras> hosts,
     @Nullable List<String> machines,
     boolean insecure) {
 
+  private static final long USUAL_HEAP_MIB = 512;
   private static final int MAX_HOSTS = 10_000;
 
   record Cluster(
@@ -83,6 +85,14 @@ record Topology(
     Topology topology = StrictFile.read(file, Topology.class);
     topology.check(file);
     return topology;
+  }
+
+  /** What this lab adds to every host's Java options. */
+  List<String> allJavaOptions() {
+    var options = new ArrayList<String>();
+    options.add("-Xmx" + (heap == null ? USUAL_HEAP_MIB : heap.bytes() >> 20) + "m");
+    options.addAll(requireNonNullElse(javaOptions, List.of()));
+    return options;
   }
 
   /** Null if the lab has no delays. */

@@ -46,6 +46,7 @@ class LabTest {
       joined: [use, deu]
       rtt: azure
       shards: 8
+      java-options: [-XX:TieredStopAtLevel=1]
       classes:
         inventory: {replicas: 3, survive: rack, rules: [at most 1 per rack]}
         escrow: {replicas: 3, survive: cluster, rules: [at most 1 per rack]}

@@ -52,7 +52,10 @@ public final class Reporter {
     if (found.stream().anyMatch(cluster -> cluster.name().equals(own))) {
       return found.stream();
     }
-    var leaderless = new GroupStatus.Cluster(own, "unjoined", true, 0, 0, 0, null, List.of());
+    boolean formed = node.controller().clusterId() != 0;
+    var leaderless =
+        new GroupStatus.Cluster(
+            own, formed ? "unjoined" : "unformed", formed, 0, 0, 0, null, List.of());
     return Stream.concat(found.stream(), Stream.of(leaderless));
   }
 
