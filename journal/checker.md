@@ -1,0 +1,26 @@
+# Checking histories without a search
+
+A general linearizability checker searches for an order of the calls, and every call with an unknown
+outcome widens the search. A run at full scale has millions of calls, and some objects are very busy.
+Neither Knossos nor Porcupine is on Maven Central, either.
+
+No search is needed, because the answers state the order: epochs order an object's owners, and versions
+each owner's writes. The checker takes that order as a claim and tests it twice.
+
+- **Without a clock.** Each owner must start from a state that the one before could have left: its last
+  acknowledged write, or a later unknown one. Once an owner has started, the unknown writes before it are
+  settled for good.
+- **With a clock.** The claimed order must not contradict real time. For each call, one binary search
+  finds the highest epoch and version shown before it began.
+
+Both cost a sort, for each object alone. So a history may be a sample of the objects, and one too large
+for memory is read in passes, by the hash of the object.
+
+With several machines, one tolerance for all comparisons would hide a race between two calls of one
+process. So calls from one file are also compared exactly.
+
+An owner that is killed in the middle of a write never records its outcome, and the next grant would
+show a state that nobody sent. Hence the `PENDING` line, written before sending.
+
+The client library never sends a write once its lease has lapsed, so it alone would never test that a
+stale epoch is rejected. In the simulator one grant in eight is used again later, past the library.
