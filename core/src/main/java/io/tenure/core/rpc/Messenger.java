@@ -46,6 +46,7 @@ public final class Messenger {
   private final Map<Integer, Parser<? extends Message>> parsers = new HashMap<>();
   private final Map<Class<?>, Handler> handlers = new HashMap<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final ServedCalls served = new ServedCalls();
   private final List<Consumer<Address>> disconnectListeners = new ArrayList<>();
   private ObjLongConsumer<Peer> newerVersionListener = (peer, newer) -> {};
   private long lastCall;
@@ -176,6 +177,9 @@ public final class Messenger {
         call.deadline().cancel();
         call.reply().complete(packet.body());
       }
+      return;
+    }
+    if (packet.call() > 0 && !served.isFirst(from.incarnation(), packet.call())) {
       return;
     }
     Handler handler = handlers.get(packet.body().getClass());
