@@ -18,6 +18,19 @@ must have. The balancer then paid for that with real copies: 26 moves for 24 los
 five-rack cluster. The planner now revises its choices twice before it commits any, and that case is
 within 25.
 
+## Uneven racks
+
+With 60 hosts in racks of 24, 16, 10, 6 and 4, the small racks must carry more, and the balancer
+searched in vain for every replica on them, at every plan. At 16,384 shards a class:
+
+| | Turn of the planner | Moved over the minimum, losing a rack |
+|---|---|---|
+| At first | 220 to 520 ms | 1.25 |
+| Remember which kinds of replica cannot move; leave the last 3% of imbalance; one large table a turn | 100 to 240 ms | 1.18 |
+
+Both are still more than we want. A turn reads the whole shard map; keeping loads between turns is the
+next step.
+
 ## A drain is a wish, not a rule
 
 We first let a drained host keep what could go nowhere else, but take nothing. Seeded runs with

@@ -3,6 +3,7 @@ package io.tenure.placement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +11,9 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
- * Evens out the load of one class. It always takes from the fullest host and gives to the emptiest
- * that the rules allow, so a replica rarely moves twice. Every move lowers the sum of the squares
- * of the loads, so moving ends, and a balanced layout never moves.
+ * Evens out the load of one class, to within a few percent. It always takes from the fullest host
+ * and gives to the emptiest that the rules allow, so a replica rarely moves twice. Every move
+ * lowers the sum of the squares of the loads, so moving ends, and a balanced layout never moves.
  */
 public final class Balancer {
   /** Told of each move, before it is counted. */
@@ -38,7 +39,7 @@ public final class Balancer {
     Map<String, Queue<Integer>> shardsOf = new LinkedHashMap<>();
     for (int shard = 0; shard < layouts.size(); shard++) {
       for (String host : layouts.get(shard)) {
-        if (placer.load(host) > least + 1) {
+        if (placer.load(host) > least + Placer.slack(placer.load(host))) {
           shardsOf.computeIfAbsent(host, _ -> new ArrayDeque<>()).add(shard);
         }
       }
@@ -48,13 +49,22 @@ public final class Balancer {
             Comparator.comparingInt(Donor::load).reversed().thenComparing(Donor::name));
     shardsOf.forEach((host, shards) -> donors.add(new Donor(host, placer.load(host), shards)));
     var moved = new boolean[layouts.size()];
+    // Donors only get lighter, so what failed for one fails for the rest. With a few uneven racks,
+    // that is nearly every replica.
+    var hopeless = new HashSet<Object>();
     boolean any = false;
     while (!donors.isEmpty()) {
       Donor donor = donors.remove();
       while (!donor.untried().isEmpty() && placer.effort() < effortLimit) {
         int shard = donor.untried().remove();
-        List<String> to = moved[shard] ? null : placer.relieve(layouts.get(shard), donor.name());
-        if (to != null) {
+        Object predicament = placer.predicament(layouts.get(shard), donor.name());
+        if (moved[shard] || hopeless.contains(predicament)) {
+          continue;
+        }
+        List<String> to = placer.relieve(layouts.get(shard), donor.name());
+        if (to == null) {
+          hopeless.add(predicament);
+        } else {
           if (!mover.move(shard, to)) {
             return any;
           }

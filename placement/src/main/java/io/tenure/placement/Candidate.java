@@ -2,6 +2,8 @@ package io.tenure.placement;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A host as a place for one replica: what it costs alone, and which caps it shares with others. */
 final class Candidate implements Comparable<Candidate> {
@@ -14,6 +16,7 @@ final class Candidate implements Comparable<Candidate> {
   final int[] groups;
   private final int[] caps;
   private final long lot;
+  private @Nullable String kind;
 
   Candidate(Site site, Cost cost, int[] groups, int[] caps) {
     this.site = site;
@@ -42,6 +45,16 @@ final class Candidate implements Comparable<Candidate> {
       held += others.get(i).groups[rule] == groups[rule] ? 1 : 0;
     }
     return groups[rule] == FREE || held < caps[rule];
+  }
+
+  /** What other hosts can tell of it: its groups, and its name unless those shut it out anyway. */
+  Object kind() {
+    if (kind == null) {
+      boolean alone =
+          IntStream.range(0, groups.length).anyMatch(rule -> !fits(rule, List.of(this)));
+      kind = Arrays.toString(groups) + cost.withoutLoad() + (alone ? "" : site.name());
+    }
+    return kind;
   }
 
   boolean sameGroupsAs(Candidate other) {

@@ -1,6 +1,7 @@
 package io.tenure.placement;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,12 @@ public final class Placer {
     return solver.effort();
   }
 
+  /** Whether {@link #place} would keep these hosts, and they bend no rule. Needs no search. */
+  public boolean content(List<Copy> copies) {
+    Search.Found now = (impossible || copies.size() != policy.replicas()) ? null : price(copies);
+    return now != null && now.cost().flawless();
+  }
+
   /** The best hosts for a shard, or null if the strict rules cannot be met. Changes no load. */
   public @Nullable List<String> place(List<Copy> copies) {
     return place(copies, policy.replicas());
@@ -110,9 +117,26 @@ public final class Placer {
       return null;
     }
     Cost oneCopy = new Cost(0, 0, Copy.State.ABSENT.price, 0, 0);
-    boolean evens = moved.cost().load() < now.cost().load();
+    boolean evens = now.cost().load() - moved.cost().load() >= slack(load(from));
     boolean asGood = moved.cost().compareTo(now.cost().plus(oneCopy)) < 0;
     return evens && asGood ? names(moved) : null;
+  }
+
+  /** How much lighter a move must leave a replica's host. The last 3% is not worth copying for. */
+  static int slack(int load) {
+    return Math.max(1, load / 32);
+  }
+
+  /** Equal for two replicas only if {@link #relieve} has the same choices for both. */
+  Object predicament(List<String> layout, String from) {
+    var parts = new HashMap<Object, Integer>();
+    for (String name : layout) {
+      Host host = hosts.get(name);
+      Candidate held = host == null ? null : appraise(host, Copy.State.COMPLETE);
+      Object part = held == null ? name : held.kind();
+      parts.merge(name.equals(from) ? List.of(part) : part, 1, Integer::sum);
+    }
+    return parts;
   }
 
   /** Records that a shard's replicas have gone from one list of hosts to another. */
@@ -156,11 +180,7 @@ public final class Placer {
     if (impossible) {
       return null;
     }
-    // Nearly every shard is where it should be, and is known to be without a search.
-    Search.Found staying = (without == null && copies.size() == size) ? price(copies) : null;
-    if (staying != null && staying.cost().flawless()) {
-      return staying;
-    }
+
     // For this one search, the hosts that have a copy are offered at its price.
     var withdrawn = new ArrayList<Candidate>();
     var lent = new ArrayList<Candidate>();

@@ -19,10 +19,13 @@ import io.tenure.core.wire.SurveyedHost;
 import io.tenure.placement.Rule;
 import io.tenure.placement.Site;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +46,9 @@ final class Planner {
 
   // Tens of milliseconds: the leader must get back to its heartbeats.
   private static final long EFFORT_LIMIT = 2_048;
-  private static final long BREATH_NANOS = MILLISECONDS.toNanos(5);
+  private static final long BREATH_NANOS = MILLISECONDS.toNanos(1);
+  private static final int SHARDS_PER_TURN = 1_024;
+  private static final int MAX_TURNS = 4;
 
   private final Ports ports;
   private final Controller controller;
@@ -57,6 +62,7 @@ final class Planner {
   // By table: those that need a pass over their shards, and where a sliced pass goes on.
   private final Set<Integer> due = new HashSet<>();
   private final Map<Integer, Integer> resumeAt = new HashMap<>();
+  private final SequencedSet<Integer> turns = new LinkedHashSet<>();
   private List<Object> diskVerdicts = List.of();
   private Scheduler.@Nullable Timer glance;
   private long plannedBy;
@@ -141,13 +147,18 @@ final class Planner {
 
   private void planSoon() {
     if (controller.leading()) {
-      tables.all().forEach(table -> due.add(table.number()));
+      markAllDue();
       planAfter(0);
     }
   }
 
+  private void markAllDue() {
+    tables.all().forEach(table -> due.add(table.number()));
+    tables.all().forEach(table -> turns.add(table.number()));
+  }
+
   private void planAfter(long delayNanos) {
-    if (!busy && controller.leading() && !(due.isEmpty() && resumeAt.isEmpty())) {
+    if (!busy && controller.leading() && !turns.isEmpty()) {
       busy = true;
       ports.scheduler().after(delayNanos, () -> plan().whenDone(_ -> finished(), _ -> failed()));
     }
@@ -155,13 +166,13 @@ final class Planner {
 
   private void finished() {
     busy = false;
-    planAfter(resumeAt.isEmpty() ? 0 : BREATH_NANOS);
+    planAfter(BREATH_NANOS);
   }
 
   private void failed() {
     ports.probe().count("layout_plan_refused");
     busy = false;
-    tables.all().forEach(table -> due.add(table.number()));
+    markAllDue();
     planAfter(FOLLOW_UP_NANOS);
   }
 
@@ -189,27 +200,14 @@ final class Planner {
     var terrain = new Terrain(survey, roster, orders.drained(), map);
     var budget = new MoveBudget(map.states(), !orders.paused() && terrain.everyDiskKnown());
     var changes = new ArrayList<ShardPlacement>();
-    List<Integer> numbers = tables.all().stream().map(Table::number).toList();
-    due.retainAll(numbers);
-    resumeAt.keySet().retainAll(numbers);
-    for (Table table : tables.all()) {
-      // A pass that is under way is finished first; what changed meanwhile gets a pass after it.
-      if (!resumeAt.containsKey(table.number()) && !due.remove(table.number())) {
-        continue;
+    // Clients are served between turns. A turn also reads the whole map, so there are few of them.
+    int allowance = Math.max(SHARDS_PER_TURN, map.states().size() / MAX_TURNS);
+    for (int left = turns.size(); left > 0 && allowance > 0; left--) {
+      Table table = tables.find(turns.removeFirst());
+      if (table != null) {
+        changes.addAll(takeTurn(table, terrain, budget));
+        allowance -= controller.shardCount();
       }
-      var plan =
-          new TablePlan(table, controller.shardCount(), terrain, budget::take, this::mayReturn);
-      int stoppedAt = plan.conform(resumeAt.getOrDefault(table.number(), 0), EFFORT_LIMIT);
-      int conforming = plan.changes().size();
-      if (stoppedAt == 0) {
-        resumeAt.remove(table.number());
-        plan.balance();
-      } else {
-        ports.probe().count("layout_plan_sliced");
-        resumeAt.put(table.number(), stoppedAt);
-      }
-      log(table, plan, conforming);
-      changes.addAll(plan.changes());
     }
     if (budget.exceeded()) {
       ports.probe().count("layout_move_put_off");
@@ -217,15 +215,38 @@ final class Planner {
     return changes;
   }
 
+  private Collection<ShardPlacement> takeTurn(Table table, Terrain terrain, MoveBudget budget) {
+    Integer from = resumeAt.remove(table.number());
+    // A pass that is under way is finished first; what changed meanwhile gets a pass after it.
+    if (from == null) {
+      due.remove(table.number());
+    }
+    var plan =
+        new TablePlan(table, controller.shardCount(), terrain, budget::take, this::mayReturn);
+    int stoppedAt = plan.conform(from == null ? 0 : from, EFFORT_LIMIT);
+    int conforming = plan.changes().size();
+    if (stoppedAt > 0) {
+      ports.probe().count("layout_plan_sliced");
+      resumeAt.put(table.number(), stoppedAt);
+    } else if (conforming == 0) {
+      plan.balance();
+    }
+    if (stoppedAt > 0 || due.contains(table.number())) {
+      turns.add(table.number());
+    }
+    log(table, plan, conforming);
+    return plan.changes();
+  }
+
   private void log(Table table, TablePlan plan, int conforming) {
     if (plan.changes().isEmpty()) {
       return;
     }
     LOG.info(
-        "placing {}: {} shards to follow its rules and hosts, {} for balance",
+        "placing {} shards of {} anew, {}",
+        plan.changes().size(),
         table.name(),
-        conforming,
-        plan.changes().size() - conforming);
+        conforming > 0 ? "as rules or hosts have changed" : "for balance");
     plan.changes().stream()
         .map(ShardPlacement::getUnmet)
         .filter(unmet -> !unmet.isEmpty())

@@ -89,7 +89,8 @@ final class TablePlan {
     var drafts = new ArrayList<Draft>();
     int at = from;
     for (; at < shards.size() && placer.effort() < effortLimit; at++) {
-      Draft draft = beyondReach(shards.get(at)) ? null : draft(shards.get(at));
+      Draft draft =
+          (content(shards.get(at)) || beyondReach(shards.get(at))) ? null : draft(shards.get(at));
       if (draft != null) {
         drafts.add(draft);
       }
@@ -113,7 +114,8 @@ final class TablePlan {
         shards.stream()
             .filter(Progress::settled)
             .filter(shard -> !changes.containsKey(shard.getPlacement().getIndex()))
-            .filter(shard -> shard.getPlacement().getUnmet().isEmpty() && !beyondReach(shard))
+            .filter(shard -> shard.getPlacement().getUnmet().isEmpty())
+            .filter(shard -> terrain.usable(placed(shard).getFirst()))
             .toList();
     List<List<String>> layouts = idle.stream().map(TablePlan::placed).toList();
     var offered = new ArrayList<Integer>();
@@ -133,6 +135,16 @@ final class TablePlan {
         }
       }
     }
+  }
+
+  /** Nearly every shard, nearly always, so it is kept cheap. */
+  private boolean content(ShardState shard) {
+    ShardPlacement now = shard.getPlacement();
+    return now.getReplicas() == policy.replicas()
+        && !now.getRelaxed()
+        && now.getUnmet().isEmpty()
+        && now.getAwaitedCount() == 0
+        && placer.content(Progress.copies(shard, now.getHostsList()));
   }
 
   /** Null if the shard gets no new layout, and then anything else about it has been recorded. */
