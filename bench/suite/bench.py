@@ -36,6 +36,16 @@ class Bench:
     def tenure(self, *words: Word) -> list[Word]:
         return [self.tree / "bin/tenure", *words]
 
+    def java(self, *words: Word, overlay: Path | None = None) -> list[Word]:
+        """With the product on the class path, behind any classes that replace its own."""
+        path = [*([overlay] if overlay else []), self.tree / "target/run/tenure.jar"]
+        return [self.java_home / "bin/java", "-cp", os.pathsep.join(map(str, path)), *words]
+
+    def java_tool(self, name: str, *arguments: Word) -> Json:
+        source = ROOT / f"bench/tools/src/main/java/io/tenure/bench/{name}.java"
+        figures: Json = json.loads(run(self.java(source, *arguments)))
+        return figures
+
     def seconds(self, quick: int, full: int) -> int:
         return quick if self.quick else full
 

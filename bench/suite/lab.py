@@ -4,18 +4,18 @@ import json
 import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from suite.bench import Bench, Json, Word, run, say
 from suite.machine import SERVERS, core_list, cpu_seconds
 
 
-def classes(inventories_survive: str = "rack") -> Json:
+def classes(inventories_survive: str = "rack", replicas: int = 3) -> Json:
     rules = ["at most 1 per rack"]
     return {
-        "inventory": {"replicas": 3, "survive": inventories_survive, "rules": rules},
-        "escrow": {"replicas": 3, "survive": "cluster", "rules": rules},
+        "inventory": {"replicas": replicas, "survive": inventories_survive, "rules": rules},
+        "escrow": {"replicas": replicas, "survive": "cluster", "rules": rules},
     }
 
 
@@ -35,7 +35,9 @@ class Lab:
     bench: Bench
     folder: Path
     client_cores: Sequence[int]
+    topology: Path
     java_options: str
+    overlay: Path | None
 
     def hosts(self, cluster: str | None = None) -> list[Host]:
         """Those that are running."""
@@ -56,8 +58,15 @@ class Lab:
     def cpu_seconds(self) -> float:
         return cpu_seconds(host.pid for host in self.hosts())
 
+    def up(self) -> None:
+        self.control("up", self.topology, "--timeout", "5m")
+
     def control(self, *words: Word) -> None:
-        command = self.bench.tenure("lab", *words, "--dir", self.folder)
+        words = ("lab", *words, "--dir", self.folder)
+        if self.overlay:
+            command = self.bench.java("io.tenure.cli.Main", *words, overlay=self.overlay)
+        else:
+            command = self.bench.tenure(*words)
         run(command, {"TENURE_JAVA_OPTS": self.java_options})
 
     def command(self, *words: Word) -> str:
@@ -65,7 +74,9 @@ class Lab:
 
 
 @contextmanager
-def group(bench: Bench, topology: Json, java_options: str = "") -> Iterator[Lab]:
+def group(
+    bench: Bench, topology: Json, java_options: str = "", overlay: Path | None = None
+) -> Iterator[Lab]:
     """Hosts and clients share all the cores."""
     hosts = sum(cluster["hosts"] for cluster in topology["clusters"].values())
     defaults = {
@@ -76,10 +87,11 @@ def group(bench: Bench, topology: Json, java_options: str = "") -> Iterator[Lab]
     # Or each host would size its collector and compiler as if it had the whole machine.
     cores = max(2, min(4, len(bench.machine.cores) // hosts))
     options = f"-XX:ActiveProcessorCount={cores} {java_options}"
-    lab = Lab(bench, bench.new_path("lab"), bench.machine.cores, options)
+    file = bench.new_file("topology", defaults | topology)
+    lab = Lab(bench, bench.new_path("lab"), bench.machine.cores, file, options, overlay)
     say(f"starting {hosts} hosts")
     try:
-        lab.control("up", bench.new_file("topology", defaults | topology), "--timeout", "5m")
+        lab.up()
         yield lab
     finally:
         if (lab.folder / "hosts.json").exists():
@@ -89,9 +101,9 @@ def group(bench: Bench, topology: Json, java_options: str = "") -> Iterator[Lab]
 
 
 @contextmanager
-def three_servers(bench: Bench) -> Iterator[Lab]:
+def three_servers(bench: Bench, java_options: str = "") -> Iterator[Lab]:
     """One cluster, on the cores that the peers' three servers get. Clients have the rest."""
-    with group(bench, {"clusters": {"use": {"hosts": SERVERS}}}) as lab:
+    with group(bench, {"clusters": {"use": {"hosts": SERVERS}}}, java_options) as lab:
         for host, cores in zip(lab.hosts(), bench.machine.server_cores(), strict=True):
             run(["taskset", "--all-tasks", "--cpu-list", "--pid", core_list(cores), host.pid])
-        yield Lab(bench, lab.folder, bench.machine.client_cores(), lab.java_options)
+        yield replace(lab, client_cores=bench.machine.client_cores())

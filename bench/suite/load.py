@@ -1,15 +1,17 @@
 """Runs `tenure load`, which checks every answer, and then `tenure check` on a sample."""
 
 import json
+import math
 import re
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
+from statistics import median
 
-from suite.bench import Failed, Json, Word, run, sleep_until, wait_for
+from suite.bench import ROOT, Failed, Json, Word, run, sleep_until, wait_for
 from suite.lab import Lab
 from suite.machine import core_list
 
@@ -36,9 +38,28 @@ class Report:
         incidents = self.json["total"]["incidents"]
         return sum(count for what, count in incidents.items() if what.startswith("lost"))
 
-    @property
-    def worst_5s(self) -> float:
-        return float(self.json["total"]["worst5s"]["localP99Ms"])
+    def seconds(self, since: float, until: float) -> list[Json]:
+        return [second for second in self.json["series"] if since <= second["epochSecond"] < until]
+
+    def typical_5s(self, before: float) -> float:
+        return median(self._windows(0, before))
+
+    def worst_5s(self, since: float, until: float) -> float:
+        return max(self._windows(since, until))
+
+    def _windows(self, since: float, until: float) -> list[float]:
+        """Local p99 of each five seconds of the span, or of the first five if it is shorter."""
+        first = math.floor(since)
+        starts = self.seconds(first, max(first + 1, math.floor(until) - 4))
+        whole = [
+            at for at in starts if at["epochSecond"] + 4 <= self.json["series"][-1]["epochSecond"]
+        ]
+        if not whole:
+            raise Failed("the load ended too soon")
+        return [second["localP99Next5sMs"] for second in whole]
+
+    def longest(self, wait: str) -> float:
+        return float(self.json["total"]["waits"][wait]["maxMs"])
 
     def count(self, wait: str) -> int:
         return int(self.json["total"]["waits"][wait]["count"])
@@ -86,18 +107,19 @@ class Load:
         self.wait_until(self.seconds)
         return self.lab.cpu_seconds() - before
 
-    def report(self) -> Report:
+    def finish(self) -> None:
         status = self.process.wait()
-        printed = (self.folder / "report.json").read_text()
         if status != 0:
+            printed = (self.folder / "report.json").read_text()
             raise Failed(f"the load exited {status}:\n{self._progress()[-500:]}{printed[-1000:]}")
         run(self.lab.bench.tenure("check", self.folder / "history.jsonl"))
-        return Report(json.loads(printed))
 
-    def report_of(self, clusters: Sequence[str]) -> Report:
-        """After `report`."""
-        merge = ["--merge", str(self.folder / "saved.json"), "--clusters", ",".join(clusters)]
-        return Report(json.loads(run(self.lab.bench.tenure("load", "--json", *merge))))
+    def report(self, *clusters: str) -> Report:
+        """Of all clusters, unless some are named."""
+        self.finish()
+        # By this checkout, so that an older product's report has the same keys.
+        merge: list[Word] = [ROOT / "bin/tenure", "load", "--merge", self.folder / "saved.json"]
+        return Report(json.loads(run([*merge, "--json", *(f"--clusters={c}" for c in clusters)])))
 
     def _progress(self) -> str:
         return (self.folder / "progress").read_text()
@@ -109,7 +131,9 @@ def offering(lab: Lab, workload: Json, warmup: int, seconds: int, *more: Word) -
     bench = lab.bench
     folder = bench.new_path("load")
     folder.mkdir()
-    file = bench.new_file("workload", workload | {"warmup": f"{warmup}s", "duration": f"{seconds}s"})
+    file = bench.new_file(
+        "workload", workload | {"warmup": f"{warmup}s", "duration": f"{seconds}s"}
+    )
     threads = min(bench.machine.load_threads(), max(1, workload["objects"] // 10_000))
     command = [
         *("taskset", "--cpu-list", core_list(lab.client_cores)),
@@ -124,6 +148,11 @@ def offering(lab: Lab, workload: Json, warmup: int, seconds: int, *more: Word) -
     finally:
         process.kill()
         process.wait()
+
+
+def preload(lab: Lab, workload: Json) -> None:
+    with offering(lab, workload, 0, 1, "--preload-only") as load:
+        load.finish()
 
 
 def offer(lab: Lab, workload: Json, warmup: int, seconds: int, *more: Word) -> Report:

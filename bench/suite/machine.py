@@ -21,7 +21,7 @@ class Machine:
     @staticmethod
     def here() -> "Machine":
         name = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
-        memory = _kib(Path("/proc/meminfo"), "MemTotal") // 1024
+        memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
         return Machine(sorted(os.sched_getaffinity(0)), memory, name[1] if name else "unknown")
 
     def server_cores(self) -> list[Sequence[int]]:
@@ -57,11 +57,3 @@ def cpu_seconds(pids: Iterable[int]) -> float:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
         ticks += int(fields[11]) + int(fields[12])
     return ticks / os.sysconf("SC_CLK_TCK")
-
-
-def resident_bytes(pid: int) -> int:
-    return _kib(Path(f"/proc/{pid}/status"), "VmRSS") * 1024
-
-
-def _kib(file: Path, key: str) -> int:
-    return int(file.read_text().split(f"{key}:")[1].split()[0])

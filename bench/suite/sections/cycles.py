@@ -1,8 +1,10 @@
 """Cycles (activate, write, release) for each second of the servers' CPU time."""
 
+from suite import peers
 from suite.bench import Bench, Json
 from suite.lab import Lab, three_servers
 from suite.load import offering
+from suite.machine import SERVERS
 
 # As many objects as the peers keep, and as many calls in flight as SOFAJRaft is given.
 OBJECTS = 128_000
@@ -19,13 +21,32 @@ def cycle(lab: Lab, changes: Json, warmup: int, seconds: int) -> Json:
         "cyclesPerCoreSecond": cycles / cpu,
         "cyclesPerSecond": cycles / seconds,
         "serverCores": cpu / seconds,
-        "activateP50Ms": report.p50("local"),
         "activateP99Ms": report.p99("local"),
         "refused": report.refused,
     }
 
 
-def measure(bench: Bench) -> Json:
+def tenure(bench: Bench) -> Json:
     """Three hosts in a closed loop, rewriting each object often enough that compaction runs."""
     with three_servers(bench) as lab:
         return cycle(lab, {}, warmup=15, seconds=bench.seconds(20, 40))
+
+
+def etcd(bench: Bench) -> Json:
+    """The same cycles on etcd 3.5, one object a transaction."""
+    return peers.cycles(bench, "etcd", 3)
+
+
+def jraft(bench: Bench) -> Json:
+    """The same cycles on a bare state machine over SOFAJRaft."""
+    heap = bench.machine.heap_mib(SERVERS, most=6144)
+    return peers.cycles(bench, "jraft", 15, "--heap", f"{heap}m")
+
+
+def batched_peers(bench: Bench) -> Json:
+    """Both peers, when their callers put many objects in each call."""
+    heap = bench.machine.heap_mib(SERVERS, most=6144)
+    return {
+        "etcd": peers.cycles(bench, "etcd", 3, "--batched"),
+        "jraft": peers.cycles(bench, "jraft", 10, "--batched", "--heap", f"{heap}m"),
+    }

@@ -1,0 +1,48 @@
+"""The sections, and the figures that compare them."""
+
+from collections.abc import Callable
+
+from suite.bench import Bench, Json
+from suite.sections import change, cycles, interfaces, latency, memory, regions, repair, sizes
+
+SECTIONS: dict[str, Callable[[Bench], Json]] = {
+    "cycles": cycles.tenure,
+    "etcd": cycles.etcd,
+    "jraft": cycles.jraft,
+    "batched-peers": cycles.batched_peers,
+    "latency": latency.half_load,
+    "overload": latency.overload,
+    "memory": memory.measure,
+    "regions": regions.tenure,
+    "ask-all": regions.ask_all,
+    "regions-survive": regions.all_survive_cluster,
+    "change": change.planned,
+    "outage": change.outage,
+    "placer": interfaces.placer,
+    "rack-killed": repair.killed,
+    "rack-silent": repair.silent,
+    "frozen-readings": repair.frozen_readings,
+    "host-at-peak": repair.host_at_peak,
+    "clients": interfaces.clients,
+    "commands": interfaces.commands,
+    "states": sizes.states,
+    "many-objects": sizes.many_objects,
+}
+
+QUICK = ["cycles", "etcd", "latency", "regions", "ask-all", "change"]
+
+
+def headlines(figures: Json) -> Json:
+    """Those that the measured sections allow."""
+    found = {}
+    for peer, name in [("etcd", "cyclesPerCoreVsEtcd"), ("jraft", "cyclesPerCoreVsJraft")]:
+        if {"cycles", peer} <= figures.keys():
+            ours, theirs = (figures[each]["cyclesPerCoreSecond"] for each in ("cycles", peer))
+            found[name] = ours / theirs
+    if {"regions", "ask-all"} <= figures.keys():
+        ours, theirs = (figures[each]["p99Ms"]["free"] for each in ("regions", "ask-all"))
+        found["p99VsAskAll"] = ours / theirs
+    for section, name in [("latency", "localP99VsFloor"), ("change", "changeP99Ratio")]:
+        if section in figures:
+            found[name] = figures[section][name]
+    return found

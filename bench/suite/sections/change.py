@@ -1,0 +1,106 @@
+"""Adding and retiring clusters under the standard workload."""
+
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+from suite import world
+from suite.api import GameServer, ask, game_server
+from suite.bench import Bench, Json, sleep_until, wait_for
+from suite.lab import Lab, group
+from suite.load import Load, offering
+
+JOINED = ["use", "usc", "uks", "deu"]
+SPARE = "swe"
+RETIRED = "uks"
+HEIR = "deu"
+STAYING = [cluster for cluster in JOINED if cluster != RETIRED]
+STEADY_SECONDS = 15
+ADD_SECONDS = 10
+PROBES = 8
+
+
+def planned(bench: Bench) -> Json:
+    """Adds a cluster, then retires a reachable one that has a fifth of the traffic."""
+    with _loaded(bench, "inventory", STEADY_SECONDS + ADD_SECONDS + 25) as (lab, load, claim):
+        load.wait_until(STEADY_SECONDS)
+        added = time.time()
+        ask(lab.hosts(HEIR)[0], "/v1/config/add", {"clusters": [SPARE]})
+        load.wait_until(STEADY_SECONDS + ADD_SECONDS)
+        retired = time.time()
+        figures = _retire(lab, claim, strand=False)
+        report = load.report(*STAYING)
+    steady = report.typical_5s(before=added)
+    add = report.worst_5s(added, retired)
+    retire = report.worst_5s(retired, retired + figures["handoverSeconds"])
+    return figures | {
+        "steadyP99Ms": steady,
+        "steadyWorstRatio": report.worst_5s(0, added) / steady,
+        "addP99Ratio": add / steady,
+        "retireP99Ratio": retire / steady,
+        "changeP99Ratio": max(add, retire) / steady,
+        "evicted": report.evicted,
+    }
+
+
+def outage(bench: Bench) -> Json:
+    """Cuts that cluster off, and retires it ten seconds later."""
+    with _loaded(bench, "escrow", STEADY_SECONDS + 50) as (lab, load, claim):
+        load.wait_until(STEADY_SECONDS)
+        cut = time.time()
+        lab.control("cut", RETIRED, ",".join([*STAYING, SPARE]))
+        sleep_until(cut + 10)
+        retired = time.time()
+        figures = _retire(lab, claim, strand=True)
+        report = load.report(*STAYING)
+    steady = report.typical_5s(before=cut)
+    return figures | {
+        "steadyP99Ms": steady,
+        "steadyWorstRatio": report.worst_5s(0, cut) / steady,
+        "darkP99Ratio": report.worst_5s(cut, retired) / steady,
+        "retireP99Ratio": report.worst_5s(retired, retired + figures["handoverSeconds"]) / steady,
+        "evicted": report.evicted,
+    }
+
+
+@contextmanager
+def _loaded(
+    bench: Bench, probe_class: str, seconds: int
+) -> Iterator[tuple[Lab, Load, Callable[[], object]]]:
+    """Also gives a way to claim, at the heir, free objects that live in the cluster to retire."""
+    names = [f"{probe_class}/probe-{number}" for number in range(PROBES)]
+    topology = world.topology(bench, [*JOINED, SPARE]) | {"joined": JOINED}
+    workload = world.workload(JOINED, bench.machine.scaled(6_000))
+    with group(bench, topology) as lab, ExitStack() as stack:
+        with game_server(lab.hosts(RETIRED)[0]) as server:
+            for name in names:
+                server.visit(name, 0)
+        claimants = [stack.enter_context(game_server(lab.hosts(HEIR)[0])) for _ in names]
+
+        def claim() -> object:
+            with ThreadPoolExecutor(PROBES) as pool:
+                return list(pool.map(GameServer.activate, claimants, names, [1] * PROBES))
+
+        yield lab, stack.enter_context(offering(lab, workload, 25, seconds)), claim
+
+
+def _retire(lab: Lab, claim: Callable[[], object], strand: bool) -> Json:
+    """Times count from the operator's request."""
+    host = lab.hosts(HEIR)[0]
+    began = time.monotonic()
+    ask(host, "/v1/config/retire", {"clusters": [RETIRED], "heir": HEIR, "strand": strand})
+    accepted = time.monotonic()
+    claim()
+    granted = time.monotonic()
+
+    def handed_over() -> bool:
+        status = ask(host, "/v1/config/status")
+        return len(status["unfinished"]) == len(status["stranded"])
+
+    wait_for("the handover", handed_over, limit=300, every=1)
+    return {
+        "acceptedSeconds": accepted - began,
+        "grantedSeconds": granted - began,
+        "handoverSeconds": time.monotonic() - began,
+    }
