@@ -12,7 +12,7 @@ The controller must replay in the simulator and share the host's one thread. Mic
 | Give Raft a thread of its own | No replay |
 | Let `flush()` return at once, and hold back what follows it | Chosen |
 
-Messages, applied entries and completed calls go through one queue, and each waits for the flushes asked before it. Seen from outside, that is a blocking store. Only the last option was built. With the holding taken out, 7 of the controller's 102 tests fail.
+Messages, applied entries and completed calls go through one queue, and each waits for the flushes asked before it. Seen from outside, that is a blocking store. Only the last option was built. With the holding taken out, 7 of the controller's tests failed.
 
 The same queue answers a second problem. The library catches every exception in its tasks and logs it, so a bug in a ledger would have been skipped over. Ledgers now run after the task, where an exception stops the host.
 

@@ -6,7 +6,7 @@ Raft assumes that a disk remembers. A restored virtual machine does not, and can
 
 Each part of the rule was taken out in turn, to see that the tests notice:
 
-| Without | Tests that fail, of 102 |
+| Without | Tests that failed, of 102 then |
 |---|---|
 | Waiting for answers | 7 |
 | Refusing candidates behind the best log | 6 |
@@ -26,6 +26,6 @@ All three passed the first 40 seeds of random faults.
 
 **The best log can vanish** (13 of the next 600 seeds left no leader; the three that we traced were this). A leader with an uncommitted tail reports it, and then loses its disk. The others back no candidate behind a log that no longer exists. Asking again after 2 s without a leader is as safe as another restart, and finds a floor that can be reached.
 
-**Removing a dead voter before adding its successor** (6 of 2,800 seeds). That is the usual advice, and we followed it: the group never depends on a newcomer. But three voters pass through two, a "dead" voter may only be cut off, and then one wiped disk is fatal. Adding first passes through four, which outlives one lost disk and any passing faults. Since then 3,600 seeds of 3,600 recover.
+**Removing a dead voter before adding its successor** (6 of 2,800 seeds). That is the usual advice, and we followed it: the group never depends on a newcomer. But three voters pass through two, a "dead" voter may only be cut off, and then one wiped disk is fatal. Adding first passes through four, which outlives one lost disk and any passing faults. We then added first in every case, which was also wrong (25 of 3,000 whole-system seeds): a wiped host became its own successor, was wiped again, and left two dead voters of four. So the order depends on what is known. A silent voter goes last, and one whose log is certainly gone goes first.
 
 **The founder's old disk led alone.** A cluster begins with one voter and grows within milliseconds, and we judged that window too short to matter. But the checkpoint from that moment stayed on disk for 256 entries, and one damaged record took the log back to it. The whole-system simulation found two controllers. Now a change of voters is always a checkpoint, the first entry lists the hosts, and a sole voter that knows of two others must hear from them all. Founding on several hosts at once would also have closed it, at the cost of a second protocol that recovery would need too.

@@ -52,8 +52,11 @@ final class Formation {
     this.roster = roster;
     this.census = census;
     this.founder = founder;
+    var once = new Once<ClusterInitReply>();
     messenger.serve(
-        ClusterInitRequest.class, Scope.GROUP, (from, request) -> found(from.address(), request));
+        ClusterInitRequest.class,
+        Scope.GROUP,
+        (from, request) -> once.run(request.getId(), () -> found(from.address(), request)));
   }
 
   Async<ClusterInitReply> init(int shardCount) {
@@ -63,7 +66,11 @@ final class Formation {
               ErrorCode.INVALID,
               "the shard count must be from 1 to " + MAX_SHARDS + ", not " + shardCount));
     }
-    var request = ClusterInitRequest.newBuilder().setShardCount(shardCount).build();
+    var request =
+        ClusterInitRequest.newBuilder()
+            .setShardCount(shardCount)
+            .setId(ports.random().nextLong())
+            .build();
     return census
         .take(HostQuery.newBuilder(), List.of())
         .then(

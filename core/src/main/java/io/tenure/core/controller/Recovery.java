@@ -56,13 +56,15 @@ final class Recovery {
     this.proposer = proposer;
     this.census = census;
     this.founder = founder;
+    var once = new Once<ClusterRecoverReply>();
     messenger.serve(
         ClusterRecoverRequest.class,
         Scope.CLUSTER,
-        (from, request) -> conduct(from.address(), request));
+        (from, request) -> once.run(request.getId(), () -> conduct(from.address(), request)));
   }
 
-  Async<ClusterRecoverReply> recover(ClusterRecoverRequest request) {
+  Async<ClusterRecoverReply> recover(ClusterRecoverRequest asked) {
+    ClusterRecoverRequest request = asked.toBuilder().setId(ports.random().nextLong()).build();
     return census
         .take(HostQuery.newBuilder(), List.of())
         .then(

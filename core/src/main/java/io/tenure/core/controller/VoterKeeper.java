@@ -49,7 +49,10 @@ final class VoterKeeper {
   }
 
   void heard(String name, HostBeat beat) {
-    serialsHeld.put(name, beat.getVoterSerial());
+    // A beat from before an appointment must not pass for the loss of the new log.
+    if (!changing) {
+      serialsHeld.put(name, beat.getVoterSerial());
+    }
   }
 
   /** Whether the beat comes from a voter that is not one, and that no leader will add. */
@@ -81,6 +84,7 @@ final class VoterKeeper {
         // At random, so that one host with a stuck disk does not hold up every attempt.
         Peer host = candidates.get(ports.random().nextInt(candidates.size())).peer();
         LOG.info("{} adds {} to the voters {}", ports.self(), host.name(), names);
+        serialsHeld.remove(host.name());
         await(consensus.add(host));
       }
       case VoterPlan.Remove(var voter) -> {
@@ -88,7 +92,7 @@ final class VoterKeeper {
         ports.probe().count("controller_voter_removed");
         await(consensus.remove(voter));
       }
-      case VoterPlan.Stay() -> publish(names.stream().distinct().sorted().toList());
+      case VoterPlan.Stay() -> publish(names.stream().sorted().toList());
     }
   }
 
@@ -98,8 +102,11 @@ final class VoterKeeper {
       return VoterPlan.Health.LEADING;
     }
     long silence = consensus.silenceNanos(voter);
-    long patience = logIsGone(voter) ? LeaderLink.SILENCE_NANOS : PATIENCE_NANOS;
-    if (Math.min(silence, now - watchingSinceNanos) > patience) {
+    long watched = Math.min(silence, now - watchingSinceNanos);
+    if (watched > LeaderLink.SILENCE_NANOS && logIsGone(voter)) {
+      return VoterPlan.Health.GONE;
+    }
+    if (watched > PATIENCE_NANOS) {
       return VoterPlan.Health.DEFUNCT;
     }
     return silence > 2 * LeaderLink.BEAT_NANOS

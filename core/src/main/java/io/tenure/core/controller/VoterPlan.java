@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Which one change brings the voters nearer to the right number, alive and spread over racks. A
- * successor is added before a voter is removed: the other way round, three voters pass through two,
- * where one lost disk stops the cluster even if the removed voter was only cut off.
+ * Which one change brings the voters nearer to the right number, alive and spread over racks.
+ *
+ * <p>A silent voter goes only after its successor has come: it may just be cut off, and among two
+ * voters one lost disk stops the cluster. One that is gone for certain goes first, since it adds
+ * nothing but a larger quorum.
  */
 final class VoterPlan {
   sealed interface Step {}
@@ -26,7 +28,9 @@ final class VoterPlan {
     ANSWERING,
     SILENT,
     /** Silent, and no longer waited for. */
-    DEFUNCT
+    DEFUNCT,
+    /** Its host says that it no longer has the log. */
+    GONE
   }
 
   private final List<Roster.Host> hosts;
@@ -39,7 +43,7 @@ final class VoterPlan {
     this.voters = voters;
     voters.forEach(
         (voter, health) -> {
-          if (health != Health.DEFUNCT) {
+          if (health != Health.DEFUNCT && health != Health.GONE) {
             rackOfVoter.put(voter.name(), "");
           }
         });
@@ -61,15 +65,15 @@ final class VoterPlan {
   private Step next() {
     int wanted = wanted(hosts.size());
     List<String> names = voters.keySet().stream().map(Voter::name).toList();
-    List<Roster.Host> idle =
-        hosts.stream().filter(h -> h.up() && !rackOfVoter.containsKey(h.peer().name())).toList();
-    List<Roster.Host> spares = idle.stream().filter(h -> !names.contains(h.peer().name())).toList();
-
+    List<Roster.Host> spares =
+        hosts.stream().filter(host -> host.up() && !names.contains(host.peer().name())).toList();
+    if (!with(Health.GONE).isEmpty()) {
+      return new Remove(with(Health.GONE).getFirst());
+    }
     List<Voter> defunct = with(Health.DEFUNCT);
     if (!defunct.isEmpty()) {
-      // A host whose log is gone, or too old to resume, can be its own successor.
-      if (voters.size() <= wanted && !idle.isEmpty()) {
-        return add(spares.isEmpty() ? idle : spares);
+      if (voters.size() <= wanted && !spares.isEmpty()) {
+        return add(spares);
       }
       return voters.size() > Math.min(wanted, 3) ? new Remove(defunct.getFirst()) : new Stay();
     }

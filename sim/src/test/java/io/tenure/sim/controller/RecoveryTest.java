@@ -96,6 +96,23 @@ class RecoveryTest {
   }
 
   @Test
+  void aRequestThatTheNetworkRepeatsIsCarriedOutOnce() {
+    List<Machine<Host>> lost = outsideRack("r3");
+    lost.forEach(Machine::powerOff);
+    rig.world.runFor(Duration.ofSeconds(3));
+    rig.world.network().duplication(1);
+
+    for (Machine<Host> host : rig.running()) {
+      RecoveryPlan plan = rig.world.await(host.get().controller().planRecovery());
+      if (!plan.source().equals(host.name())) {
+        rig.world.await(host.get().controller().recover(plan.lost(), plan.rebuild()));
+      }
+    }
+
+    assertThat(rig.world.probe("controller_recovered")).isEqualTo(1);
+  }
+
+  @Test
   void nothingHappensUnlessTheOperatorNamedWhatIsLost() {
     List<Machine<Host>> lost = outsideRack("r3");
     lost.forEach(Machine::kill);

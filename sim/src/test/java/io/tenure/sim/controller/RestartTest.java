@@ -169,6 +169,22 @@ class RestartTest {
   }
 
   @Test
+  void aHostThatLosesItsDiskAgainAsItIsReappointedStopsNothing() {
+    Rig rig = Rig.formed(12, 3, 3);
+    Machine<Host> flaky = rig.followers().getFirst();
+    for (int i = 0; i < 3; i++) {
+      flaky.kill();
+      flaky.disk().wipe();
+      flaky.start();
+      rig.world.runUntil(() -> flaky.disk().list().contains("controller.raft"));
+      rig.world.runFor(Duration.ofNanos(300_000L * i));
+    }
+
+    rig.settle();
+    assertThat(rig.write(flaky, "carries on")).isPositive();
+  }
+
+  @Test
   void aDiskFromWhenItsHostVotedAloneDoesNotLeadAlone() {
     Rig rig = Rig.formed(6, 1, 1);
     Machine<Host> first = rig.leader();

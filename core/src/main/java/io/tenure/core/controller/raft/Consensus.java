@@ -217,10 +217,6 @@ public final class Consensus {
         || (held != null && log.era() == fence && held.serial() >= voter.serial())) {
       throw new Refusal(ErrorCode.CONFLICT, "the appointment is out of date");
     }
-    boolean mayResume = member != null || (rejoining != null && !rejoining.heardFrom(from.name()));
-    if (mayResume && Voter.of(appointment.getVoters()).contains(held)) {
-      throw new Refusal(ErrorCode.CONFLICT, "this host still has its log, and will not drop it");
-    }
     LOG.info("{} is appointed a voter by {}", ports.self(), from);
     stop();
     runs.merge(appointment.getRunsList());
@@ -353,7 +349,10 @@ public final class Consensus {
       return;
     }
     attempt.add(from.name(), answer);
-    if (attempt.complete()) {
+    if (attempt.hopeless()) {
+      LOG.warn("{} has a disk from when it voted alone, and waits to be replaced", ports.self());
+      stop();
+    } else if (attempt.complete()) {
       resume(attempt);
     }
   }

@@ -83,12 +83,16 @@ final class Rejoining {
     return targets;
   }
 
+  boolean hopeless() {
+    return aloneOnDisk && !floor.equals(ownLast);
+  }
+
   boolean complete() {
     if (aloneOnDisk) {
       // The library would elect it at once, so there must be no sign of any later history.
       return askedAround
           && !truncated
-          && floor.equals(ownLast)
+          && !hopeless()
           && successors.stream().allMatch(host -> answers.containsKey(host.name()));
     }
     long answered = voters.stream().filter(this::hasAnswered).count();
@@ -98,15 +102,10 @@ final class Rejoining {
     return voters.contains(self) && answered >= needed;
   }
 
-  private boolean hasAnswered(Voter voter) {
-    // A predecessor on this host has no log left, and so nothing to tell.
-    return voter.name().equals(self.name()) ? !voter.equals(self) : heardFrom(voter.name());
-  }
-
   /** An answer lapses when its sender restarts. */
-  boolean heardFrom(String host) {
-    VoterAnswer answer = answers.get(host);
-    return answer != null && !runs.outdates(answer.getRunsList(), host);
+  private boolean hasAnswered(Voter voter) {
+    VoterAnswer answer = answers.get(voter.name());
+    return answer != null && !runs.outdates(answer.getRunsList(), voter.name());
   }
 
   ControlMark floor() {
