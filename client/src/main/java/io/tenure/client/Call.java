@@ -12,6 +12,7 @@ abstract class Call {
   private static final long FIRST_BACKOFF_NANOS = 20_000_000L;
   private static final long MAX_BACKOFF_NANOS = 500_000_000L;
   private static final long ATTEMPT_TIMEOUT_NANOS = 5_000_000_000L;
+  private static final int MAX_RULES_REPEATS = 3;
 
   private final Session session;
   private final Context context;
@@ -21,6 +22,7 @@ abstract class Call {
   private Failure last = Failure.getDefaultInstance();
   private Request.CallCase kind = Request.CallCase.CALL_NOT_SET;
   private int attempts;
+  private int rulesRefusals;
   private boolean unsure;
 
   Call(Session session, ObjectName name, long deadline) {
@@ -102,11 +104,18 @@ abstract class Call {
     if (last.getCode() == ErrorCode.SESSION_EXPIRED) {
       session.end();
     }
-    if (Failures.passing(last)) {
+    if (Failures.passing(last) || rulesMayMend()) {
       backOff();
     } else {
       giveUp();
     }
+  }
+
+  /** A replica that stalls is soon back, but a full disk is better reported than waited for. */
+  private boolean rulesMayMend() {
+    return last.getCode() == ErrorCode.RULES_UNMET
+        && last.getRetryAfterMs() > 0
+        && ++rulesRefusals <= MAX_RULES_REPEATS;
   }
 
   private void backOff() {

@@ -85,6 +85,17 @@ class RepeatTest {
   }
 
   @Test
+  void unmetRulesAreGivenAFewSecondsToMend() {
+    var result = rig.write(rig.hold("p", 1), "x");
+    var unmet = Failure.newBuilder().setCode(ErrorCode.RULES_UNMET).setRetryAfterMs(1_000);
+    for (int attempt = 0; attempt < 4; attempt++) {
+      assertThat(result.code).isNull();
+      rig.next(WRITE).answer(Response.newBuilder().setFailure(unmet));
+    }
+    assertThat(result.code).isEqualTo(ErrorCode.RULES_UNMET);
+  }
+
+  @Test
   void aRepeatWaitsAsLongAsTheHostAsks() {
     rig.activate("p", Claim.FAIL);
     var busy = Failure.newBuilder().setCode(ErrorCode.OVERLOADED).setRetryAfterMs(900);

@@ -25,7 +25,8 @@ record Report(
     }
   }
 
-  record Point(long epochSecond, long granted, long refused, double localP99Ms) {}
+  record Point(
+      long epochSecond, long granted, long refused, double localP99Ms, double localP99Next5sMs) {}
 
   record Window(long fromEpochSecond, double localP99Ms) {}
 
@@ -76,7 +77,12 @@ record Report(
         .forEach(
             (at, second) ->
                 series.add(
-                    new Point(at, second.granted, second.refused, second.local.percentileMs(99))));
+                    new Point(
+                        at,
+                        second.granted,
+                        second.refused,
+                        second.local.percentileMs(99),
+                        windowP99Ms(all, at))));
     return new Report(Summary.of(all, seconds), clusters, series, all.wrong());
   }
 
@@ -128,17 +134,18 @@ record Report(
           && from + WINDOW_SECONDS - 1 > tally.seconds().lastKey()) {
         break;
       }
-      var local = new Waits();
-      tally
-          .seconds()
-          .subMap(from, from + WINDOW_SECONDS)
-          .values()
-          .forEach(at -> local.add(at.local));
-      if (local.percentileMs(99) > worst.localP99Ms()) {
-        worst = new Window(from, local.percentileMs(99));
+      double p99Ms = windowP99Ms(tally, from);
+      if (p99Ms > worst.localP99Ms()) {
+        worst = new Window(from, p99Ms);
       }
     }
     return worst;
+  }
+
+  private static double windowP99Ms(Tally tally, long from) {
+    var local = new Waits();
+    tally.seconds().subMap(from, from + WINDOW_SECONDS).values().forEach(at -> local.add(at.local));
+    return local.percentileMs(99);
   }
 
   private static String ms(double millis) {
