@@ -73,11 +73,12 @@ class RepairTest {
     rig.world.runFor(ofSeconds(3));
     assertThat(rig.status().shardsAtOneCopy()).isPositive();
 
-    while (rig.status().shardsAtOneCopy() > 0) {
+    for (int second = 0; second < 300 && rig.status().shardsAtOneCopy() > 0; second++) {
       rig.world.runFor(ofSeconds(1));
     }
 
     LayoutStatus status = rig.status();
+    assertThat(status.shardsAtOneCopy()).isZero();
     assertThat(status.replicasToCopy()).isGreaterThan(status.replicasWaiting());
   }
 
