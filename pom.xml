@@ -249,6 +249,8 @@
     <profile>
       <id>extras</id>
       <modules>
+        <module>bench/peers</module>
+        <module>bench/tools</module>
         <module>experiments/ask-all</module>
         <module>experiments/rocksdb-store</module>
       </modules>

@@ -20,8 +20,8 @@ def clients(bench: Bench) -> Json:
     with three_servers(bench) as lab:
         cycle(lab, {"objects": 20_000}, warmup=8, seconds=1)
         return bench.java_tool("ClientBench", lab.hosts()[0].address) | {
-            "http1KiB": _http(lab, 1 << 10, cycles=4_000),
-            "http4MiB": _http(lab, 4 << 20, cycles=20),
+            "http1KiB": _http(lab, 1 << 10, cycles=1_000),
+            "http4MiB": _http(lab, 4 << 20, cycles=10),
         }
 
 

@@ -91,7 +91,9 @@ public final class ClientBench {
               .activateAsync("inventory", id, CLAIM)
               .thenCompose(
                   owned ->
-                      owned.writeAsync(checkAndAdvance(owned)).thenCompose(_ -> owned.releaseAsync()))
+                      owned
+                          .writeAsync(checkAndAdvance(owned))
+                          .thenCompose(_ -> owned.releaseAsync()))
               .whenComplete(
                   (_, failure) -> {
                     if (failure != null) {

@@ -49,7 +49,8 @@ public final class PlacerBench {
 
     List<Site> more = racks(0, 63);
     List<List<String>> grown = replan(more, layouts);
-    double share = 3.0 * SHARDS * (eligible(more).size() - eligible(hosts).size()) / eligible(more).size();
+    double share =
+        3.0 * SHARDS * (eligible(more).size() - eligible(hosts).size()) / eligible(more).size();
     figures.put("movedOverMinimumAddingThreeRacks", moved(layouts, grown) / share);
     figures.put("maxOverMeanLoadAfterAdding", maxOverMean(more, grown));
     figures.put("movedWhenIdle", moved(grown, replan(more, grown)));
