@@ -8,10 +8,12 @@ import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.protocol.wire.ErrorCode;
 
 /**
  * This cluster as a member of directory slots. Every answer is the entry as it stands afterwards.
@@ -28,6 +30,10 @@ public final class Acceptor {
 
   public void serve(Courier courier) {
     courier.serve(Errand.KindCase.DIRECTORY, this::answer);
+  }
+
+  static Refusal outbid() {
+    return new Refusal(ErrorCode.CONFLICT, "another cluster is deciding the same name");
   }
 
   /** Copies the other's hint if it is the later. */
@@ -58,7 +64,7 @@ public final class Acceptor {
     if (call.getStep() == DirectoryCall.Step.PREPARE
         && !before.getDecided()
         && call.getEntry().getBallot() <= before.getPromised()) {
-      throw Refusals.unavailable("another cluster is creating the same name");
+      throw outbid();
     }
     DirectoryEntry after = next(before, call);
     var answer = ErrandAnswer.newBuilder().setEntry(after).build();

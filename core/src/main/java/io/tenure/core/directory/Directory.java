@@ -3,12 +3,16 @@ package io.tenure.core.directory;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Courier;
+import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
 
 /** The directory as its users see it, from any host. */
 public final class Directory {
+  private static final int MAX_DUELS = 4;
+
   private final Ports ports;
   private final Atlas atlas;
   private final Courier courier;
@@ -47,7 +51,7 @@ public final class Directory {
    * @param proposal the seat to make the first home of a new name, or 0 to create nothing
    */
   public Async<DirectoryEntry> resolve(String name, int proposal) {
-    return Async.attempt(() -> new Proposer(ports, slot(name), proposal).resolve());
+    return resolve(name, proposal, 1);
   }
 
   /** What the nearest copy has, which may be old or nothing. */
@@ -58,6 +62,26 @@ public final class Directory {
   /** Tells the copies where the object lives now. They may miss it; a hint only saves hops. */
   public void raiseHint(String name, int seat, long generation) {
     slot(name).tell(DirectoryEntry.newBuilder().setHintSeat(seat).setHintGeneration(generation));
+  }
+
+  /** Rivals that tried again in step would outbid each other for ever, so each waits at random. */
+  private Async<DirectoryEntry> resolve(String name, int proposal, int attempt) {
+    long began = ports.scheduler().nowNanos();
+    return Async.attempt(() -> new Proposer(ports, slot(name), proposal).resolve())
+        .recover(
+            refusal -> {
+              if (refusal.code() != ErrorCode.CONFLICT || attempt == MAX_DUELS) {
+                throw Refusals.unavailable("the directory did not answer: " + refusal.reason());
+              }
+              long tookNanos = ports.scheduler().nowNanos() - began + 1;
+              var again = new Async<DirectoryEntry>();
+              ports
+                  .scheduler()
+                  .after(
+                      ports.random().nextLong(tookNanos << attempt),
+                      () -> resolve(name, proposal, attempt + 1).forwardTo(again));
+              return again;
+            });
   }
 
   private Slot slot(String name) {

@@ -1,7 +1,6 @@
 package io.tenure.core.directory;
 
 import io.tenure.core.port.Ports;
-import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.DirectoryCall.Step;
 import io.tenure.core.wire.DirectoryEntry;
@@ -10,7 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
-/** One try at learning, or deciding, one name's first home. A duel is refused, and tried again. */
+/** One try at learning, or deciding, one name's first home. */
 final class Proposer {
   private static final DirectoryEntry NEVER_CREATED = DirectoryEntry.getDefaultInstance();
 
@@ -49,10 +48,6 @@ final class Proposer {
               return blank ? Async.of(NEVER_CREATED) : classicBallot();
             },
             refusal -> fast ? classicBallot() : Async.refused(refusal))
-        .recover(
-            refusal -> {
-              throw Refusals.unavailable("the directory did not answer: " + refusal.reason());
-            })
         .forwardTo(result);
     return result;
   }
@@ -80,7 +75,7 @@ final class Proposer {
         .map(
             votes -> {
               if (!allAre(votes, ballot, home)) {
-                throw Refusals.unavailable("another cluster is creating the same name");
+                throw Acceptor.outbid();
               }
               return decide(home);
             });
