@@ -39,6 +39,7 @@ a repeated copy from a record which only two of its three replicas had.
 | Restarted voters held out for a log that the only disk with it had since lost | No leader after healing |
 | A silent voter was removed while another had lost its disk | No leader after healing |
 | The first fix for that gave one host two of four votes | No leader after healing, in 25 of 3,000 seeds |
+| Two clusters deciding one directory entry again outbid each other for ever | `HANDOVER_FINISHES`, in 1 of 3,000 seeds |
 | A draining host was never used again, even when no layout existed without it | `FULL_SERVICE`, in about 60 of 800 seeds |
 
 Two alarms were the checks' own fault. A take by another claimant within one client was counted as an

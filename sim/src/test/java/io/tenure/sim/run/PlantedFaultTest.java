@@ -62,6 +62,7 @@ class PlantedFaultTest {
     run.group()
         .world()
         .after(ofSeconds(20), () -> run.group().hosts("use").forEach(Machine::pause));
-    assertThat(run.run().failure().kind()).isEqualTo("EVERY_HOST_ACTIVE");
+    // If an owner there held something just then, its eviction is reported first.
+    assertThat(run.run().failure().kind()).isIn("EVERY_HOST_ACTIVE", "NO_EVICTION");
   }
 }
