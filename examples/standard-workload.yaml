@@ -4,6 +4,7 @@ mode: open                # open: arrivals keep coming, answered or not; cycles:
 duration: 60s             # measured, after the warm-up
 warmup: 10s
 rate: 1000                # activations a second, over all clusters and processes
+steps: []                 # later rates, as in [{from: 20s, rate: 2500}, {from: 40s, rate: 1000}]
 objects: 100000           # inventories, over all clusters
 seed: 1
 

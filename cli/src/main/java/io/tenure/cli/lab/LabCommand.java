@@ -1,10 +1,13 @@
 package io.tenure.cli.lab;
 
+import io.tenure.cli.CommandFailure;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
+import io.tenure.cli.host.HostFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,6 +22,14 @@ import picocli.CommandLine.Parameters;
     description = "Run a group of real hosts on this machine, and deal it faults.")
 public final class LabCommand implements Subcommand {
   private static final String SIDE = "Clusters and hosts (cluster/name), with commas between.";
+
+  record Planned(
+      String cluster,
+      String name,
+      String rack,
+      String machine,
+      @Nullable String address,
+      @Nullable String http) {}
 
   static final class Folder {
     @Option(names = "--dir", required = true, paramLabel = "D", description = "The lab's folder.")
@@ -51,6 +62,30 @@ public final class LabCommand implements Subcommand {
     var rows = new ArrayList<List<?>>();
     rows.add(List.of("HOST", "RACK", "PID", "ADDRESS", "HTTP"));
     hosts.forEach(h -> rows.add(List.of(h.id(), h.rack(), h.pid(), h.address(), h.http())));
+    output.print(hosts, () -> Output.table(rows));
+  }
+
+  @Command(description = "List where the hosts of a lab of several machines will run.")
+  void plan(
+      @Parameters(paramLabel = "FILE", description = "The topology.") Path file,
+      @Mixin Output output) {
+    List<String> machines = Topology.read(file).machines();
+    if (machines == null) {
+      throw CommandFailure.badInput(file + " lists no machines, so `lab up` picks its ports");
+    }
+    var hosts = new ArrayList<Planned>();
+    for (String machine : machines) {
+      var plan = new Plan(file, machine, List.of());
+      for (Slot slot : plan.local()) {
+        HostFile host = plan.hostFile(slot, null);
+        hosts.add(
+            new Planned(
+                slot.cluster(), slot.name(), slot.rack(), machine, host.listen(), host.http()));
+      }
+    }
+    var rows = new ArrayList<List<?>>();
+    rows.add(List.of("CLUSTER", "HOST", "RACK", "ADDRESS"));
+    hosts.forEach(h -> rows.add(Arrays.asList(h.cluster(), h.name(), h.rack(), h.address())));
     output.print(hosts, () -> Output.table(rows));
   }
 

@@ -114,11 +114,12 @@ final class Driver implements AutoCloseable {
     List<Traffic> sites = List.copyOf(traffic.values());
     double[] shares = sites.stream().mapToDouble(at -> at.site().region.share()).toArray();
     double total = Arrays.stream(shares).sum();
-    double meanGapNanos = 1e9 * stripe.count() / (workload.rate * total);
+    double gapAtOneASecond = 1e9 * stripe.count() / total;
+    long warmupNanos = workload.warmup.toNanos();
     if (workload.takeOverShare > 0) {
       loop.execute(() -> sites.forEach(at -> at.quitters().start()));
     }
-    double offset = meanGapNanos * arrivals.nextExponential();
+    double offset = gapAtOneASecond / workload.rateAt(-warmupNanos) * arrivals.nextExponential();
     while (offset < endNanos - startNanos) {
       long due = startNanos + (long) offset;
       int chosen = 0;
@@ -130,7 +131,8 @@ final class Driver implements AutoCloseable {
       Traffic site = sites.get(chosen);
       parkUntil(due);
       loop.execute(() -> site.arrive(due));
-      offset += meanGapNanos * arrivals.nextExponential();
+      double rate = workload.rateAt((long) offset - warmupNanos);
+      offset += gapAtOneASecond / rate * arrivals.nextExponential();
     }
   }
 

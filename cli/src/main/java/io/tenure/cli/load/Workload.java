@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What to offer. Every figure that a file leaves out is the standard workload's. */
@@ -22,6 +23,9 @@ final class Workload {
 
   record Cluster(@Nullable Double share, @Nullable List<String> hosts) {}
 
+  /** The rate from a time on, which counts from the start of measuring. */
+  record Step(Duration from, double rate) {}
+
   /** The file's keys, which examples/standard-workload.yaml explains. */
   record Keys(
       @Nullable Mode mode,
@@ -34,6 +38,7 @@ final class Workload {
       @Nullable String inventoryClass,
       @Nullable String escrowClass,
       @Nullable Double rate,
+      @Nullable List<Step> steps,
       @Nullable Double zipf,
       @Nullable Size stateMedian,
       @Nullable Size stateP99,
@@ -66,7 +71,8 @@ final class Workload {
   final double clusterRatio;
   final String inventoryClass;
   final String escrowClass;
-  final double rate;
+  private final double rate;
+  private final List<Step> steps;
   final double zipf;
   final int stateMedian;
   final int stateP99;
@@ -105,6 +111,15 @@ final class Workload {
     inventoryClass = Objects.requireNonNullElse(keys.inventoryClass(), "inventory");
     escrowClass = Objects.requireNonNullElse(keys.escrowClass(), "escrow");
     rate = within("rate", keys.rate(), 1_000.0, 0.1, 1e7);
+    steps = Objects.requireNonNullElse(keys.steps(), List.of());
+    for (int i = 0; i < steps.size(); i++) {
+      Step step = steps.get(i);
+      if (!(step.rate() >= 0.1 && step.rate() <= 1e7)
+          || (i > 0 && step.from().compareTo(steps.get(i - 1).from()) <= 0)) {
+        String cause = "steps go in order of time, with rates from 0.1 to 10000000";
+        throw StrictFile.fault(file, cause, "steps", i);
+      }
+    }
     zipf = within("zipf", keys.zipf(), 0.6, 0.0, 3.0);
     stateMedian = size("state-median", keys.stateMedian(), 1536, States.HEADER_BYTES);
     stateP99 = size("state-p99", keys.stateP99(), 16L * stateMedian, stateMedian);
@@ -145,6 +160,17 @@ final class Workload {
   static Workload standard() {
     return new Workload(
         Path.of("standard"), Json.bind(Json.STRICT, new byte[] {'{', '}'}, Keys.class));
+  }
+
+  /** Activations a second at a time since measuring began, which is negative in the warm-up. */
+  double rateAt(long nanos) {
+    double found = rate;
+    for (Step step : steps) {
+      if (TimeUnit.NANOSECONDS.convert(step.from()) <= nanos) {
+        found = step.rate();
+      }
+    }
+    return found;
   }
 
   private int size(String key, @Nullable Size given, long standard, long least) {

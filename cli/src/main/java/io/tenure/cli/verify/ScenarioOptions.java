@@ -35,6 +35,9 @@ final class ScenarioOptions {
       description = "For a scenario, a table of round trips in ms. Default: 15 Azure regions.")
   @Nullable Path rtt;
 
+  @Option(names = "--shards", description = "For a scenario, in each class. Default: 16.")
+  @Nullable Integer shards;
+
   @Option(names = "--loss", description = "For a scenario, the percentage of packets lost.")
   double lossPercent;
 
@@ -45,6 +48,7 @@ final class ScenarioOptions {
     return name != null
         || clusters != null
         || hosts != null
+        || shards != null
         || rtt != null
         || lossPercent != 0
         || timerOnly;
@@ -65,6 +69,8 @@ final class ScenarioOptions {
         3 * count,
         Math.min(MAX_HOSTS, MAX_CLUSTER_HOSTS * count),
         "three to a thousand a cluster");
+    int shardCount = shards == null ? 16 : shards;
+    require("--shards", shardCount, 1, 65_536, "as for `cluster init`");
     require("--loss", lossPercent, 0, 20, "a percentage");
     List<String> names = table.names().subList(0, count);
     for (String one : names) {
@@ -84,7 +90,8 @@ final class ScenarioOptions {
             usual.isolationLimit(),
             !timerOnly);
     out.progress("forming " + count + " clusters of " + size + " hosts in all");
-    AddCluster.Timing timing = new AddCluster(world, settings).run(names, size, lossPercent / 100);
+    AddCluster.Timing timing =
+        new AddCluster(world, settings).run(names, size, shardCount, lossPercent / 100);
     out.print(
         timing,
         () ->

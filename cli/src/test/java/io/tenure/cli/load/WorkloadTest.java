@@ -36,6 +36,17 @@ class WorkloadTest {
   }
 
   @Test
+  void stepsChangeTheRateInOrder(@TempDir Path folder) throws IOException {
+    String steps = "steps: [{from: 2s, rate: 50}, {from: %s, rate: 7}]\n";
+    Path file = Files.writeString(folder.resolve("w.yaml"), "rate: 5\n" + steps.formatted("4s"));
+    Workload workload = Workload.read(file);
+    assertThat(IntStream.of(-1, 1, 2, 3, 4).mapToObj(at -> workload.rateAt(at * 1_000_000_000L)))
+        .containsExactly(5.0, 5.0, 50.0, 50.0, 7.0);
+    Files.writeString(file, steps.formatted("1s"));
+    assertThatThrownBy(() -> Workload.read(file)).hasMessageContaining("steps go in order");
+  }
+
+  @Test
   void fourteenClustersAreUneven() {
     List<String> names = IntStream.range(0, 14).mapToObj(n -> "c" + n).toList();
     Map<String, List<String>> hosts =

@@ -10,12 +10,15 @@ import io.tenure.core.wire.GossipNews;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All that gossip has brought this host. Each part only grows, so news may come late, twice or in
  * any order. Nothing but the configuration waits for the disk: the rest stays true if it is lost.
  */
 public final class Knowledge {
+  private static final Logger LOG = LoggerFactory.getLogger(Knowledge.class);
   private static final String FILE = "gossip";
   private static final long SAVE_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
@@ -115,6 +118,7 @@ public final class Knowledge {
       if (news.getSettled() > settled) {
         settled = news.getSettled();
         fresh.setSettled(settled);
+        LOG.info("configuration {} is settled", settled);
       }
     }
     return fresh.build();

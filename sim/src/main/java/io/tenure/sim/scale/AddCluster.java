@@ -17,7 +17,6 @@ public final class AddCluster {
 
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int RACKS = 4;
-  private static final int SHARDS = 16;
 
   /**
    * Times in simulated milliseconds. Messages and syncs take time in them; computing does not.
@@ -48,12 +47,12 @@ public final class AddCluster {
    *
    * @param loss the share of packets lost from the request on
    */
-  public Timing run(List<String> clusters, int hosts, double loss) {
+  public Timing run(List<String> clusters, int hosts, int shards, double loss) {
     for (int index = 0; index < clusters.size(); index++) {
       int size = (hosts + clusters.size() - 1 - index) / clusters.size();
       group.addCluster(clusters.get(index), size, Math.min(size, RACKS));
     }
-    group.init(SHARDS);
+    group.init(shards);
     group.found(
         clusters.subList(0, clusters.size() - 1), List.of(SimGroup.INVENTORY, SimGroup.ESCROW));
     world.runFor(WARM_UP);

@@ -11,7 +11,8 @@ class AddClusterTest {
   @Test
   void theNewsTakesAtLeastOneTripAndSettlesAfterItSpreads() {
     AddCluster.Timing timing =
-        new AddCluster(new World(1), Settings.DEFAULTS).run(List.of("a", "b", "c", "d"), 202, 0);
+        new AddCluster(new World(1), Settings.DEFAULTS)
+            .run(List.of("a", "b", "c", "d"), 202, 16, 0);
     assertThat(timing.spreadMs()).isBetween(40.0, 500.0);
     assertThat(timing.settledMs()).isBetween(timing.spreadMs(), 1500.0);
   }
