@@ -2,6 +2,8 @@ package io.tenure.cli;
 
 import io.tenure.host.http.Problem;
 import io.tenure.host.json.Json;
+import io.tenure.protocol.tls.CertificateFile;
+import io.tenure.protocol.tls.TlsFailures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,7 +14,12 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -22,14 +29,27 @@ public final class HostClient {
 
   private final String base;
   private final Duration timeout;
+  private final @Nullable SSLContext tls;
+
+  /** One for all calls, as the JDK reuses a connection only under the same factory. */
+  private final @Nullable SSLSocketFactory sockets;
 
   public HostClient(String url) {
-    this(url, Duration.ofSeconds(75));
+    this(url, null, Duration.ofSeconds(75));
   }
 
-  public HostClient(String url, Duration timeout) {
-    this.base = checked((url.contains("://") ? url : "http://" + url).replaceFirst("/+$", ""));
+  /** An address without a scheme is taken as https if there is a certificate. */
+  public HostClient(String url, @Nullable Path certificate, Duration timeout) {
+    String scheme = certificate == null ? "http://" : "https://";
+    this.base = checked((url.contains("://") ? url : scheme + url).replaceFirst("/+$", ""));
     this.timeout = timeout;
+    tls = base.startsWith("https:") ? load(certificate) : null;
+    sockets = tls == null ? null : tls.getSocketFactory();
+  }
+
+  /** What the Java client needs to reach the same group; null if it has no TLS. */
+  public @Nullable SSLContext tls() {
+    return tls;
   }
 
   /** Makes any text fit to be one part of a path, or a query's value. */
@@ -52,6 +72,9 @@ public final class HostClient {
   private <T> T call(String method, String path, @Nullable Object body, Class<T> answerType) {
     try {
       var http = (HttpURLConnection) URI.create(base + path).toURL().openConnection(Proxy.NO_PROXY);
+      if (sockets != null && http instanceof HttpsURLConnection https) {
+        https.setSSLSocketFactory(sockets);
+      }
       http.setRequestMethod(method);
       http.setConnectTimeout(CONNECT_MS);
       http.setReadTimeout((int) timeout.toMillis());
@@ -70,11 +93,15 @@ public final class HostClient {
     } catch (ConnectException down) {
       throw CommandFailure.refused(
           "nothing answers at " + base + "; name a running host with --host or TENURE_HOST");
+    } catch (SSLHandshakeException refused) {
+      throw CommandFailure.refused(base + ": " + TlsFailures.explain(refused));
     } catch (IOException broken) {
       throw CommandFailure.refused(
           "no answer from %s (%s)%s"
               .formatted(
-                  base, broken, body == null ? "" : "; the request may have been carried out"));
+                  base,
+                  TlsFailures.explain(broken),
+                  body == null ? "" : "; the request may have been carried out"));
     } catch (JacksonException foreign) {
       throw CommandFailure.refused(
           base + " does not answer as a Tenure host does: " + Json.explain(foreign));
@@ -88,6 +115,19 @@ public final class HostClient {
     http.setFixedLengthStreamingMode(body.length);
     try (OutputStream out = http.getOutputStream()) {
       out.write(body);
+    }
+  }
+
+  private SSLContext load(@Nullable Path certificate) {
+    if (certificate == null) {
+      throw CommandFailure.badInput(
+          base
+              + " needs a certificate; name your file from `tenure certs` with --tls or TENURE_TLS");
+    }
+    try {
+      return CertificateFile.open(certificate).context();
+    } catch (IOException unfit) {
+      throw CommandFailure.badInput(String.valueOf(unfit.getMessage()));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.tenure.cli;
 
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The mixin of commands that talk to a host. */
@@ -8,11 +11,18 @@ public final class HostOption {
   @Option(
       names = "--host",
       paramLabel = "URL",
-      defaultValue = "${env:TENURE_HOST:-http://127.0.0.1:7480}",
-      description = "Any host's HTTP address. Default: TENURE_HOST, or http://127.0.0.1:7480.")
+      defaultValue = "${env:TENURE_HOST:-127.0.0.1:7480}",
+      description = "Any host's HTTP address. Default: TENURE_HOST, or 127.0.0.1:7480.")
   String url;
 
+  @Option(
+      names = "--tls",
+      paramLabel = "FILE",
+      defaultValue = "${env:TENURE_TLS}",
+      description = "Your file from `tenure certs`, for a host with TLS. Default: TENURE_TLS.")
+  @Nullable Path tls;
+
   public HostClient client() {
-    return new HostClient(url);
+    return new HostClient(url, tls, Duration.ofSeconds(75));
   }
 }

@@ -87,6 +87,11 @@ final class Link implements Connection.Listener {
 
   @Override
   public void received(Response response) {
+    if (response.getId() == 0 && response.hasFailure()) {
+      // The host is turning the whole connection away, and this is all that it will say.
+      close(response.getFailure().getMessage());
+      return;
+    }
     silentTicks = 0;
     strikes = 0;
     heardAt = ports.nowNanos();

@@ -40,7 +40,10 @@ public final class Tenure implements AutoCloseable {
     return new Tenure(options, new EventLoop(null)).awaitSession();
   }
 
-  /** Over TLS. A host's certificate must name the address at which it is reached. */
+  /**
+   * Over TLS, as with {@code CertificateFile.open(path).context()}. A host's certificate must name
+   * the address at which it is reached.
+   */
   public static Tenure connect(Options options, SSLContext tls) {
     return new Tenure(options, new EventLoop(Objects.requireNonNull(tls, "tls"))).awaitSession();
   }

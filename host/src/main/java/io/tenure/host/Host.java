@@ -13,10 +13,15 @@ import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import io.tenure.host.lab.LabNetwork;
+import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
 import io.tenure.host.net.TcpNetwork;
+import io.tenure.host.tls.CertificateWatch;
+import io.tenure.host.tls.TlsGuard;
+import io.tenure.protocol.tls.CertificateFile;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.ServiceLoader;
@@ -39,12 +44,14 @@ public final class Host {
   private final HostSpec spec;
   private final Loop loop = new Loop(Host::crash);
   private final Counters counters = new Counters();
+  private final Guard guard;
   private final FolderDisk disk;
   private final Listener listener;
   private final Listener httpListener;
 
   private Host(HostSpec spec) throws IOException {
     this.spec = spec;
+    guard = spec.tls() == null ? Guard.NONE : secure(spec.tls());
     listener = new Listener(loop, spec.listen(), counters);
     httpListener = new Listener(loop, spec.http(), counters);
     disk = FolderDisk.open(spec.data(), spec.quotaBytes(), loop);
@@ -80,7 +87,15 @@ public final class Host {
   }
 
   public String httpUrl() {
-    return "http://" + httpListener.address();
+    return (guard.encrypts() ? "https://" : "http://") + httpListener.address();
+  }
+
+  private Guard secure(Path certificate) throws IOException {
+    Address advertised = Objects.requireNonNullElse(spec.advertise(), spec.listen());
+    CertificateFile file = CertificateWatch.open(certificate, advertised);
+    var tls = new TlsGuard(file, counters);
+    new CertificateWatch(file, tls, advertised).start();
+    return tls;
   }
 
   private void wire() {
@@ -88,7 +103,7 @@ public final class Host {
     var self =
         new Peer(spec.cluster(), spec.name(), entropy.nextLong(1, Long.MAX_VALUE), address());
     var router = new Router();
-    var tcp = new TcpNetwork(loop, self, counters);
+    var tcp = new TcpNetwork(loop, self, guard, counters);
     Network network = tcp;
     if (spec.lab() != null) {
       network = new LabNetwork(tcp, loop, self, spec.lab()).controlledThrough(router);
@@ -105,7 +120,7 @@ public final class Host {
     }
     node.start();
     tcp.serve(listener, node.gateway());
-    httpListener.accept(connection -> HttpConnection.setUp(loop, router, connection));
+    httpListener.accept(connection -> HttpConnection.setUp(loop, router, guard, connection));
   }
 
   private static void crash(Throwable cause) {

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * How to run one host. The constructor refuses a bad value with words for the operator.
  *
  * @param advertise where others reach this host, if not at {@code listen}
- * @param insecure whether it may listen beyond loopback, where anyone who connects has every role
+ * @param tls its certificate file, or null to run without TLS
+ * @param insecure whether it may listen beyond loopback without TLS, where anyone who connects has
+ *     every role
  * @param lab null unless the host was started for a lab, and only then can faults be injected
  */
 public record HostSpec(
@@ -31,6 +33,7 @@ public record HostSpec(
     Map<String, String> tags,
     OptionalLong quotaBytes,
     Settings settings,
+    @Nullable Path tls,
     boolean insecure,
     @Nullable LabConditions lab) {
 
@@ -41,8 +44,11 @@ public record HostSpec(
     checkName("host", name);
     checkTags(tags);
     join.forEach(Endpoints::parse);
-    checkExposure(listen, insecure);
-    checkExposure(http, insecure);
+    if (tls != null && insecure) {
+      throw new IllegalArgumentException("--insecure is for a host without --tls; give only one");
+    }
+    checkExposure(listen, tls != null || insecure);
+    checkExposure(http, tls != null || insecure);
     if (advertise != null) {
       Endpoints.parse(advertise);
     } else if (Endpoints.resolve(listen).getAddress().isAnyLocalAddress()) {
@@ -73,13 +79,14 @@ public record HostSpec(
         });
   }
 
-  private static void checkExposure(Address address, boolean insecure) {
+  private static void checkExposure(Address address, boolean allowed) {
     InetAddress ip = Endpoints.resolve(address).getAddress();
-    if (!ip.isLoopbackAddress() && !insecure) {
+    if (!ip.isLoopbackAddress() && !allowed) {
       throw new IllegalArgumentException(
           address
               + " is not a loopback address, and anyone who reaches it could read and change"
-              + " everything; on a network that you trust, say --insecure");
+              + " everything; give --tls a file from `tenure certs host`, or on a network"
+              + " that you trust, say --insecure");
     }
   }
 }

@@ -77,8 +77,15 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
   @Nullable Size quota;
 
   @Option(
+      names = "--tls",
+      paramLabel = "FILE",
+      description = "Its file from `tenure certs host`. Every caller then needs a certificate.")
+  @Nullable Path tls;
+
+  @Option(
       names = "--insecure",
-      description = "Listen beyond loopback, where anyone who connects may do anything.")
+      description =
+          "Listen beyond loopback without TLS, where anyone who connects may do anything.")
   boolean insecure;
 
   @Override
@@ -115,12 +122,11 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
     allTags.putAll(tags);
     String advertised = either(advertise, given.advertise());
     Size limit = either(quota, given.quota());
-    Path dataInFile =
-        file == null || given.data() == null ? null : file.resolveSibling(given.data());
+
     return new HostSpec(
         required("cluster", either(cluster, given.cluster())),
         required("name", either(name, given.name())),
-        required("data", either(data, dataInFile)),
+        required("data", either(data, besideFile(given.data()))),
         new Address(requireNonNullElse(either(listen, given.listen()), "127.0.0.1:7400")),
         advertised == null ? null : new Address(advertised),
         new Address(requireNonNullElse(either(http, given.http()), "127.0.0.1:7480")),
@@ -130,8 +136,13 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
         allTags,
         limit == null ? OptionalLong.empty() : OptionalLong.of(limit.bytes()),
         file == null ? Settings.DEFAULTS : SettingsFile.resolve(given.settings(), file),
+        either(tls, besideFile(given.tls())),
         insecure || given.insecure(),
         given.lab());
+  }
+
+  private @Nullable Path besideFile(@Nullable String path) {
+    return file == null || path == null ? null : file.resolveSibling(path);
   }
 
   private static <T> @Nullable T either(@Nullable T option, @Nullable T inFile) {

@@ -17,12 +17,13 @@ public record HostFile(
     @Nullable List<String> join,
     @Nullable Map<String, String> tags,
     @Nullable Size quota,
+    @Nullable String tls,
     boolean insecure,
     @Nullable SettingsFile settings,
     @Nullable LabConditions lab) {
 
   static final HostFile EMPTY =
-      new HostFile(null, null, null, null, null, null, null, null, null, false, null, null);
+      new HostFile(null, null, null, null, null, null, null, null, null, null, false, null, null);
 
   /** The same host, in other conditions. */
   public HostFile withLab(LabConditions conditions) {
@@ -36,6 +37,7 @@ public record HostFile(
         join,
         tags,
         quota,
+        tls,
         insecure,
         settings,
         conditions);

@@ -38,6 +38,10 @@ final class LabFolder {
 
   /** Writes the file of each host that runs here. None is listed until it has been started. */
   List<LabHost> prepare(Plan plan, @Nullable Long owner) {
+    LabCertificates certificates =
+        plan.topology().tls()
+            ? new LabCertificates(path.resolve("certs"), plan.topology().machines() != null)
+            : null;
     StrictFile.write(
         stateFile(), new State(plan.hostIds(), plan.topology().allJavaOptions(), List.of()));
     if (!exists()) {
@@ -45,7 +49,7 @@ final class LabFolder {
     }
     var hosts = new ArrayList<LabHost>();
     for (Slot slot : plan.local()) {
-      HostFile file = plan.hostFile(slot, owner);
+      HostFile file = plan.hostFile(slot, owner, certificates);
       var host =
           new LabHost(
               slot.cluster(),
@@ -53,7 +57,8 @@ final class LabFolder {
               slot.rack(),
               0,
               requireNonNull(file.listen()),
-              "http://" + file.http(),
+              (certificates == null ? "http://" : "https://") + file.http(),
+              certificates == null ? null : certificates.operator().toString(),
               path.resolve("hosts").resolve(slot.id()).resolve("data").toString(),
               LabHost.STOPPED);
       StrictFile.write(host.file(), file);

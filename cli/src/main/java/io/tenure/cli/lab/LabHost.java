@@ -6,12 +6,14 @@ import io.tenure.host.net.Endpoints;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of {@code hosts.json}.
  *
  * @param pid of its latest process, running or not
  * @param http the base URL of its API
+ * @param tls an operator's certificate file, if the lab has TLS
  * @param state {@code running}, {@code paused} or {@code stopped}, as the lab's commands left it
  */
 public record LabHost(
@@ -21,6 +23,7 @@ public record LabHost(
     long pid,
     String address,
     String http,
+    @Nullable String tls,
     String data,
     String state) {
 
@@ -33,7 +36,7 @@ public record LabHost(
   }
 
   public HostClient client() {
-    return new HostClient(http, Duration.ofSeconds(30));
+    return new HostClient(http, tls == null ? null : Path.of(tls), Duration.ofSeconds(30));
   }
 
   public Path log() {
@@ -49,6 +52,6 @@ public record LabHost(
   }
 
   LabHost with(long newPid, String newState) {
-    return new LabHost(cluster, name, rack, newPid, address, http, data, newState);
+    return new LabHost(cluster, name, rack, newPid, address, http, tls, data, newState);
   }
 }

@@ -80,7 +80,7 @@ final class Plan {
     return local;
   }
 
-  HostFile hostFile(Slot slot, @Nullable Long owner) {
+  HostFile hostFile(Slot slot, @Nullable Long owner, @Nullable LabCertificates certificates) {
     Topology.Cluster cluster = requireNonNull(topology.clusters().get(slot.cluster()));
     Topology.Extras extras =
         requireNonNullElse(topology.hosts(), Map.<String, Topology.Extras>of())
@@ -99,6 +99,9 @@ final class Plan {
         seeds(slot),
         tags,
         extras.quota() != null ? extras.quota() : quota,
+        certificates == null
+            ? null
+            : certificates.host(slot, requireNonNull(places.get(slot.id())).machine()).toString(),
         topology.insecure(),
         topology.settings(),
         new LabConditions(delays(slot), List.of(), topology.frozenDiskReadings(), owner));

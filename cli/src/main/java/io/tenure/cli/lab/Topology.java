@@ -29,6 +29,7 @@ record Topology(
     boolean frozenDiskReadings,
     @Nullable Map<String, Extras> hosts,
     @Nullable List<String> machines,
+    boolean tls,
     boolean insecure) {
 
   private static final long USUAL_HEAP_MIB = 512;
@@ -130,6 +131,9 @@ record Topology(
     }
     if (machines != null && (machines.isEmpty() || repeats(machines))) {
       throw StrictFile.fault(file, "machines must name one or more, each once", "machines");
+    }
+    if (tls && insecure) {
+      throw StrictFile.fault(file, "insecure is for a lab without tls; give only one", "insecure");
     }
     if (heap != null && heap.bytes() < 32 << 20) {
       throw StrictFile.fault(file, "heap must be at least 32MiB", "heap");

@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's sites, one in each cluster that the process drives, through the phases of a run. */
 final class Driver implements AutoCloseable {
@@ -25,7 +27,7 @@ final class Driver implements AutoCloseable {
 
   private static final long IDLE_CHECK_NANOS = 20_000_000;
 
-  private final EventLoop loop = new EventLoop(null);
+  private final EventLoop loop;
   private final Workload workload;
   private final Stripe stripe;
   private final SplittableRandom arrivals;
@@ -35,7 +37,9 @@ final class Driver implements AutoCloseable {
       Workload workload,
       List<Region> regions,
       Stripe stripe,
+      @Nullable SSLContext tls,
       Function<String, Observer> observers) {
+    loop = new EventLoop(tls);
     this.workload = workload;
     this.stripe = stripe;
     List<String> driven = regions.stream().filter(Region::driven).map(Region::name).toList();

@@ -5,6 +5,7 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
+import io.tenure.cli.lab.Lab;
 import io.tenure.client.Observer;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.history.Recorder;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -134,11 +136,14 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
           region.size(Region.Pool.HOME, workload) >= stripes,
           "too few objects for " + stripes + " threads in cluster " + region.name());
     }
+    SSLContext tls =
+        (dir != null ? Lab.open(dir).hosts().getFirst().client() : host.client()).tls();
     var drivers = new ArrayList<Driver>();
     try (HistoryWriter writer = history == null ? null : new HistoryWriter(history)) {
       for (int thread = 0; thread < threads; thread++) {
         var stripe = new Stripe(process.number() * threads + thread, stripes);
-        drivers.add(new Driver(workload, regions, stripe, cluster -> observer(cluster, writer)));
+        drivers.add(
+            new Driver(workload, regions, stripe, tls, cluster -> observer(cluster, writer)));
       }
       var run = new Run(workload, drivers, out::progress);
       Results results;

@@ -33,7 +33,7 @@ class PlanTest {
   void aHostGetsItsTagsQuotaAndHalfOfEachRoundTrip() throws IOException {
     Path file = write(GROUP + "rtt: azure\nhosts: {use/h2: {quota: 1GiB, tags: {zone: b}}}");
     var plan = new Plan(file, null, List.of());
-    HostFile host = plan.hostFile(plan.local().get(1), null);
+    HostFile host = plan.hostFile(plan.local().get(1), null, null);
     assertThat(host.tags()).isEqualTo(Map.of("rack", "r2", "zone", "b"));
     assertThat(host.quota().bytes()).isEqualTo(1 << 30);
     assertThat(host.lab().delays()).isEqualTo(Map.of("deu", Duration.ofNanos(47_500_000)));
@@ -48,7 +48,7 @@ class PlanTest {
     var racksOfMachines = new ArrayList<List<String>>();
     for (String machine : machines) {
       var plan = new Plan(file, machine, List.of());
-      plan.local().forEach(slot -> all.add(plan.hostFile(slot, null)));
+      plan.local().forEach(slot -> all.add(plan.hostFile(slot, null, null)));
       racksOfMachines.add(plan.local().stream().map(Slot::rackId).distinct().toList());
     }
     List<String> addresses = all.stream().map(HostFile::listen).toList();

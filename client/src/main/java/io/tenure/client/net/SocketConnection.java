@@ -3,6 +3,7 @@ package io.tenure.client.net;
 import com.google.protobuf.CodedOutputStream;
 import io.tenure.client.port.Connection;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.tls.TlsFailures;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import java.io.IOException;
@@ -197,8 +198,7 @@ final class SocketConnection implements Connection {
   private void fail(IOException failure) {
     if (!closed) {
       close();
-      String reason = failure.getMessage();
-      listener.closed(reason == null ? failure.toString() : reason, reached);
+      listener.closed(TlsFailures.explain(failure), reached);
     }
   }
 }

@@ -19,7 +19,7 @@ public final class StatusRoutes implements RouteSet {
     router.get("/v1/status", Role.ANYONE, _ -> reporter.status());
     router.get(
         "/health",
-        Role.ANYONE,
+        Role.PUBLIC,
         _ -> {
           Refusal problem = reporter.problem();
           return problem == null ? Async.of(ready) : Async.refused(problem);

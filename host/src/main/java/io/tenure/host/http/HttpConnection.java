@@ -16,9 +16,9 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.host.net.Guard;
 import io.tenure.host.net.Loop;
 import io.tenure.protocol.wire.ErrorCode;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -35,23 +35,23 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(2);
   private boolean busy;
 
-  private HttpConnection(Loop loop, Router router, Channel channel) {
+  private HttpConnection(Loop loop, Router router, Guard guard, Channel channel) {
     super(false);
     this.loop = loop;
     this.router = router;
     this.channel = channel;
-    var local = (InetSocketAddress) channel.parent().localAddress();
-    access = new Access(local.getAddress().isLoopbackAddress());
+    access = new Access(guard, channel);
   }
 
-  public static void setUp(Loop loop, Router router, Channel channel) {
+  public static void setUp(Loop loop, Router router, Guard guard, Channel channel) {
+    guard.accepted(channel);
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(0, 0, IDLE_SECONDS),
             new HttpServerCodec(),
             new BodyLimit(),
-            new HttpConnection(loop, router, channel));
+            new HttpConnection(loop, router, guard, channel));
   }
 
   @Override
@@ -107,7 +107,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     for (Router.Match match : matches) {
       Router.Route route = match.route();
       if (route.method().equals(request.method().name())) {
-        String principal = access.admit(request.headers(), route.role());
+        String principal = access.admit(request, route.role());
         var call = new Call(match.parts(), target.parameters(), principal);
         return route
             .handler()

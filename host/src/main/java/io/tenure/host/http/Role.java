@@ -1,8 +1,12 @@
 package io.tenure.host.http;
 
-/** What a caller must be to use a route. */
+/** What a caller must be to use a route. Without TLS, every caller is all of these. */
 public enum Role {
+  /** Needs no certificate, as load balancers have none. */
+  PUBLIC,
+  /** Any certificate of the group. */
   ANYONE,
+  /** A game server or an operator. */
   GAME_SERVER,
   OPERATOR
 }

@@ -29,13 +29,15 @@ final class ClientConnection extends Framed implements Caller {
   private final Gateway gateway;
   private final Outbox outbox;
   private final Channel channel;
+  private final String principal;
   private int openRequests;
 
-  ClientConnection(Loop loop, Gateway gateway, Outbox outbox, Channel channel) {
+  ClientConnection(Loop loop, Gateway gateway, Outbox outbox, Channel channel, String principal) {
     this.loop = loop;
     this.gateway = gateway;
     this.outbox = outbox;
     this.channel = channel;
+    this.principal = principal;
   }
 
   static Response failure(long id, Refusal refusal) {
@@ -50,7 +52,7 @@ final class ClientConnection extends Framed implements Caller {
 
   @Override
   public String principal() {
-    return "";
+    return principal;
   }
 
   @Override

@@ -8,30 +8,34 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.LinkHello;
+import io.tenure.protocol.tls.Identity.Kind;
 import io.tenure.protocol.wire.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Reads the four bytes that name a new connection's format, and hands it over or refuses it. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Doorway extends ByteToMessageDecoder {
-  private static final Logger log = LoggerFactory.getLogger(Doorway.class);
+
   private static final int FORMAT_BYTES = 4;
+  private static final String TLS_HELLO = "\026\003";
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Loop loop;
+  private final Guard guard;
   private final Outbox outbox;
-  private final Consumer<Outbox> host;
-  private final Consumer<Outbox> client;
+  private final Runnable host;
+  private final Consumer<String> client;
   private Scheduler.Timer patience = () -> {};
   private boolean refused;
 
-  Doorway(Loop loop, Outbox outbox, Consumer<Outbox> host, Consumer<Outbox> client) {
+  /** {@code client} is given the caller's principal. */
+  Doorway(Loop loop, Guard guard, Outbox outbox, Runnable host, Consumer<String> client) {
     this.loop = loop;
+    this.guard = guard;
     this.outbox = outbox;
     this.host = host;
     this.client = client;
@@ -58,11 +62,20 @@ final class Doorway extends ByteToMessageDecoder {
       in.skipBytes(in.readableBytes());
     } else if (in.readableBytes() >= FORMAT_BYTES) {
       String format = in.readString(FORMAT_BYTES, StandardCharsets.US_ASCII);
-      switch (format) {
-        case Link.FORMAT -> host.accept(outbox);
-        case ClientConnection.FORMAT -> client.accept(outbox);
-        case "GET ", "POST", "DELE" -> redirect(context);
-        default -> refuse(context, format);
+      try {
+        switch (format) {
+          case Link.FORMAT -> {
+            guard.admit(context.channel(), Set.of(Kind.HOST));
+            host.run();
+          }
+          case ClientConnection.FORMAT ->
+              client.accept(
+                  guard.admit(context.channel(), Set.of(Kind.GAME_SERVER, Kind.OPERATOR)));
+          case "GET ", "POST", "DELE" -> redirect(context);
+          default -> throw unknown(format);
+        }
+      } catch (Refusal refusal) {
+        refuse(context, format, refusal);
       }
       if (!refused) {
         context.pipeline().remove(this);
@@ -86,16 +99,23 @@ final class Doorway extends ByteToMessageDecoder {
         .addListener(ChannelFutureListener.CLOSE);
   }
 
-  private void refuse(ChannelHandlerContext context, String format) {
-    refused = true;
+  private static Refusal unknown(String format) {
+    if (format.startsWith(TLS_HELLO)) {
+      return new Refusal(ErrorCode.INVALID, "this host was started without --tls");
+    }
     String reason =
         "the format '%s' is unknown here; this port speaks %s to hosts and %s to clients"
             .formatted(format.replaceAll("[^ -~]", "?"), Link.FORMAT, ClientConnection.FORMAT);
-    log.warn("Refused {}: {}", context.channel().remoteAddress(), reason);
+    return new Refusal(ErrorCode.INVALID, reason);
+  }
+
+  private void refuse(ChannelHandlerContext context, String format, Refusal refusal) {
+    refused = true;
+    Complaints.about(context.channel().remoteAddress(), refusal.reason());
     outbox.add(
         format.startsWith("TNH")
-            ? LinkHello.newBuilder().setRefusal(reason).build()
-            : ClientConnection.failure(0, new Refusal(ErrorCode.INVALID, reason)));
+            ? LinkHello.newBuilder().setRefusal(refusal.reason()).build()
+            : ClientConnection.failure(0, refusal));
     outbox.attach(context.channel());
     outbox.closeWhenSent();
   }

@@ -6,14 +6,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.tenure.protocol.tls.TlsFailures;
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import javax.net.ssl.SSLException;
 
 /** A connection that reads frames behind their lengths, and is closed at the first bad one. */
 @SuppressWarnings("FutureReturnValueIgnored")
 abstract class Framed extends ChannelInboundHandlerAdapter {
-  private static final Logger log = LoggerFactory.getLogger(Framed.class);
 
   /** The frame is valid only during the call. */
   abstract void read(ByteBuf frame) throws InvalidProtocolBufferException;
@@ -42,7 +41,11 @@ abstract class Framed extends ChannelInboundHandlerAdapter {
     boolean routine =
         cause instanceof IOException && !(cause instanceof InvalidProtocolBufferException);
     if (!routine && context.channel().isOpen()) {
-      log.warn("Closed the connection with {}: {}", context.channel().remoteAddress(), "" + cause);
+      Complaints.about(
+          context.channel().remoteAddress(),
+          cause.getCause() instanceof SSLException tls
+              ? TlsFailures.explain(tls)
+              : cause.toString());
     }
     context.close();
   }

@@ -5,9 +5,11 @@ import com.google.protobuf.Parser;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.port.Address;
@@ -40,6 +42,7 @@ public final class TcpNetwork implements Network {
 
   private final Loop loop;
   private final Peer self;
+  private final Guard guard;
   private final Probe probe;
   private final Outbox.Pool outboxes;
   private final Executor resolver =
@@ -48,7 +51,8 @@ public final class TcpNetwork implements Network {
   private final Set<Link> connected = new LinkedHashSet<>();
   private @Nullable Receiver receiver;
 
-  public TcpNetwork(Loop loop, Peer self, Probe probe) {
+  public TcpNetwork(Loop loop, Peer self, Guard guard, Probe probe) {
+    this.guard = guard;
     this.loop = loop;
     this.self = self;
     this.probe = probe;
@@ -64,16 +68,21 @@ public final class TcpNetwork implements Network {
   /** Takes both hosts and clients on the one port. */
   public void serve(Listener listener, Gateway gateway) {
     listener.accept(
-        connection ->
-            connection
-                .pipeline()
-                .addLast(
-                    new Doorway(
-                        loop,
-                        new Outbox(outboxes),
-                        outbox -> attach(new Link(this, outbox, self, null), connection),
-                        outbox ->
-                            new ClientConnection(loop, gateway, outbox, connection).start())));
+        connection -> {
+          var outbox = new Outbox(outboxes);
+          guard.accepted(connection);
+          connection
+              .pipeline()
+              .addLast(
+                  new Doorway(
+                      loop,
+                      guard,
+                      outbox,
+                      () -> attach(new Link(this, outbox, self, null), connection),
+                      principal ->
+                          new ClientConnection(loop, gateway, outbox, connection, principal)
+                              .start()));
+        });
   }
 
   @Override
@@ -156,17 +165,32 @@ public final class TcpNetwork implements Network {
     ChannelFuture attempt =
         loop.dialer()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MS)
-            .handler(new ChannelInboundHandlerAdapter())
+            .handler(new UntilLinked())
             .connect(resolved);
     attempt.addListener(
         _ -> {
           if (attempt.isSuccess()) {
-            attempt.channel().write(Unpooled.copiedBuffer(Link.FORMAT, StandardCharsets.US_ASCII));
-            attach(link, attempt.channel());
+            secure(link, to, attempt.channel());
           } else {
             failed(link, to, !(attempt.cause() instanceof ConnectTimeoutException));
           }
         });
+  }
+
+  private void secure(Link link, Address to, Channel channel) {
+    guard
+        .dialled(channel)
+        .addListener(
+            shown -> {
+              if (shown.isSuccess()) {
+                channel.pipeline().remove(UntilLinked.class);
+                channel.write(Unpooled.copiedBuffer(Link.FORMAT, StandardCharsets.US_ASCII));
+                attach(link, channel);
+              } else {
+                channel.close();
+                failed(link, to, !(shown.cause() instanceof SslHandshakeTimeoutException));
+              }
+            });
   }
 
   private void attach(Link link, Channel channel) {
@@ -193,6 +217,14 @@ public final class TcpNetwork implements Network {
         probe.count("connection_lost");
         loop.soon(() -> receiver().disconnected(address));
       }
+    }
+  }
+
+  /** A failure during the handshake is reported through the handshake's own result. */
+  private static final class UntilLinked extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
     }
   }
 

@@ -7,6 +7,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.net.Endpoints;
+import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
 import io.tenure.protocol.wire.ErrorCode;
@@ -49,7 +50,8 @@ class HttpConnectionTest {
           return result;
         });
     listener = new Listener(loop, new Address("127.0.0.1:0"), _ -> {});
-    loop.execute(() -> listener.accept(channel -> HttpConnection.setUp(loop, router, channel)));
+    loop.execute(
+        () -> listener.accept(channel -> HttpConnection.setUp(loop, router, Guard.NONE, channel)));
   }
 
   @AfterEach

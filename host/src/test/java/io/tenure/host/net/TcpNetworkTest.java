@@ -51,7 +51,7 @@ class TcpNetworkTest {
     End(String address) throws IOException {
       var listener = new Listener(loop, new Address(address), counted::add);
       self = new Peer("use", "h" + ends.size(), ends.size(), listener.address());
-      network = new TcpNetwork(loop, self, counted::add);
+      network = new TcpNetwork(loop, self, Guard.NONE, counted::add);
       ends.add(this);
       run(
           () -> {

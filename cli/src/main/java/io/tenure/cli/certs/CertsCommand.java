@@ -1,0 +1,201 @@
+package io.tenure.cli.certs;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.Output;
+import io.tenure.cli.Subcommand;
+import io.tenure.host.HostSpec;
+import io.tenure.host.tls.CertificateWatch;
+import io.tenure.protocol.tls.CertificateFile;
+import io.tenure.protocol.tls.Credentials;
+import io.tenure.protocol.tls.Identity;
+import io.tenure.protocol.tls.Identity.Kind;
+import io.tenure.protocol.tls.Pem;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.SecureRandom;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tenure certs}. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@Command(name = "certs", description = "Make the authority and certificates for TLS.")
+public final class CertsCommand implements Subcommand {
+  private static final Duration LONGEST = Duration.ofDays(7300);
+
+  static final class Folder {
+    @Option(names = "--dir", paramLabel = "D", description = "The authority's folder: certs.")
+    Path path = Path.of("certs");
+  }
+
+  static final class Order {
+    @Parameters(paramLabel = "NAME", description = "The holder's name.")
+    String name;
+
+    @Mixin Folder folder;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Default: D/ROLE-NAME.pem.")
+    @Nullable Path out;
+
+    @Option(names = "--valid", paramLabel = "TIME", description = "How long. Default: 365d.")
+    Duration life = Duration.ofDays(365);
+
+    Path file(Kind kind) {
+      return out != null ? out : folder.path.resolve(Authority.fileName(holder(kind)));
+    }
+
+    Pem issue(Kind kind, List<String> addresses) {
+      return Authority.open(folder.path)
+          .issue(holder(kind), addresses, Instant.now().plus(checked(life)));
+    }
+
+    private Identity holder(Kind kind) {
+      try {
+        HostSpec.checkName("certificate", name);
+      } catch (IllegalArgumentException bad) {
+        throw CommandFailure.badInput(String.valueOf(bad.getMessage()));
+      }
+      return new Identity(kind, name);
+    }
+  }
+
+  record Made(String certificate, String key) {}
+
+  record Browser(String file, String password) {}
+
+  record Shown(
+      String file,
+      String role,
+      String name,
+      String expires,
+      List<String> addresses,
+      List<String> authorities,
+      @Nullable Browser browser) {
+
+    String text() {
+      return "%s: %s %s%s, until %s, trusting %s%s"
+          .formatted(
+              file,
+              role,
+              name,
+              addresses.isEmpty() ? "" : " at " + String.join(", ", addresses),
+              expires,
+              String.join(" and ", authorities),
+              browser == null
+                  ? ""
+                  : "\n%s: the same for a browser. Its password, shown only now: %s"
+                      .formatted(browser.file(), browser.password()));
+    }
+  }
+
+  @Command(description = "Make the group's authority, once.")
+  void authority(
+      @Mixin Folder folder,
+      @Option(
+              names = "--valid",
+              paramLabel = "TIME",
+              defaultValue = "3650d",
+              description = "How long. Default: 3650d.")
+          Duration life,
+      @Mixin Output output) {
+    Authority.create(folder.path, checked(life));
+    var made =
+        new Made(
+            folder.path.resolve(Authority.CERTIFICATE).toString(),
+            folder.path.resolve(Authority.KEY).toString());
+    output.print(
+        made,
+        () ->
+            "Made %s and %s. Keep the key off the hosts: whoever has it can take any role."
+                .formatted(made.certificate(), made.key()));
+  }
+
+  @Command(description = "Make a certificate for a host.")
+  void host(
+      @Mixin Order order,
+      @Option(
+              names = "--address",
+              split = ",",
+              paramLabel = "A",
+              description = "The names and IP addresses that it is reached at, besides loopback.")
+          @Nullable List<String> addresses,
+      @Mixin Output output) {
+    Stream<String> given = addresses == null ? Stream.empty() : addresses.stream();
+    var all = Stream.concat(given, Stream.of("localhost", "127.0.0.1")).distinct().toList();
+    SecretFiles.create(order.file(Kind.HOST), order.issue(Kind.HOST, all));
+    print(order.file(Kind.HOST), null, output);
+  }
+
+  @Command(description = "Make a certificate for an operator, and a copy for their browser.")
+  void operator(@Mixin Order order, @Mixin Output output)
+      throws GeneralSecurityException, IOException {
+    Path file = order.file(Kind.OPERATOR);
+    Path copy = Path.of(file.toString().replaceFirst("\\.pem$", "") + ".p12");
+    SecretFiles.requireAbsent(file, copy);
+    Pem pem = order.issue(Kind.OPERATOR, List.of());
+    String password = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    SecretFiles.create(file, pem);
+    SecretFiles.create(copy, pkcs12(pem, order.name, password.toCharArray()));
+    print(file, new Browser(copy.toString(), password), output);
+  }
+
+  @Command(name = "game-server", description = "Make a certificate for a game server.")
+  void gameServer(@Mixin Order order, @Mixin Output output) {
+    SecretFiles.create(order.file(Kind.GAME_SERVER), order.issue(Kind.GAME_SERVER, List.of()));
+    print(order.file(Kind.GAME_SERVER), null, output);
+  }
+
+  @Command(description = "Check a certificate file, and say whose it is and when it expires.")
+  void show(@Parameters(paramLabel = "FILE") Path file, @Mixin Output output) {
+    print(file, null, output);
+  }
+
+  private static void print(Path file, @Nullable Browser browser, Output output) {
+    try {
+      Credentials read = CertificateFile.open(file).current();
+      var shown =
+          new Shown(
+              file.toString(),
+              read.identity().kind().toString(),
+              read.identity().name(),
+              Credentials.expiry(read.certificate()).toString(),
+              CertificateWatch.addresses(read.certificate()),
+              read.authorities().stream().map(a -> a.getSubjectX500Principal().getName()).toList(),
+              browser);
+      output.print(shown, shown::text);
+    } catch (IOException unfit) {
+      throw CommandFailure.refused(String.valueOf(unfit.getMessage()));
+    }
+  }
+
+  private static byte[] pkcs12(Pem pem, String name, char[] password)
+      throws GeneralSecurityException, IOException {
+    List<X509Certificate> chain = pem.certificates().subList(0, 2);
+    var store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    store.setKeyEntry(
+        "tenure " + name, pem.keyOf(chain.getFirst()), password, chain.toArray(Certificate[]::new));
+    var bytes = new ByteArrayOutputStream();
+    store.store(bytes, password);
+    return bytes.toByteArray();
+  }
+
+  private static Duration checked(Duration life) {
+    if (life.compareTo(Duration.ofSeconds(10)) < 0 || life.compareTo(LONGEST) > 0) {
+      throw CommandFailure.badInput("--valid must be from 10s to 7300d");
+    }
+    return life;
+  }
+}

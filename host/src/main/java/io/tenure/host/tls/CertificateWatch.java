@@ -1,0 +1,122 @@
+package io.tenure.host.tls;
+
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tenure.core.port.Address;
+import io.tenure.host.net.Endpoints;
+import io.tenure.protocol.tls.CertificateFile;
+import io.tenure.protocol.tls.Credentials;
+import io.tenure.protocol.tls.Identity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a host's certificate current, off the core's thread, and warns before it runs out. */
+public final class CertificateWatch {
+  private static final Logger log = LoggerFactory.getLogger(CertificateWatch.class);
+  private static final int PERIOD_SECONDS = 2;
+  private static final Duration NOTICE = Duration.ofDays(30);
+
+  private final CertificateFile file;
+  private final TlsGuard guard;
+  private final Address advertised;
+  private String lastWarning = "";
+
+  public CertificateWatch(CertificateFile file, TlsGuard guard, Address advertised) {
+    this.file = file;
+    this.guard = guard;
+    this.advertised = advertised;
+  }
+
+  /**
+   * Opens a host's file.
+   *
+   * @throws IOException unless clients that are sent to {@code advertised} would accept it
+   */
+  public static CertificateFile open(Path path, Address advertised) throws IOException {
+    CertificateFile file = CertificateFile.open(path);
+    Identity identity = file.current().identity();
+    if (identity.kind() != Identity.Kind.HOST) {
+      throw new IOException(
+          path + " is for " + identity + "; a host needs one from `tenure certs host`");
+    }
+    requireNamed(file, advertised);
+    return file;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the process.
+  public void start() {
+    Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("certificate", true))
+        .scheduleWithFixedDelay(this::look, 0, PERIOD_SECONDS, TimeUnit.SECONDS);
+  }
+
+  void look() {
+    boolean changed = false;
+    try {
+      changed = file.reload();
+      if (changed) {
+        log.info("Reloaded {}; it expires at {}", file.path(), expiry());
+      }
+      requireNamed(file, advertised);
+      Duration left = Duration.between(Instant.now(), expiry());
+      if (left.isNegative()) {
+        warn(file.path() + " expired at " + expiry() + "; nobody can connect until it is replaced");
+      } else if (left.compareTo(NOTICE) < 0) {
+        warn(file.path() + " expires in under " + (left.toDays() + 1) + " days; replace it");
+      } else {
+        lastWarning = "";
+      }
+    } catch (IOException | RuntimeException unfit) {
+      warn(unfit.getMessage() + "; the certificate in use expires at " + expiry());
+    }
+    guard.closeUnvouched(changed);
+  }
+
+  private Instant expiry() {
+    return Credentials.expiry(file.current().certificate());
+  }
+
+  private void warn(String warning) {
+    if (!warning.equals(lastWarning)) {
+      log.warn(warning);
+    }
+    lastWarning = warning;
+  }
+
+  private static void requireNamed(CertificateFile file, Address advertised) throws IOException {
+    String wanted = Endpoints.parse(advertised).getHostString();
+    List<String> names = addresses(file.current().certificate());
+    if (names.stream().noneMatch(name -> covers(name, wanted))) {
+      throw new IOException(
+          "%s is for %s, but clients are sent to %s; make one with `tenure certs host --address %s`"
+              .formatted(file.path(), names, wanted, wanted));
+    }
+  }
+
+  /** The names and IP addresses that a certificate is for. */
+  public static List<String> addresses(X509Certificate certificate) throws IOException {
+    try {
+      Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+      return names == null ? List.of() : names.stream().map(name -> "" + name.get(1)).toList();
+    } catch (CertificateParsingException malformed) {
+      throw new IOException(malformed.getMessage(), malformed);
+    }
+  }
+
+  private static boolean covers(String name, String host) {
+    byte[] ip = NetUtil.createByteArrayFromIpAddressString(host);
+    return ip != null
+        ? Arrays.equals(ip, NetUtil.createByteArrayFromIpAddressString(name))
+        : name.equalsIgnoreCase(host) || name.equalsIgnoreCase(host.replaceFirst("^[^.]+", "*"));
+  }
+}

@@ -1,0 +1,189 @@
+package io.tenure.host.tls;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import io.netty.util.concurrent.Promise;
+import io.tenure.core.port.Probe;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.host.net.Complaints;
+import io.tenure.host.net.Guard;
+import io.tenure.protocol.tls.CertificateFile;
+import io.tenure.protocol.tls.Credentials;
+import io.tenure.protocol.tls.Identity;
+import io.tenure.protocol.tls.TlsFailures;
+import io.tenure.protocol.wire.ErrorCode;
+import java.net.SocketAddress;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/**
+ * Mutual TLS 1.3. A caller without TLS, or without a certificate, is let in as far as {@link
+ * #admit}, so that it is refused in words rather than by a broken handshake.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class TlsGuard implements Guard {
+  private static final byte HANDSHAKE_RECORD = 0x16;
+  private static final String[] PROTOCOLS = {"TLSv1.3"};
+  private static final String[] SUITES = {
+    "TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256"
+  };
+  private static final AttributeKey<Holder> HOLDER = AttributeKey.valueOf("holder");
+
+  private record Holder(Identity identity, X509Certificate certificate) {}
+
+  private final CertificateFile file;
+  private final Probe probe;
+  private final ChannelGroup secured = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+
+  /** A handshake's arithmetic takes milliseconds, which every call on the core would wait for. */
+  private final Executor handshakes =
+      Executors.newFixedThreadPool(2, new DefaultThreadFactory("handshake", true));
+
+  public TlsGuard(CertificateFile file, Probe probe) {
+    this.file = file;
+    this.probe = probe;
+  }
+
+  @Override
+  public boolean encrypts() {
+    return true;
+  }
+
+  @Override
+  public void accepted(Channel connection) {
+    connection
+        .pipeline()
+        .addLast(
+            new ByteToMessageDecoder() {
+              @Override
+              protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+                if (in.getByte(in.readerIndex()) == HANDSHAKE_RECORD) {
+                  context.pipeline().replace(this, "tls", handler(connection, false));
+                } else {
+                  context.pipeline().remove(this);
+                }
+              }
+            });
+  }
+
+  @Override
+  public Future<?> dialled(Channel connection) {
+    SslHandler handler = handler(connection, true);
+    connection.pipeline().addFirst("tls", handler);
+    SocketAddress other = connection.remoteAddress();
+    Promise<String> shown = connection.eventLoop().newPromise();
+    handler
+        .handshakeFuture()
+        .addListener(
+            handshake -> {
+              try {
+                if (handshake.isSuccess()) {
+                  shown.setSuccess(admit(connection, Set.of(Identity.Kind.HOST)));
+                } else {
+                  shown.setFailure(handshake.cause());
+                }
+              } catch (Refusal refusal) {
+                Complaints.about(other, refusal.reason());
+                shown.setFailure(refusal);
+              }
+            });
+    return shown;
+  }
+
+  @Override
+  public String admit(Channel connection, Set<Identity.Kind> allowed) {
+    Holder holder = connection.attr(HOLDER).get();
+    if (holder != null && allowed.contains(holder.identity().kind())) {
+      return holder.identity().principal();
+    }
+    probe.count("tls_caller_refused");
+    if (connection.pipeline().get(SslHandler.class) == null) {
+      throw new Refusal(
+          ErrorCode.FORBIDDEN,
+          "this host takes only TLS; connect with a certificate from `tenure certs`,"
+              + " and for HTTP with https://");
+    }
+    String roles =
+        allowed.stream().sorted().map(String::valueOf).collect(Collectors.joining(" or "));
+    String shown = holder == null ? "none was shown" : "this one is for " + holder.identity();
+    throw new Refusal(
+        ErrorCode.FORBIDDEN, "this needs a certificate for the role " + roles + ", and " + shown);
+  }
+
+  /**
+   * A connection would otherwise outlive its certificate, or the authority behind it. Any thread
+   * may call this.
+   */
+  void closeUnvouched(boolean authoritiesChanged) {
+    Credentials own = file.current();
+    Instant now = Instant.now();
+    for (Channel connection : secured) {
+      X509Certificate certificate = connection.attr(HOLDER).get().certificate();
+      try {
+        if (authoritiesChanged || now.isAfter(Credentials.expiry(certificate))) {
+          own.vouchFor(certificate);
+        }
+      } catch (CertificateException unfit) {
+        Complaints.about(connection.remoteAddress(), unfit.getMessage());
+        connection.close();
+      }
+    }
+  }
+
+  private SslHandler handler(Channel connection, boolean dialling) {
+    SSLEngine engine = file.current().context().createSSLEngine();
+    engine.setUseClientMode(dialling);
+    engine.setWantClientAuth(!dialling);
+    engine.setEnabledProtocols(PROTOCOLS);
+    engine.setEnabledCipherSuites(SUITES);
+    var handler = new SslHandler(engine, handshakes);
+    // Closing must not wait for a peer that has stopped reading. Zero would mean for ever.
+    handler.setCloseNotifyFlushTimeoutMillis(1);
+    SocketAddress other = connection.remoteAddress();
+    handler
+        .handshakeFuture()
+        .addListener(
+            handshake -> {
+              if (handshake.isSuccess()) {
+                identify(connection, engine);
+              } else if (handshake.cause() instanceof SSLException failure) {
+                probe.count("tls_handshake_failed");
+                Complaints.about(other, TlsFailures.explain(failure));
+              }
+            });
+    return handler;
+  }
+
+  private void identify(Channel connection, SSLEngine engine) {
+    try {
+      var certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
+      // A resumed session was checked only when it began.
+      Credentials.requireInDate(certificate);
+      connection.attr(HOLDER).set(new Holder(Identity.of(certificate), certificate));
+      secured.add(connection);
+    } catch (SSLPeerUnverifiedException anonymous) {
+      probe.count("tls_without_certificate");
+    } catch (CertificateException | IllegalArgumentException unfit) {
+      Complaints.about(connection.remoteAddress(), unfit.getMessage());
+      connection.close();
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.tenure.protocol.tls;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import javax.net.ssl.SSLContext;
+
+/**
+ * A file made by {@code tenure certs}, which may be replaced while it is in use. Key, certificate
+ * and authorities are in the one file, so that one rename changes them together.
+ */
+public final class CertificateFile {
+  private final Path path;
+  private Pem loaded;
+  private volatile Credentials current;
+
+  private CertificateFile(Path path) throws IOException {
+    this.path = path;
+    loaded = Pem.read(path);
+    current = parse(loaded);
+  }
+
+  /**
+   * Reads and checks the file.
+   *
+   * @throws IOException if it is unreadable, malformed or out of date; the message says which
+   */
+  public static CertificateFile open(Path path) throws IOException {
+    return new CertificateFile(path);
+  }
+
+  /** For a client. It looks at the file again for each new connection. */
+  public SSLContext context() {
+    return new ReloadingContext(this);
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  /** The last good reading. */
+  public Credentials current() {
+    return current;
+  }
+
+  /**
+   * Takes up the file's contents, and says whether they had changed.
+   *
+   * @throws IOException if they are unfit or for another role; the last good ones stay in use
+   */
+  public synchronized boolean reload() throws IOException {
+    Pem found = Pem.read(path);
+    if (found.equals(loaded)) {
+      return false;
+    }
+    Credentials next = parse(found);
+    if (next.identity().kind() != current.identity().kind()) {
+      throw new IOException(
+          path + " was for " + current.identity() + ", and is now for " + next.identity());
+    }
+    current = next;
+    loaded = found;
+    return true;
+  }
+
+  private Credentials parse(Pem pem) throws IOException {
+    try {
+      return Credentials.of(pem);
+    } catch (GeneralSecurityException | IllegalArgumentException unfit) {
+      throw new IOException(path + ": " + unfit.getMessage(), unfit);
+    }
+  }
+}

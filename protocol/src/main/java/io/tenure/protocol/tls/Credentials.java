@@ -1,0 +1,113 @@
+package io.tenure.protocol.tls;
+
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+
+/** One reading of a certificate file: a key, its certificate, and the authorities to trust. */
+public record Credentials(
+    Identity identity,
+    X509Certificate certificate,
+    List<X509Certificate> authorities,
+    X509TrustManager trust,
+    SSLContext context) {
+
+  /** Refuses what every peer would refuse, since a failed handshake hardly says why. */
+  public static Credentials of(Pem pem) throws GeneralSecurityException, IOException {
+    List<X509Certificate> all = pem.certificates();
+    List<X509Certificate> authorities = all.stream().filter(Credentials::isAuthority).toList();
+    if (authorities.isEmpty() || all.size() != authorities.size() + 1 || isAuthority(all.get(0))) {
+      throw new CertificateException(
+          "it must hold a key, its certificate and then the authority's, as those made by"
+              + " `tenure certs host`, `operator` and `game-server` do");
+    }
+    X509Certificate own = all.get(0);
+    PrivateKey key = pem.keyOf(own);
+    requirePair(key, own);
+
+    var store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    for (X509Certificate authority : authorities) {
+      store.setCertificateEntry("authority-" + store.size(), authority);
+    }
+    var trusted = TrustManagerFactory.getInstance("PKIX");
+    trusted.init(store);
+    var trust = (X509TrustManager) trusted.getTrustManagers()[0];
+
+    // This store never leaves memory, and PKCS12 would spend 50 ms on stretching its password.
+    var keyStore = KeyStore.getInstance("JKS");
+    keyStore.load(null, null);
+    keyStore.setKeyEntry("own", key, new char[0], new Certificate[] {own});
+    var keys = KeyManagerFactory.getInstance("SunX509");
+    keys.init(keyStore, new char[0]);
+
+    var context = SSLContext.getInstance("TLSv1.3");
+    context.init(keys.getKeyManagers(), trusted.getTrustManagers(), null);
+    var credentials = new Credentials(Identity.of(own), own, authorities, trust, context);
+    credentials.vouchFor(own);
+    return credentials;
+  }
+
+  /** Throws the reason unless the certificate is in date and signed by one of the authorities. */
+  public void vouchFor(X509Certificate other) throws CertificateException {
+    requireInDate(other);
+    try {
+      trust.checkClientTrusted(new X509Certificate[] {other}, other.getPublicKey().getAlgorithm());
+    } catch (CertificateException untrusted) {
+      throw new CertificateException(
+          "the certificate is not for client authentication, or is from another authority",
+          untrusted);
+    }
+  }
+
+  /** Throws, in words for the operator, if it has expired or is not yet valid. */
+  public static void requireInDate(X509Certificate certificate) throws CertificateException {
+    Instant now = Instant.now();
+    Instant start = certificate.getNotBefore().toInstant();
+    if (now.isAfter(expiry(certificate))) {
+      throw new CertificateException(
+          "the certificate expired at " + expiry(certificate) + "; renew it with `tenure certs`");
+    }
+    if (now.isBefore(start)) {
+      throw new CertificateException(
+          "the certificate is not valid until " + start + "; check this machine's clock");
+    }
+  }
+
+  public static Instant expiry(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant();
+  }
+
+  /** Throws unless the key is the one that the certificate is about. */
+  public static void requirePair(PrivateKey key, X509Certificate certificate)
+      throws GeneralSecurityException {
+    var signature =
+        Signature.getInstance(
+            switch (key.getAlgorithm()) {
+              case "EC" -> "SHA256withECDSA";
+              case "RSA" -> "SHA256withRSA";
+              default -> key.getAlgorithm();
+            });
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    if (!signature.verify(signed)) {
+      throw new CertificateException("the key does not belong to the certificate");
+    }
+  }
+
+  private static boolean isAuthority(X509Certificate certificate) {
+    return certificate.getBasicConstraints() >= 0;
+  }
+}

@@ -1,0 +1,93 @@
+package io.tenure.protocol.tls;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The text of a file of keys and certificates. */
+public record Pem(String text) {
+  private static final int MAX_BYTES = 64 << 10;
+  private static final String CERTIFICATE = "CERTIFICATE";
+  private static final String KEY = "PRIVATE KEY";
+
+  public static Pem read(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      byte[] bytes = in.readNBytes(MAX_BYTES + 1);
+      if (bytes.length > MAX_BYTES) {
+        throw new IOException("it is larger than the limit of 64 KiB");
+      }
+      return new Pem(new String(bytes, StandardCharsets.ISO_8859_1));
+    } catch (NoSuchFileException missing) {
+      throw new IOException(file + ": no such file", missing);
+    } catch (IOException unreadable) {
+      throw new IOException(file + " cannot be read: " + unreadable, unreadable);
+    }
+  }
+
+  public static Pem of(PrivateKey key) {
+    return block(KEY, key.getEncoded());
+  }
+
+  public static Pem of(X509Certificate certificate) throws GeneralSecurityException {
+    return block(CERTIFICATE, certificate.getEncoded());
+  }
+
+  public Pem plus(Pem more) {
+    return new Pem(text + more.text);
+  }
+
+  /** In the file's order. */
+  public List<X509Certificate> certificates() throws GeneralSecurityException {
+    var factory = CertificateFactory.getInstance("X.509");
+    var certificates = new ArrayList<X509Certificate>();
+    for (byte[] bytes : blocks(CERTIFICATE)) {
+      certificates.add(
+          (X509Certificate) factory.generateCertificate(new ByteArrayInputStream(bytes)));
+    }
+    return certificates;
+  }
+
+  /** The one key, which must be of the same algorithm as its certificate. */
+  public PrivateKey keyOf(X509Certificate certificate) throws GeneralSecurityException {
+    List<byte[]> keys = blocks(KEY);
+    if (keys.size() != 1) {
+      throw new GeneralSecurityException(
+          "it must hold one key, unencrypted, that starts with BEGIN PRIVATE KEY");
+    }
+    return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+        .generatePrivate(new PKCS8EncodedKeySpec(keys.get(0)));
+  }
+
+  /** Never the text, which may hold a key. */
+  @Override
+  public String toString() {
+    return "PEM of " + text.length() + " characters";
+  }
+
+  private List<byte[]> blocks(String label) {
+    return Pattern.compile("-----BEGIN %s-----([^-]*)-----END %s-----".formatted(label, label))
+        .matcher(text)
+        .results()
+        .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+        .toList();
+  }
+
+  private static Pem block(String label, byte[] bytes) {
+    String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(bytes);
+    return new Pem("-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n");
+  }
+}
