@@ -77,7 +77,7 @@ public final class LabCommand implements Subcommand {
     for (String machine : machines) {
       var plan = new Plan(file, machine, List.of());
       for (Slot slot : plan.local()) {
-        HostFile host = plan.hostFile(slot, null);
+        HostFile host = plan.hostFile(slot, null, null);
         hosts.add(
             new Planned(
                 slot.cluster(), slot.name(), slot.rack(), machine, host.listen(), host.http()));
