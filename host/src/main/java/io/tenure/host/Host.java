@@ -1,18 +1,22 @@
 package io.tenure.host;
 
 import io.tenure.core.Node;
+import io.tenure.core.gateway.Gateway;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.host.api.ObjectRoutes;
+import io.tenure.host.api.SessionRoutes;
 import io.tenure.host.disk.FolderDisk;
 import io.tenure.host.http.HttpConnection;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import io.tenure.host.lab.LabNetwork;
+import io.tenure.host.monitor.Monitor;
 import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
@@ -112,6 +116,9 @@ public final class Host {
     var ports = new Ports(self, loop, network, disk, random, counters);
     var node = new Node(ports, spec.settings(), spec.tags(), spec.join());
 
+    Gateway gateway = Monitor.watch(node, router, loop, counters::snapshot);
+    new SessionRoutes().addTo(router, gateway);
+    new ObjectRoutes().addTo(router, gateway);
     ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));
     router.get("/v1/counters", Role.OPERATOR, _ -> Async.of(counters.snapshot()));
 
@@ -119,7 +126,7 @@ public final class Host {
       node.controller().freezeDiskReading();
     }
     node.start();
-    tcp.serve(listener, node.gateway());
+    tcp.serve(listener, gateway);
     httpListener.accept(connection -> HttpConnection.setUp(loop, router, guard, connection));
   }
 

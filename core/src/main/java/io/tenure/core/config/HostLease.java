@@ -15,6 +15,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * This host's lease from its controller, and the standing that came with it. Neither is dropped
@@ -146,7 +147,9 @@ final class HostLease {
       LOG.info("active in configuration {}", parts.held().version());
     } else {
       parts.count("host_inactive");
-      LOG.warn("no longer active: {}", whyInactive());
+      // Being retired was asked for, so it is no warning.
+      LOG.atLevel(seat() == null ? Level.INFO : Level.WARN)
+          .log("no longer active: {}", whyInactive());
     }
   }
 

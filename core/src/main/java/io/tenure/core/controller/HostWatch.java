@@ -235,7 +235,7 @@ final class HostWatch {
       Peer peer = host.peer();
       if (peer.address().equals(address) && (occupant == null || occupant != peer.incarnation())) {
         watch(peer.name()).gone = true;
-        markDown(host, "it has left its address");
+        markDown(host, "its process no longer listens at " + address);
       }
     }
   }
@@ -252,7 +252,7 @@ final class HostWatch {
       Watched seen = watch(host.peer().name());
       seen.heardNanos += Math.min(pause, now - seen.heardNanos);
       if (seen.gone || now - seen.heardNanos > LeaderLink.SILENCE_NANOS) {
-        markDown(host, "it is silent");
+        markDown(host, "its heartbeats have stopped");
       }
     }
     if (pause != 0) {

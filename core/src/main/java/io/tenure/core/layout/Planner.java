@@ -30,6 +30,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * On the controller's leader, keeps every shard's placement in step with the hosts and the rules.
@@ -242,11 +243,13 @@ final class Planner {
     if (plan.changes().isEmpty()) {
       return;
     }
-    LOG.info(
-        "placing {} shards of {} anew, {}",
-        plan.changes().size(),
-        table.name(),
-        conforming > 0 ? "as rules or hosts have changed" : "for balance");
+    // Balancing goes a few shards at a time, many times a second.
+    LOG.atLevel(conforming > 0 ? Level.INFO : Level.DEBUG)
+        .log(
+            "placing {} shards of {} anew, {}",
+            plan.changes().size(),
+            table.name(),
+            conforming > 0 ? "as rules or hosts have changed" : "for balance");
     plan.changes().stream()
         .map(ShardPlacement::getUnmet)
         .filter(unmet -> !unmet.isEmpty())

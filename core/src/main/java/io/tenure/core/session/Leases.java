@@ -125,7 +125,9 @@ final class Leases {
       } else {
         end.addSessions(session);
         if (expired.add(session)) {
-          LOG.info("Session {} expires: it was not renewed", table.get(session));
+          // A line break in its label must not start a line of the log.
+          String named = String.valueOf(table.get(session)).replaceAll("\\R|\\p{Cc}", " ");
+          LOG.info("{} expires: it was not renewed", named);
           ports.probe().count("session_expired");
         }
       }

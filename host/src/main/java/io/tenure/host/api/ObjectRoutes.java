@@ -3,11 +3,10 @@ package io.tenure.host.api;
 import static io.tenure.host.api.GameCalls.unsigned;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.tenure.core.Node;
+import io.tenure.core.gateway.Gateway;
 import io.tenure.core.rpc.Done;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
-import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Grant;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An owner's calls: activate, mint, write, read, release and delete. */
 @SuppressWarnings("ArrayRecordComponent") // The records are only carried, never compared.
-public final class ObjectRoutes implements RouteSet {
+public final class ObjectRoutes {
   private static final String OBJECT = "/v1/objects/{class}/{id}/";
 
   enum Choice {
@@ -63,9 +62,8 @@ public final class ObjectRoutes implements RouteSet {
 
   record State(long version, byte[] state) {}
 
-  @Override
-  public void addTo(Router router, Node node) {
-    var calls = new GameCalls(node.gateway());
+  public void addTo(Router router, Gateway gateway) {
+    var calls = new GameCalls(gateway);
     router.post(
         OBJECT + "activate",
         Role.GAME_SERVER,

@@ -1,11 +1,10 @@
 package io.tenure.host.api;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.tenure.core.Node;
+import io.tenure.core.gateway.Gateway;
 import io.tenure.core.rpc.Done;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
-import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.OpenSession;
@@ -17,7 +16,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Opening, renewing and closing a game server's session. */
-public final class SessionRoutes implements RouteSet {
+public final class SessionRoutes {
   record Open(@Nullable String label) {}
 
   record Opened(String session, int ttlMs, int standingMs) {}
@@ -26,9 +25,8 @@ public final class SessionRoutes implements RouteSet {
 
   record Notice(@JsonProperty("class") String className, String id, String epoch) {}
 
-  @Override
-  public void addTo(Router router, Node node) {
-    var calls = new GameCalls(node.gateway());
+  public void addTo(Router router, Gateway gateway) {
+    var calls = new GameCalls(gateway);
     router.post(
         "/v1/sessions",
         Role.GAME_SERVER,

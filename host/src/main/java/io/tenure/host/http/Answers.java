@@ -13,16 +13,20 @@ import java.util.Map;
 
 /** Turns what a handler returned into a response. */
 final class Answers {
+  /** Only this host's own files, no inline code, no markup from strings, and no framing. */
+  private static final String PAGE_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'; trusted-types 'none'";
+
   private Answers() {}
 
   static FullHttpResponse of(Object value) {
-    return response(
-        HttpResponseStatus.OK,
-        switch (value) {
-          case Content content -> content;
-          case Done _ -> json(Map.of());
-          default -> json(value);
-        });
+    return switch (value) {
+      case Content content -> page(content);
+      case Done _ -> response(HttpResponseStatus.OK, json(Map.of()));
+      default -> response(HttpResponseStatus.OK, json(value));
+    };
   }
 
   static FullHttpResponse refusing(Refusal refusal) {
@@ -33,6 +37,15 @@ final class Answers {
           .headers()
           .set(HttpHeaderNames.RETRY_AFTER, Math.ceilDiv(problem.retryAfterMs(), 1000));
     }
+    return response;
+  }
+
+  private static FullHttpResponse page(Content content) {
+    var response = response(HttpResponseStatus.OK, content);
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, PAGE_POLICY)
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-cache");
     return response;
   }
 

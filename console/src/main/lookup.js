@@ -1,0 +1,71 @@
+// Who owns an object. Asking neither claims nor moves it.
+
+import { get, reason } from "./api.js";
+import { byId, h, show } from "./dom.js";
+import { count } from "./format.js";
+import { heading, muted, row, table, verbatim } from "./parts.js";
+
+/** @import { Child, ObjectInfo } from "./types.js" */
+
+const classes = /** @type {HTMLSelectElement} */ (byId("lookup-class"));
+const id = /** @type {HTMLInputElement} */ (byId("lookup-id"));
+let latest = 0;
+
+/** @param {string[]} names */
+export function offerClasses(names) {
+  const chosen = classes.value;
+  show(
+    "lookup-class",
+    names.map((name) => h("option", {}, name)),
+  );
+  if (names.includes(chosen)) classes.value = chosen;
+}
+
+export function startLookUp() {
+  byId("lookup").addEventListener("submit", (event) => {
+    event.preventDefault();
+    void lookUp(classes.value, id.value);
+  });
+}
+
+/** @param {string} className @param {string} objectId */
+async function lookUp(className, objectId) {
+  const turn = ++latest;
+  const title = () => heading(verbatim(`${className}/${objectId}`));
+  show("found", [title(), muted("Asking every cluster…")]);
+  const answer = await find(className, objectId).then(describe, (failure) => [
+    h("p", { class: "toned warn" }, reason(failure)),
+  ]);
+  if (turn === latest) show("found", [title(), ...answer]);
+}
+
+/** @param {string} className @param {string} objectId @returns {Promise<ObjectInfo>} */
+async function find(className, objectId) {
+  if (objectId === "." || objectId === "..") {
+    throw new Error("A browser cannot put this id in a URL; use “tenure object show”.");
+  }
+  return get(
+    `v1/objects/${encodeURIComponent(className)}/${encodeURIComponent(objectId)}?placement`,
+  );
+}
+
+/** @param {ObjectInfo} object */
+function describe({ owner, home, epoch, version, placement }) {
+  /** @param {string} name @param {Child} value */
+  const fact = (name, value) => h("div", {}, h("dt", {}, name), h("dd", {}, value));
+  const nameless = owner === undefined ? "nobody" : "a session with no label";
+  const replicas = placement
+    .filter((place) => place.replica !== "none")
+    .map(({ host, replica, why }) => row([host, replica, why]));
+  return [
+    h(
+      "dl",
+      {},
+      fact("Owner", owner ? verbatim(owner) : h("i", { class: "muted" }, nameless)),
+      fact("Home", home),
+      fact("Version", count(version)),
+      fact("Epoch", epoch),
+    ),
+    replicas.length > 0 && table(["Host", "Replica", "Why there"], replicas),
+  ];
+}

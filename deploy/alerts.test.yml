@@ -1,0 +1,48 @@
+# promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy cluster beside a spare one raises nothing
+    interval: 1m
+    input_series:
+      - { series: 'tenure_joined{cluster="eu",host="h1"}', values: 1x90 }
+      - { series: 'tenure_active{cluster="eu",host="h1"}', values: 1x90 }
+      - { series: 'tenure_controller_leading{cluster="eu",host="h1"}', values: 1x90 }
+      - { series: 'tenure_configuration_settled{cluster="eu",host="h1"}', values: 1x30 0 1x58 }
+      - { series: 'tenure_calls_total{cluster="eu",host="h1"}', values: 0+1000x90 }
+      - { series: 'tenure_calls_failed_total{cluster="eu",host="h1"}', values: 0+1x90 }
+      - { series: 'tenure_cluster_repair_backlog{cluster="eu",host="h1"}', values: 0x10 800-10x80 }
+      - { series: 'tenure_joined{cluster="spare",host="h1"}', values: 0x90 }
+      - { series: 'tenure_active{cluster="spare",host="h1"}', values: 0x90 }
+      - { series: 'tenure_configuration_settled{cluster="spare",host="h1"}', values: 0x90 }
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[90m])
+        eval_time: 90m
+        exp_samples: []
+
+  - name: each fault raises its alert, through a change of leader
+    interval: 1m
+    input_series:
+      - { series: 'tenure_joined{cluster="eu",host="h1"}', values: 1x40 }
+      - { series: 'tenure_active{cluster="eu",host="h1"}', values: 0x40 }
+      - { series: 'tenure_controller_leading{cluster="eu",host="h1"}', values: 0x40 }
+      - { series: 'tenure_configuration_settled{cluster="eu",host="h1"}', values: 0x40 }
+      - { series: 'tenure_calls_total{cluster="eu",host="h1"}', values: 0+1000x40 }
+      - { series: 'tenure_calls_failed_total{cluster="eu",host="h1"}', values: 0+50x40 }
+      - { series: 'tenure_events_total{cluster="eu",host="h1",event="store_record_damaged"}', values: _x35 1x4 }
+      - { series: 'tenure_cluster_repair_backlog{cluster="us",host="h1"}', values: 9x40 }
+      - { series: 'tenure_cluster_hosts{cluster="us",host="h1",state="down"}', values: 1x35 stale }
+      - { series: 'tenure_cluster_hosts{cluster="us",host="h2",state="down"}', values: _x36 1x4 }
+      - { series: 'tenure_group_cluster_dark{cluster="us",host="h1",peer="eu"}', values: 1x40 }
+      - { series: 'tenure_group_cluster_dark{cluster="us",host="h1",peer="us"}', values: 0x40 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster, peer) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="TenureCallsFailing",cluster="eu"}', value: 1 }
+          - { labels: '{alertname="TenureChangeUnsettled",cluster="eu"}', value: 1 }
+          - { labels: '{alertname="TenureClusterDark",peer="eu"}', value: 1 }
+          - { labels: '{alertname="TenureClusterInactive",cluster="eu"}', value: 1 }
+          - { labels: '{alertname="TenureDiskDamaged",cluster="eu"}', value: 1 }
+          - { labels: '{alertname="TenureHostsDown",cluster="us"}', value: 1 }
+          - { labels: '{alertname="TenureNoLeader",cluster="eu"}', value: 1 }
+          - { labels: '{alertname="TenureRepairStalled",cluster="us"}', value: 1 }

@@ -1,0 +1,168 @@
+# Prometheus alert rules for Tenure; docs/monitoring.md shows the scrape job that they expect.
+# "page" means that players are affected or data is at risk. "ticket" can wait for working hours.
+# Only a cluster's leader reports tenure_cluster_* and tenure_group_*. The rules drop its name, so
+# that an alert outlasts an election.
+groups:
+  - name: tenure
+    rules:
+      - alert: TenureCallsFailing
+        expr: >
+          sum by (cluster) (rate(tenure_calls_failed_total[2m]))
+          / sum by (cluster) (rate(tenure_calls_total[2m])) > 0.01
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }} fails {{ $value | humanizePercentage }} of calls"
+          action: The outcome label of tenure_calls_total says how, and `tenure status` why.
+
+      - alert: TenureShardsUnavailable
+        expr: max by (cluster) (tenure_cluster_shards_unavailable) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.cluster }} refuse all calls"
+          action: Restart the hosts that `tenure status` names. If they are gone, see `tenure cluster recover`.
+
+      - alert: TenureRulesUnmet
+        expr: max by (cluster, class) (tenure_cluster_shards_unmet) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.class }} in {{ $labels.cluster }} refuse writes"
+          action: "`tenure status` names the rule. Bring back or add hosts that meet it, or change it."
+
+      - alert: TenureNoLeader
+        expr: max by (cluster) (tenure_controller_leading) == 0 and max by (cluster) (tenure_joined) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }} has no controller leader that can be scraped"
+          action: Restart a majority of its voters. If they are gone, see `tenure cluster recover`.
+
+      - alert: TenureClusterInactive
+        expr: max by (cluster) (tenure_active) == 0 and max by (cluster) (tenure_joined) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }} is joined, but grants nothing"
+          action: GET /health on any of its hosts gives the reason.
+
+      - alert: TenureClusterDark
+        expr: avg by (peer) (tenure_group_cluster_dark) >= 0.5
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.peer }} does not answer the other clusters"
+          action: Bring it back, or move its players with `tenure config retire`.
+
+      - alert: TenureLastCopy
+        expr: max by (cluster) (tenure_cluster_shards_at_one_copy) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.cluster }} are down to one copy"
+          action: Stop no more hosts there, and check that repair is not paused and has room.
+
+      - alert: TenureDiskFull
+        expr: tenure_disk_full == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }}/{{ $labels.host }} has no room to save"
+          action: Free space or raise its quota, and add hosts.
+
+      - alert: TenureHostsDown
+        expr: max by (cluster) (tenure_cluster_hosts{state="down"}) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} hosts of {{ $labels.cluster }} are down"
+          action: "`tenure status` names them. Restart or replace them."
+
+      - alert: TenureHostInactive
+        expr: tenure_active == 0 and tenure_joined == 1 and on (cluster) max by (cluster) (tenure_active) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cluster }}/{{ $labels.host }} runs, but grants nothing"
+          action: GET /health on it gives the reason.
+
+      - alert: TenureHostRestarting
+        expr: changes(process_start_time_seconds[30m]) > 2 and on (cluster, host) tenure_joined
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cluster }}/{{ $labels.host }} restarted {{ $value }} times in 30 minutes"
+          action: Its log gives the cause before each exit.
+
+      - alert: TenureSlowActivations
+        expr: >
+          histogram_quantile(0.99,
+          sum by (cluster, le) (rate(tenure_activation_seconds_bucket{kind="local"}[5m]))) > 0.05
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Local activations in {{ $labels.cluster }} take {{ $value | humanizeDuration }} at p99"
+          action: Look for a slow disk, a busy host or long garbage collections.
+
+      - alert: TenureRepairStalled
+        expr: >
+          max by (cluster) (tenure_cluster_repair_backlog) > 0
+          and max by (cluster) (tenure_cluster_repair_backlog)
+          >= max by (cluster) (tenure_cluster_repair_backlog offset 10m)
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cluster }} has {{ $value }} replicas to copy, and is not catching up"
+          action: "`tenure repair` shows whether it is paused or throttled."
+
+      - alert: TenureRulesRelaxed
+        expr: max by (cluster, class) (tenure_cluster_shards_relaxed) > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.class }} in {{ $labels.cluster }} bend a prefer rule"
+          action: "`tenure status` names the rule. The layout mends itself once it has the hosts."
+
+      - alert: TenureChangeUnsettled
+        expr: min by (cluster) (tenure_configuration_settled == 0 and tenure_joined == 1)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The configuration is not settled in {{ $labels.cluster }}"
+          action: "`tenure status` says whom it waits for."
+
+      - alert: TenureRecordsStranded
+        expr: max(tenure_group_handovers_stranded) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} handovers wait for a dark cluster"
+          action: Bring it back, or give its objects up with `tenure config abandon`.
+
+      - alert: TenureClassUnprotected
+        expr: max(tenure_group_classes_unprotected) > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} classes that should survive a cluster's loss would not"
+          action: "`tenure status` names them, and shows the handover that they wait for."
+
+      - alert: TenureDiskFilling
+        expr: tenure_disk_free_bytes / tenure_disk_capacity_bytes < 0.15
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cluster }}/{{ $labels.host }} has {{ $value | humanizePercentage }} of its disk left"
+          action: Add hosts or disk.
+
+      # An event's series begins at its first occurrence, which increase() alone would miss.
+      - alert: TenureDiskDamaged
+        expr: >
+          sum by (cluster, host) (
+          increase(tenure_events_total{event=~".*_damaged|store_replica_lost"}[1h]) > 0
+          or (tenure_events_total{event=~".*_damaged|store_replica_lost"}
+          unless tenure_events_total offset 1h))
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cluster }}/{{ $labels.host }} found damaged data on its disk"
+          action: It is rebuilt from the other replicas. Drain the host, and check its disk.

@@ -1,0 +1,93 @@
+package io.tenure.host.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tenure.core.Node;
+import io.tenure.core.config.GroupMember;
+import io.tenure.core.port.Coalesced;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.PastChange;
+import io.tenure.host.json.Json;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** On a controller's leader, logs a change's course: who made it, its settling and its handover. */
+final class ChangeLog {
+  private static final Logger LOG = LoggerFactory.getLogger(ChangeLog.class);
+  private static final long REVIEW_NANOS = MILLISECONDS.toNanos(100);
+
+  private final Node node;
+  private final GroupMember group;
+  private final Coalesced review;
+  private long seen;
+  private boolean unsettled;
+  private boolean handingOver;
+
+  ChangeLog(Node node) {
+    this.node = node;
+    group = node.group();
+    review = new Coalesced(node.ports().scheduler(), REVIEW_NANOS, this::review);
+    seen = group.configuration().getVersion();
+  }
+
+  void follow() {
+    group.onChange(review::request);
+    node.controller().onLeadership(review::request);
+  }
+
+  private void review() {
+    Configuration configuration = group.configuration();
+    long version = configuration.getVersion();
+    boolean news = version > seen;
+    seen = version;
+    if (!node.controller().leading() || version == 0) {
+      unsettled = false;
+      handingOver = false;
+      return;
+    }
+    if (news) {
+      configuration.getHistoryList().stream()
+          .filter(change -> change.getVersion() == version)
+          .forEach(ChangeLog::introduce);
+    }
+    if (!group.settled()) {
+      review.request();
+    } else if (news || unsettled) {
+      LOG.info("configuration {} is settled: no host grants under an earlier one", version);
+    }
+    unsettled = !group.settled();
+
+    int lists = configuration.getChainsList().stream().mapToInt(this::unfinished).sum();
+    if (lists > 0 && (news || !handingOver)) {
+      LOG.info("handover is under way in the group: {} lists are unfinished", lists);
+    } else if (lists == 0 && handingOver) {
+      LOG.info("handover is finished: every record is where configuration {} puts it", version);
+    }
+    handingOver = lists > 0;
+  }
+
+  private static void introduce(PastChange change) {
+    if (!change.getAuthor().isEmpty()) {
+      LOG.info("configuration {} was made by {}", change.getVersion(), quoted(change.getAuthor()));
+    }
+    if (!change.getComment().isEmpty()) {
+      LOG.info("configuration {} says {}", change.getVersion(), quoted(change.getComment()));
+    }
+  }
+
+  private int unfinished(ListChain chain) {
+    int unfinished = 0;
+    for (KeeperList list : chain.getListsList().subList(0, chain.getListsCount() - 1)) {
+      unfinished += group.finished(chain, list) ? 0 : 1;
+    }
+    return unfinished;
+  }
+
+  /** A line break in users' text must not start a line of the log. */
+  private static String quoted(String text) {
+    return new String(Json.write(text), UTF_8);
+  }
+}

@@ -1,0 +1,130 @@
+package io.tenure.host.monitor;
+
+import io.tenure.core.Node;
+import io.tenure.core.config.GroupMember;
+import io.tenure.core.config.GroupStatus;
+import io.tenure.core.controller.ClusterController;
+import io.tenure.core.handover.DrainTally;
+import io.tenure.core.layout.LayoutStatus;
+import io.tenure.core.port.Disk;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One reading of a host's state. Only the controller's leader speaks for the cluster, so a cluster
+ * of a thousand hosts counts its shards once for each scrape and not a thousand times.
+ */
+final class Gauges {
+  /** {@code labels} has names and values in turn. */
+  record Gauge(String name, String help, double value, List<String> labels) {}
+
+  private final List<Gauge> gauges = new ArrayList<>();
+
+  private Gauges() {}
+
+  /** A part that cannot be read just now is left out. */
+  static Async<List<Gauge>> read(Node node) {
+    var reading = new Gauges();
+    reading.host(node);
+    if (!node.controller().leading()) {
+      return Async.of(reading.gauges);
+    }
+    reading.cluster(node);
+    return Async.all(
+            List.of(
+                ifAnswered(Async.attempt(node.layout()::status), reading::layout),
+                ifAnswered(Async.attempt(node.group().operator()::status), reading::group)))
+        .map(_ -> reading.gauges);
+  }
+
+  private static <T> Async<Done> ifAnswered(Async<T> answer, Consumer<T> use) {
+    answer.whenDone(use, _ -> {});
+    return answer.handle(_ -> Async.DONE, _ -> Async.DONE);
+  }
+
+  private void host(Node node) {
+    GroupMember group = node.group();
+    Seat seat = group.seat();
+    Disk disk = node.ports().disk();
+    flag("joined", "Whether the configuration joins this host's cluster", seat != null);
+    flag("active", "Whether this host may grant", group.active());
+    add(
+        "standing_left_seconds",
+        "How long this host could go on granting if its cluster were cut off",
+        seat == null ? 0 : group.standingLeftNanos(seat.getId()) / 1e9);
+    add(
+        "configuration_version",
+        "The version that this host has",
+        (double) group.configuration().getVersion());
+    flag("configuration_settled", "Whether every active host has that version", group.settled());
+    flag("controller_leading", "Whether this host leads its cluster", node.controller().leading());
+    add("replicas", "Replicas on this host's disk", node.shards().replicasHeld());
+    add("primaries", "Shards that this host serves", node.shards().primaries().size());
+    add("disk_free_bytes", "What is left of the disk or quota", (double) disk.freeBytes());
+    add("disk_capacity_bytes", "The size of the disk or quota", (double) disk.capacityBytes());
+    flag("disk_full", "Whether the disk is too full to save on", !node.shards().hasRoom());
+  }
+
+  private void cluster(Node node) {
+    ClusterController.Status status = node.controller().status();
+    List<ClusterController.Member> up =
+        status.hosts().stream().filter(ClusterController.Member::up).toList();
+    add("cluster_hosts", "Hosts on the roster", up.size(), "state", "up");
+    add("cluster_hosts", "Hosts on the roster", status.hosts().size() - up.size(), "state", "down");
+    add("cluster_voters", "The controller's voters", status.voters().size());
+    add(
+        "cluster_voters_up",
+        "The controller's voters that are up",
+        (double) up.stream().filter(ClusterController.Member::voter).count());
+    add("cluster_sessions", "Game servers' live sessions", node.sessions().count());
+    add(
+        "cluster_handover_shards_left",
+        "Shards that this cluster has yet to hand over, summed over the lists that it has begun",
+        node.gateway().handoverProgress().stream().mapToInt(Gauges::shardsLeft).sum());
+  }
+
+  private static int shardsLeft(DrainTally.Progress progress) {
+    return progress.shards() - progress.shardsDone();
+  }
+
+  private void layout(LayoutStatus layout) {
+    for (LayoutStatus.ClassStatus each : layout.classes()) {
+      String[] label = {"class", each.name()};
+      add("cluster_shards", "Shards", each.shards(), label);
+      add("cluster_shards_under_replicated", "Shards short of a copy", each.repairing(), label);
+      add("cluster_shards_relaxed", "Shards that bend a prefer rule", each.relaxed(), label);
+      add("cluster_shards_unmet", "Shards whose strict rules cannot be met", each.unmet(), label);
+    }
+    add("cluster_shards_unavailable", "Shards that refuse all calls", layout.unavailableShards());
+    add("cluster_shards_at_one_copy", "Shards down to their last copy", layout.shardsAtOneCopy());
+    add("cluster_repair_backlog", "Replicas that are yet to be copied", layout.replicasToCopy());
+    flag("cluster_repair_paused", "Whether an operator paused repair", layout.pace().paused());
+  }
+
+  private void group(GroupStatus group) {
+    for (GroupStatus.Cluster other : group.clusters()) {
+      if (other.state().equals("joined")) {
+        String help = "Whether a joined cluster fails to answer this one";
+        flag("group_cluster_dark", help, other.dark(), "peer", other.name());
+      }
+    }
+    add("group_handovers", "Lists with records still to hand over", group.unfinished().size());
+    add("group_handovers_stranded", "Those that wait for a dark cluster", group.stranded().size());
+    add(
+        "group_classes_unprotected",
+        "Classes that should outlive a cluster and would not yet",
+        group.unprotected().size());
+  }
+
+  private void flag(String name, String help, boolean value, String... labels) {
+    add(name, help, value ? 1 : 0, labels);
+  }
+
+  private void add(String name, String help, double value, String... labels) {
+    gauges.add(new Gauge(name, help, value, List.of(labels)));
+  }
+}

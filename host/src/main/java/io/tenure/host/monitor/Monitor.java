@@ -1,0 +1,38 @@
+package io.tenure.host.monitor;
+
+import io.tenure.core.Node;
+import io.tenure.core.gateway.Gateway;
+import io.tenure.core.rpc.Async;
+import io.tenure.host.http.Role;
+import io.tenure.host.http.Router;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Puts a host's monitoring together. */
+public final class Monitor {
+  private Monitor() {}
+
+  /**
+   * Adds the routes, and answers other hosts' questions about load. Call it before the node starts.
+   *
+   * @param core runs a task on the core's thread
+   * @param events a copy of the probe's counts
+   * @return the gateway to give game servers' calls to, so that they are counted
+   */
+  public static Gateway watch(
+      Node node, Router router, Executor core, Supplier<? extends Map<String, Long>> events) {
+    var tally = new Tally();
+    new ClusterMeter(node, tally);
+    new ChangeLog(node).follow();
+    new RepairLog(node).follow();
+    var group = new GroupMeter(node);
+    var scraper = new Scraper(node, core, tally, events);
+    var scrapes = new Shared<>(node.ports().scheduler()::nowNanos, Duration.ZERO, scraper::scrape);
+    router.get("/live", Role.PUBLIC, _ -> Async.DONE);
+    router.get("/metrics", Role.ANYONE, _ -> scrapes.get());
+    router.get("/v1/load", Role.OPERATOR, _ -> group.report());
+    return new MeteredGateway(node.gateway(), node.ports().scheduler(), tally);
+  }
+}

@@ -1,0 +1,70 @@
+package io.tenure.host.monitor;
+
+import io.tenure.core.Node;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.host.http.Content;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers scrapes, one at a time. The core's thread only copies numbers. Loading the library,
+ * asking the JVM and writing text would hold up calls, so a thread is started for that.
+ */
+final class Scraper {
+  private static final Logger LOG = LoggerFactory.getLogger(Scraper.class);
+
+  private final Node node;
+  private final Executor core;
+  private final Tally tally;
+  private final Supplier<? extends Map<String, Long>> events;
+
+  /** Made at the first scrape, so a host that nobody scrapes never loads the library. */
+  private volatile @Nullable Exposition exposition;
+
+  Scraper(Node node, Executor core, Tally tally, Supplier<? extends Map<String, Long>> events) {
+    this.node = node;
+    this.core = core;
+    this.tally = tally;
+    this.events = events;
+  }
+
+  Async<Content> scrape() {
+    return Gauges.read(node).then(gauges -> writeElsewhere(tally.copy(), events.get(), gauges));
+  }
+
+  private Async<Content> writeElsewhere(
+      Tally calls, Map<String, Long> counts, List<Gauges.Gauge> gauges) {
+    var text = new Async<Content>();
+    Thread.ofPlatform()
+        .name("metrics")
+        .daemon()
+        .uncaughtExceptionHandler(
+            (_, cause) -> {
+              LOG.error("The metrics could not be written", cause);
+              var refusal = new Refusal(ErrorCode.UNAVAILABLE, "no metrics; see this host's log");
+              core.execute(() -> text.refuse(refusal));
+            })
+        .start(
+            () -> {
+              Content content = exposition().write(calls, counts, gauges);
+              core.execute(() -> text.complete(content));
+            });
+    return text;
+  }
+
+  private Exposition exposition() {
+    Exposition made = exposition;
+    if (made == null) {
+      made = new Exposition(node.ports().self());
+      exposition = made;
+    }
+    return made;
+  }
+}
