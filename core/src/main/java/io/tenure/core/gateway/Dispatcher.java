@@ -31,6 +31,7 @@ final class Dispatcher implements Gateway {
   private final Sessions sessions;
   private final RouteTable routes;
   private final ObjectCalls objectCalls;
+  private final Intake intake;
   private int openCalls;
 
   /** A client behind another host hears that an object is wanted when it renews its session. */
@@ -47,7 +48,9 @@ final class Dispatcher implements Gateway {
       Desks desks,
       Sessions sessions,
       RouteTable routes,
-      ObjectCalls objectCalls) {
+      ObjectCalls objectCalls,
+      Intake intake) {
+    this.intake = intake;
     this.atlas = atlas;
     this.desks = desks;
     this.sessions = sessions;
@@ -86,7 +89,8 @@ final class Dispatcher implements Gateway {
           sessions.close(request.getCloseSession().getSession(), principal).map(ObjectCalls::done);
       case ROUTES -> Async.of(Response.newBuilder().setRoutes(routes.current()));
       case CALL_NOT_SET -> Async.of(ObjectCalls.done(Done.DONE));
-      case ACTIVATE, MINT, WRITE, READ, RELEASE, DELETE -> route(caller, request);
+      case ACTIVATE, MINT, WRITE, READ, RELEASE, DELETE ->
+          intake.admit(request, () -> route(caller, request));
     };
   }
 

@@ -102,7 +102,8 @@ public final class ObjectService implements Gateway {
             desks,
             sessions,
             new RouteTable(controller, roster, group, shards),
-            new ObjectCalls(sessions, owners, grants, activations, ownerCalls));
+            new ObjectCalls(sessions, owners, grants, activations, ownerCalls),
+            new Intake(ports.scheduler(), ports.probe(), shards::behind));
   }
 
   public void start() {

@@ -96,6 +96,10 @@ final class Leaders {
     outbox.dropUnusedLinks();
   }
 
+  boolean behind() {
+    return budget.crowded();
+  }
+
   Outbox outbox() {
     return outbox;
   }

@@ -125,6 +125,11 @@ public final class Replication implements Shards {
   }
 
   @Override
+  public boolean behind() {
+    return leaders.behind();
+  }
+
+  @Override
   public List<Primary> primaries() {
     return leaders.primaries();
   }

@@ -22,6 +22,9 @@ public interface Shards {
   /** False while this host's disk is too full for its copies to count toward a save. */
   boolean hasRoom();
 
+  /** Whether so many changes wait for their replicas that new work should be turned away. */
+  boolean behind();
+
   List<Primary> primaries();
 
   /** Told of each shard that this host starts to serve. */

@@ -1,0 +1,112 @@
+package io.tenure.core.gateway;
+
+import io.tenure.core.port.Probe;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Request;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Starts calls about objects a slice at a time, so that renewals, votes and replication get the
+ * thread in between however much is offered. Owners go first: turning an activation away also
+ * spares the host the writes and the release that would have followed it.
+ */
+final class Intake {
+  /** A few milliseconds of work, counted in small calls. */
+  private static final int SLICE = 256;
+
+  /** So many bytes of state cost about as much as a small call. */
+  private static final int BYTES_PER_CALL = 8 << 10;
+
+  /** Long enough to ride out a pause, and short enough that the queue is gone soon after a rush. */
+  private static final long PATIENCE_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final int MAX_WAITING = 50_000;
+  private static final int MAX_WAITING_BYTES = 48 << 20;
+  private static final int RETRY_AFTER_MS = 200;
+
+  private record Waiting<T>(long sinceNanos, int bytes, Supplier<Async<T>> work, Async<T> result) {
+    void start() {
+      Async.attempt(work).forwardTo(result);
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Probe probe;
+  private final BooleanSupplier replicasBehind;
+  private final Queue<Waiting<?>> owners = new ArrayDeque<>(0);
+  private final Queue<Waiting<?>> claimants = new ArrayDeque<>(0);
+  private final Refusal overloaded =
+      new Refusal(ErrorCode.OVERLOADED, "this host has more work than it can do", RETRY_AFTER_MS);
+  private int sliceLeft = SLICE;
+  private int waitingBytes;
+  private boolean queueing;
+
+  /** {@code replicasBehind} is true while the queue is at the disks and not at this thread. */
+  Intake(Scheduler scheduler, Probe probe, BooleanSupplier replicasBehind) {
+    this.scheduler = scheduler;
+    this.probe = probe;
+    this.replicasBehind = replicasBehind;
+  }
+
+  /** Does the request's work now or later, or refuses it as {@code OVERLOADED}, untouched. */
+  <T> Async<T> admit(Request request, Supplier<Async<T>> work) {
+    boolean claim = request.hasActivate() || request.hasMint();
+    int bytes = request.getWrite().getState().size();
+    Queue<Waiting<?>> queue = claim ? claimants : owners;
+    if ((claim && replicasBehind.getAsBoolean())
+        || queue.size() >= MAX_WAITING
+        || waitingBytes + bytes > MAX_WAITING_BYTES) {
+      return Async.refused(shed());
+    }
+    if (!queueing && sliceLeft > 0) {
+      spend(bytes);
+      return Async.attempt(work);
+    }
+    var result = new Async<T>();
+    queue.add(new Waiting<>(scheduler.nowNanos(), bytes, work, result));
+    waitingBytes += bytes;
+    if (!queueing) {
+      queueing = true;
+      scheduler.after(0, this::nextSlice);
+    }
+    return result;
+  }
+
+  private void nextSlice() {
+    long now = scheduler.nowNanos();
+    while (!claimants.isEmpty() && now - claimants.element().sinceNanos() > PATIENCE_NANOS) {
+      claimants.remove().result().refuse(shed());
+    }
+    sliceLeft = SLICE;
+    while (sliceLeft > 0 && hasWaiting()) {
+      Waiting<?> call = owners.isEmpty() ? claimants.remove() : owners.remove();
+      waitingBytes -= call.bytes();
+      spend(call.bytes());
+      call.start();
+    }
+    queueing = hasWaiting();
+    if (queueing) {
+      scheduler.after(0, this::nextSlice);
+    }
+  }
+
+  private boolean hasWaiting() {
+    return !owners.isEmpty() || !claimants.isEmpty();
+  }
+
+  private void spend(int bytes) {
+    sliceLeft -= 1 + bytes / BYTES_PER_CALL;
+  }
+
+  private Refusal shed() {
+    probe.count("call_shed");
+    return overloaded;
+  }
+}

@@ -1,0 +1,128 @@
+package io.tenure.core.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Write;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class IntakeTest {
+  private static final Request ACTIVATE =
+      Request.newBuilder().setActivate(Activate.getDefaultInstance()).build();
+  private static final Request RELEASE =
+      Request.newBuilder().setRelease(Hold.getDefaultInstance()).build();
+  private static final Request LARGE_WRITE =
+      Request.newBuilder()
+          .setWrite(Write.newBuilder().setState(ByteString.copyFrom(new byte[4 << 20])))
+          .build();
+
+  private final Turns turns = new Turns();
+  private final List<Request> started = new ArrayList<>();
+  private final List<Refusal> refusals = new ArrayList<>();
+  private boolean replicasBehind;
+  private final Intake intake = new Intake(turns, _ -> {}, () -> replicasBehind);
+
+  @Test
+  void aFloodGivesTheThreadBackAndOwnersOvertakeIt() {
+    offer(ACTIVATE, 1_000);
+    offer(RELEASE, 1);
+    assertThat(started).hasSize(256);
+
+    turns.next(1);
+    assertThat(started).hasSize(512).element(256).isEqualTo(RELEASE);
+    turns.finish(1);
+    assertThat(started).hasSize(1_001);
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  void onlyActivationsAreShedForWaitingAndThenAllIsAsBefore() {
+    offer(RELEASE, 10_000);
+    offer(ACTIVATE, 500);
+    turns.finish(10);
+
+    assertThat(started).hasSize(10_000).containsOnly(RELEASE);
+    assertThat(refusals).hasSize(500);
+    assertThat(refusals.getFirst().code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(refusals.getFirst().failure().getRetryAfterMs()).isPositive();
+    offer(ACTIVATE, 1);
+    assertThat(started.getLast()).isEqualTo(ACTIVATE);
+  }
+
+  @Test
+  void whileTheReplicasAreBehindOnlyOwnersAreServed() {
+    replicasBehind = true;
+    offer(ACTIVATE, 1);
+    offer(RELEASE, 1);
+    assertThat(started).containsExactly(RELEASE);
+    assertThat(refusals).hasSize(1);
+  }
+
+  @Test
+  void largeStatesStartOneAtATimeAndTheirQueueIsBounded() {
+    offer(LARGE_WRITE, 20);
+    offer(RELEASE, 1);
+    assertThat(started).hasSize(1);
+    assertThat(refusals).hasSize(7);
+
+    turns.next(1);
+    assertThat(started).hasSize(2);
+    turns.finish(1);
+    assertThat(started).hasSize(14);
+  }
+
+  private void offer(Request request, int times) {
+    for (int i = 0; i < times; i++) {
+      intake.admit(request, () -> Async.of(request)).whenDone(started::add, refusals::add);
+    }
+  }
+
+  /** Runs one task a turn, and lets the test say how long a turn takes. */
+  private static final class Turns implements Scheduler {
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private long millis;
+
+    void next(int turnMillis) {
+      millis += turnMillis;
+      tasks.remove().run();
+    }
+
+    void finish(int turnMillis) {
+      while (!tasks.isEmpty()) {
+        next(turnMillis);
+      }
+    }
+
+    @Override
+    public long nowNanos() {
+      return millis * 1_000_000;
+    }
+
+    @Override
+    public long wallMillis() {
+      return millis;
+    }
+
+    @Override
+    public Timer after(long delayNanos, Runnable task) {
+      tasks.add(task);
+      return () -> tasks.remove(task);
+    }
+
+    @Override
+    public void soon(Runnable task) {
+      tasks.add(task);
+    }
+  }
+}
