@@ -4,23 +4,27 @@ import io.tenure.core.port.Scheduler;
 
 /** How much one step of background work may do before it gives the core thread back. */
 final class Budget {
-  private static final long NANOS = 500_000;
-  private static final int BYTES = 256 << 10;
+  /** About half a millisecond. */
+  static final int MOST_BYTES = 256 << 10;
+
+  private static final int NANOS_PER_BYTE = 2;
 
   /** A read costs about as much as so many bytes do. */
   private static final int READ_BYTES = 1 << 10;
 
   private final Scheduler scheduler;
   private final long began;
+  private final long allowedBytes;
   private long spentBytes;
 
-  Budget(Scheduler scheduler) {
+  Budget(Scheduler scheduler, long allowedBytes) {
+    this.allowedBytes = allowedBytes;
     this.scheduler = scheduler;
     began = scheduler.nowNanos();
   }
 
   boolean isLeft() {
-    return spentBytes < BYTES;
+    return spentBytes < allowedBytes;
   }
 
   void spend(long bytes) {
@@ -29,6 +33,7 @@ final class Budget {
 
   /** A read may have waited for the disk, so the clock has its say. */
   void spendOnRead(long bytes) {
-    spend(scheduler.nowNanos() - began < NANOS ? READ_BYTES + bytes : BYTES);
+    boolean inTime = scheduler.nowNanos() - began < allowedBytes * NANOS_PER_BYTE;
+    spend(inTime ? READ_BYTES + bytes : allowedBytes);
   }
 }

@@ -134,14 +134,6 @@ final class Compactor {
 
   /** What a sweep writes even if it moves nothing. */
   private long checkpointBytes() {
-    long bytes = 0;
-    for (LogReplica replica : replicas) {
-      bytes += 4L * FrameCodec.HEADER_BYTES + replica.meta().size();
-      bytes += (long) replica.state.index.size() * Row.BYTES;
-      for (Logged logged : replica.state.tail) {
-        bytes += FrameCodec.bytes(logged.entry());
-      }
-    }
-    return bytes;
+    return 4L * FrameCodec.HEADER_BYTES * replicas.size() + segments.checkpointBytes();
   }
 }

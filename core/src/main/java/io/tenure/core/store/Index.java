@@ -67,6 +67,7 @@ final class Index {
     int number = rows.find(row.key());
     if (number == RowTable.ABSENT) {
       rows.add(row);
+      segments.chargeCheckpoint(Row.BYTES);
     } else {
       count(rows.get(number), -1);
       rows.set(number, row);
@@ -144,6 +145,7 @@ final class Index {
   private void remove(int number) {
     count(rows.get(number), -1);
     rows.remove(number);
+    segments.chargeCheckpoint(-Row.BYTES);
   }
 
   private void count(Row row, int sign) {

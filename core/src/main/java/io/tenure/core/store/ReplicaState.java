@@ -51,7 +51,7 @@ final class ReplicaState {
 
   void commit(long position) {
     while (committed < position && !tail.isEmpty()) {
-      record(tail.removeFirst());
+      record(takeFromTail());
       committed++;
     }
   }
@@ -61,13 +61,13 @@ final class ReplicaState {
     lastFrame = address;
     ShardEntry entry = frame.entry();
     switch (frame.op()) {
-      case APPEND -> tail.add(new Logged(entry, address, frame.bodyLost()));
+      case APPEND -> addToTail(new Logged(entry, address, frame.bodyLost()));
       case MERGE -> record(new Logged(entry, address, frame.bodyLost()));
-      case META -> meta = entry.getHead();
+      case META -> setMeta(entry.getHead());
       case RESET -> reset(entry.getHead(), entry.getPosition(), staged);
       case SNAPSHOT -> reset(entry.getHead(), frame.committed(), staged);
       case DISCARD -> {
-        meta = entry.getHead();
+        setMeta(entry.getHead());
         index.removeThrough(entry.getPosition());
       }
       case FORGET -> index.removeTombstonesThrough(entry.getPosition());
@@ -94,15 +94,33 @@ final class ReplicaState {
   }
 
   void clear() {
-    tail.clear();
+    reset(ByteString.EMPTY, committed, List.of());
     index.removeThrough(Long.MAX_VALUE);
   }
 
   private void reset(ByteString newMeta, long newCommitted, List<Logged> newTail) {
-    meta = newMeta;
+    setMeta(newMeta);
     committed = newCommitted;
-    tail.clear();
-    tail.addAll(newTail);
+    while (!tail.isEmpty()) {
+      takeFromTail();
+    }
+    newTail.forEach(this::addToTail);
+  }
+
+  private void setMeta(ByteString newMeta) {
+    segments.chargeCheckpoint(newMeta.size() - meta.size());
+    meta = newMeta;
+  }
+
+  private void addToTail(Logged logged) {
+    segments.chargeCheckpoint(FrameCodec.bytes(logged.entry()));
+    tail.add(logged);
+  }
+
+  private Logged takeFromTail() {
+    Logged first = tail.removeFirst();
+    segments.chargeCheckpoint(-FrameCodec.bytes(first.entry()));
+    return first;
   }
 
   private void record(Logged logged) {

@@ -27,7 +27,7 @@ final class Scrub {
       replicas.stream().filter(replica -> replica.state.index.size() > 0).forEach(round::add);
       nextRound = scheduler.nowNanos() + LEAST_ROUND_NANOS;
     }
-    var budget = new Budget(scheduler);
+    var budget = new Budget(scheduler, Budget.MOST_BYTES);
     while (!round.isEmpty() && budget.isLeft()) {
       LogReplica replica = round.getFirst();
       rowsLeft = Math.min(rowsLeft, replica.state.index.size());

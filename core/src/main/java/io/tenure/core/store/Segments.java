@@ -27,6 +27,7 @@ final class Segments {
   private final Deque<String> spares = new ArrayDeque<>(0);
   private long lastName;
   private long liveBytes;
+  private long checkpointBytes;
 
   Segments(Disk disk) {
     this.disk = disk;
@@ -84,6 +85,15 @@ final class Segments {
       segment.liveBytes += bytes;
       liveBytes += bytes;
     }
+  }
+
+  /** Counts rows, metadata or tail entries that each sweep writes again; if negative, no more. */
+  void chargeCheckpoint(int bytes) {
+    checkpointBytes += bytes;
+  }
+
+  long checkpointBytes() {
+    return checkpointBytes;
   }
 
   /** No state that a crash could bring back may point into them. */

@@ -17,6 +17,7 @@ import java.util.List;
 final class Sweep {
   private static final int FRAME_ROWS = 1024;
   private static final int REPLICA_COST_BYTES = 512;
+  private static final int LEAST_STEP_BYTES = 32 << 10;
   private static final long PAUSE_NANOS = 1_000_000;
 
   private final Scheduler scheduler;
@@ -53,7 +54,8 @@ final class Sweep {
 
   void step() {
     long before = log.appendedBytes();
-    var budget = new Budget(scheduler);
+    var budget =
+        new Budget(scheduler, Math.clamp(owedBytes(), LEAST_STEP_BYTES, Budget.MOST_BYTES));
     while (!replicas.isEmpty() && budget.isLeft()) {
       if (advance(replicas.getFirst(), budget)) {
         replicas.removeFirst();
@@ -66,10 +68,16 @@ final class Sweep {
     } else if (log.isBackedUp()) {
       log.sync(this::step);
     } else {
-      // Keeping up with the clients, byte for byte, bounds what they add during the pass.
-      boolean behind = log.appendedBytes() - appendedBefore > 2 * ownBytes;
-      scheduler.after(behind ? 0 : PAUSE_NANOS, this::step);
+      scheduler.after(owedBytes() > Budget.MOST_BYTES ? 0 : PAUSE_NANOS, this::step);
     }
+  }
+
+  /**
+   * Keeping up with the clients, byte for byte, bounds what they add during the pass. Going any
+   * faster would only take the thread from them.
+   */
+  private long owedBytes() {
+    return log.appendedBytes() - appendedBefore - 2 * ownBytes;
   }
 
   private void finish() {

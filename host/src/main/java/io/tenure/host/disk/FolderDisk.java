@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class FolderDisk implements Disk, AutoCloseable {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]*");
 
+  /** The space is asked for before every acknowledgement, and reading it takes system calls. */
+  private static final long READING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private record Reading(long atNanos, long usableBytes, long totalBytes) {}
+
   private final Folder folder;
   private final FileStore fileSystem;
   private final long quotaBytes;
@@ -31,6 +37,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private final Map<String, Long> sizes = new TreeMap<>();
   private final Map<String, LargeFile> opened = new HashMap<>();
   private long usedBytes;
+  private @Nullable Reading reading;
 
   private FolderDisk(Folder folder, OptionalLong quotaBytes, Executor core) throws IOException {
     this.folder = folder;
@@ -108,20 +115,12 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   @Override
   public long freeBytes() {
-    try {
-      return Math.clamp(quotaBytes - usedBytes, 0, fileSystem.getUsableSpace());
-    } catch (IOException failed) {
-      throw new UncheckedIOException("Cannot read the free space of " + folder.files(), failed);
-    }
+    return Math.clamp(quotaBytes - usedBytes, 0, space().usableBytes());
   }
 
   @Override
   public long capacityBytes() {
-    try {
-      return Math.min(quotaBytes, fileSystem.getTotalSpace());
-    } catch (IOException failed) {
-      throw new UncheckedIOException("Cannot read the capacity of " + folder.files(), failed);
-    }
+    return Math.min(quotaBytes, space().totalBytes());
   }
 
   /** Finishes the writes under way, then lets go of the folder. The core must have stopped. */
@@ -131,6 +130,18 @@ public final class FolderDisk implements Disk, AutoCloseable {
     opened.clear();
     lanes.close();
     folder.close();
+  }
+
+  private Reading space() {
+    long now = System.nanoTime();
+    if (reading == null || now - reading.atNanos() > READING_NANOS) {
+      try {
+        reading = new Reading(now, fileSystem.getUsableSpace(), fileSystem.getTotalSpace());
+      } catch (IOException failed) {
+        throw new UncheckedIOException("Cannot read the free space of " + folder.files(), failed);
+      }
+    }
+    return reading;
   }
 
   private void resize(String name, long size) {
