@@ -1,0 +1,58 @@
+"""Looks into the hosts' data folders, and damages them."""
+
+import random
+from pathlib import Path
+
+from . import group, states
+from .lab import Host, Lab
+from .record import Call, Copy, Search, now
+
+STANDBYS = {"inventory": 0, "escrow": 1}  # How many other clusters a write waits for.
+
+
+def search(lab: Lab, home: str, write: Call) -> Search:
+    """The home is read first, so that a late copy has as little time as possible to arrive."""
+    standbys = STANDBYS[write.key.split("/")[0]]
+    hosts = lab.of(home) + [host for host in lab.hosts if standbys and host.cluster != home]
+    needle = states.content(write.state)
+    copies = tuple(
+        Copy(host.cluster, host.rack, host.name)
+        for host in hosts
+        if str(host) != group.BANNED and any(needle in _read(file) for file in _files(host))
+    )
+    return Search(write, now(), home, standbys, copies)
+
+
+def corrupt(host: Host, dice: random.Random) -> str:
+    """Inverts some bytes of one file, short of the zeros that it may be padded with."""
+    written = {file: len(_read(file).rstrip(b"\0")) for file in _files(host)}
+    files = [file for file, size in written.items() if size]
+    if not files:
+        return "nothing"
+    file = dice.choices(files, [4 if f.name.startswith("log-") else 1 for f in files])[0]
+    offsets = [dice.randrange(written[file]) for _ in range(dice.choice((1, 3, 40)))]
+    with file.open("r+b") as opened:
+        for offset in offsets:
+            opened.seek(offset)
+            byte = opened.read(1)[0]
+            opened.seek(offset)
+            opened.write(bytes([byte ^ 0xFF]))
+    return f"{len(offsets)} bytes of {file.name}"
+
+
+def used(host: Host) -> int:
+    return sum(len(_read(file)) for file in _files(host))
+
+
+def _files(host: Host) -> list[Path]:
+    try:
+        return sorted((host.data / "files").iterdir())
+    except FileNotFoundError:
+        return []
+
+
+def _read(file: Path) -> bytes:
+    try:
+        return file.read_bytes()
+    except FileNotFoundError:
+        return b""

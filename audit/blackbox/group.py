@@ -1,0 +1,42 @@
+"""The group under test."""
+
+from .api import Json
+
+CLUSTERS = {"use": (6, 4), "deu": (4, 4), "jpn": (3, 3), "aus": (3, 3)}  # Hosts and racks.
+FOUNDERS = ["use", "deu", "jpn"]
+REPLICAS = 3
+MIB = 1 << 20
+
+# Both share a rack with another host, so no rule needs them.
+BANNED = "use/h6"
+SMALL = "use/h5"
+SMALL_QUOTA = 48 * MIB
+MIN_FREE = 16 * MIB
+
+
+def classes(mail_replicas: int = 3, mail_survives: str = "rack", avoid: str = "h1") -> Json:
+    """Operators vary the arguments. What the disks are held to never changes."""
+    spread = "at most 1 per rack"
+    strict = [spread, f"host != {BANNED}", f"freedisk > {MIN_FREE // MIB}MiB"]
+    return {
+        "inventory": {
+            "replicas": REPLICAS,
+            "survive": "rack",
+            "rules": [*strict, f"prefer host != {avoid}"],
+        },
+        "escrow": {"replicas": REPLICAS, "survive": "cluster", "rules": strict},
+        "mail": {"replicas": mail_replicas, "survive": mail_survives, "rules": [spread]},
+        "ballast": {"replicas": REPLICAS, "survive": "rack", "rules": [spread]},
+    }
+
+
+def topology(tls: bool) -> Json:
+    return {
+        "clusters": {name: {"hosts": h, "racks": r} for name, (h, r) in CLUSTERS.items()},
+        "joined": FOUNDERS,
+        "rtt": "azure",
+        "shards": 16,
+        "hosts": {SMALL: {"quota": f"{SMALL_QUOTA // MIB}MiB"}},
+        "java-options": ["-XX:TieredStopAtLevel=1"],
+        "classes": classes(),
+    } | ({"tls": True} if tls else {})

@@ -1,0 +1,1 @@
+"""Holds a record to the promises. Nothing here touches a process, a socket or a clock."""

@@ -1,0 +1,114 @@
+"""A lab of real host processes."""
+
+import json
+import os
+import random
+import signal
+import ssl
+import subprocess
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import group
+from .api import Answer, Api, Json
+
+TENURE = Path(__file__).resolve().parents[2] / "bin" / "tenure"
+
+
+class LabError(Exception):
+    pass
+
+
+@dataclass
+class Host:
+    cluster: str
+    name: str
+    rack: str
+    url: str
+    data: Path
+    pid: int
+    killed: bool = False
+
+    def __str__(self) -> str:
+        return f"{self.cluster}/{self.name}"
+
+    def alive(self) -> bool:
+        """Its command line is read, so that a reused process id is never taken for it."""
+        try:
+            return bytes(self.data.parent) in Path(f"/proc/{self.pid}/cmdline").read_bytes()
+        except OSError:
+            return False
+
+    def signal(self, number: signal.Signals) -> None:
+        if self.alive():
+            with suppress(ProcessLookupError):
+                os.kill(self.pid, number)
+
+
+class Lab:
+    def __init__(self, folder: Path, tls: bool) -> None:
+        self.folder = folder
+        self.hosts: list[Host] = []
+        self._tls = tls
+
+    def up(self) -> None:
+        file = self.folder.with_suffix(".yaml")
+        file.write_text(json.dumps(group.topology(self._tls)))
+        self.command("up", str(file))
+        self.hosts = [
+            Host(h["cluster"], h["name"], h["rack"], h["http"], Path(h["data"]), h["pid"])
+            for h in self._listed()
+        ]
+        self.operator = self._api("operator")
+        self.game_server = self._api("game-server")
+
+    def down(self) -> None:
+        self.kill(self.hosts)
+        if (self.folder / "hosts.json").exists():
+            self.command("down")
+
+    def command(self, *words: str) -> None:
+        line = [str(TENURE), "lab", *words, "--dir", str(self.folder)]
+        done = subprocess.run(line, capture_output=True, text=True, check=False)
+        if done.returncode:
+            raise LabError(f"lab {' '.join(words)}: {done.stderr.strip()[-600:]}")
+
+    def of(self, cluster: str) -> list[Host]:
+        return [host for host in self.hosts if host.cluster == cluster]
+
+    def any_of(self, cluster: str) -> Host | None:
+        """A host to call. It may be paused or cut off, but its port is still its own."""
+        hosts = [host for host in self.of(cluster) if not host.killed]
+        return random.choice(hosts) if hosts else None
+
+    def get(self, host: Host, path: str) -> Answer:
+        return self.operator.call(host.url, "GET", path, timeout=3)
+
+    def kill(self, hosts: Iterable[Host]) -> None:
+        """By signal, since `lab kill` cannot end several in the same instant."""
+        doomed = list(hosts)
+        for host in doomed:
+            host.killed = True
+            host.signal(signal.SIGKILL)
+        while any(host.alive() for host in doomed):
+            time.sleep(0.02)
+
+    def start(self, host: Host) -> None:
+        self.command("start", str(host))
+        host.pid = next(h["pid"] for h in self._listed() if h["http"] == host.url)
+        host.killed = False
+
+    def _listed(self) -> list[Json]:
+        listed: list[Json] = json.loads((self.folder / "hosts.json").read_text())
+        return listed
+
+    def _api(self, role: str) -> Api:
+        if not self._tls:
+            return Api(None)
+        file = self.folder / "certs" / f"{role}-lab.pem"
+        context = ssl.create_default_context(cafile=file)
+        context.load_cert_chain(file)
+        return Api(context)

@@ -1,0 +1,157 @@
+"""Everything that a run saw. Times are seconds on one monotonic clock."""
+
+import json
+import sys
+import time
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+OK = "OK"
+UNKNOWN = "UNKNOWN"
+UNREACHED = "UNREACHED"  # No connection was made, so nothing was sent.
+
+_ORIGIN = time.monotonic()
+
+
+def now() -> float:
+    return time.monotonic() - _ORIGIN
+
+
+@dataclass(frozen=True)
+class Call:
+    """One attempt by a game server. The epoch, version and state are those sent, or those shown."""
+
+    op: str
+    start: float
+    end: float
+    outcome: str = OK
+    key: str = ""  # CLASS/ID
+    session: str = ""  # Its label, which is unique in the run.
+    epoch: int = 0
+    version: int = 0
+    state: str = ""
+    request: int = 0
+    needs_standing: bool = False
+    owner: str = ""
+    ttl: float = 0
+    standing: float = 0
+    wanted: tuple[tuple[str, int], ...] = ()
+    revoked: tuple[tuple[str, int], ...] = ()
+    host: str = ""
+    status: int = 0
+    message: str = ""
+
+    @property
+    def ok(self) -> bool:
+        return self.outcome == OK
+
+    @property
+    def possible(self) -> bool:
+        """Whether it may have taken effect."""
+        return self.outcome in (OK, UNKNOWN)
+
+    def __str__(self) -> str:
+        return (
+            f"[{self.start:.3f}..{self.end:.3f} {self.session} at {self.host}: {self.op} {self.key}"
+            f" epoch {self.epoch} v{self.version} {self.state!r} -> {self.outcome} {self.message}]"
+        )
+
+
+@dataclass(frozen=True)
+class Configuration:
+    version: int
+    clusters: tuple[str, ...]
+    comment: str
+    timestamp: float
+
+
+@dataclass(frozen=True)
+class Sighting:
+    """A host's configuration, read just after asking whether it was active."""
+
+    host: str
+    start: float
+    end: float
+    active: bool
+    configuration: Configuration
+
+
+@dataclass(frozen=True)
+class Change:
+    """An operator's attempt. Its comment is unique in the run."""
+
+    kind: str
+    comment: str
+    after: int
+    outcome: str
+    version: int = 0
+
+
+@dataclass(frozen=True)
+class Tampering:
+    """A host's disk was wiped, rolled back or corrupted."""
+
+    host: str
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class Copy:
+    cluster: str
+    rack: str
+    host: str
+
+
+@dataclass(frozen=True)
+class Search:
+    """The hosts within the strict rules that had a write's bytes, once it was acknowledged."""
+
+    write: Call
+    end: float
+    home: str
+    standbys: int
+    copies: tuple[Copy, ...]
+
+
+@dataclass(frozen=True)
+class Steady:
+    """A span in which one resident had no reason to lose its objects."""
+
+    during: str
+    resident: str
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class Demand:
+    """Something that had to happen in time, and why it did not, if so."""
+
+    rule: str
+    what: str
+    failure: str = ""
+
+
+@dataclass
+class Record:
+    """Threads only append to these lists."""
+
+    calls: list[Call] = field(default_factory=list)
+    sightings: list[Sighting] = field(default_factory=list)
+    history: list[Configuration] = field(default_factory=list)
+    changes: list[Change] = field(default_factory=list)
+    tamperings: list[Tampering] = field(default_factory=list)
+    searches: list[Search] = field(default_factory=list)
+    steady: list[Steady] = field(default_factory=list)
+    demands: list[Demand] = field(default_factory=list)
+    events: list[str] = field(default_factory=list)
+
+    def note(self, text: str) -> None:
+        line = f"{now():7.2f} {time.strftime('%T')} {text}"
+        self.events.append(line)
+        sys.stderr.write(line + "\n")
+
+    def save(self, folder: Path) -> None:
+        for name, rows in asdict(self).items():
+            (folder / f"{name}.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))

@@ -1,0 +1,146 @@
+"""A game server's session. Every attempt that it makes goes into the record."""
+
+import itertools
+import threading
+import time
+from dataclasses import dataclass, replace
+from urllib.parse import quote
+
+from . import states
+from .api import Answer, Json
+from .lab import Lab
+from .record import UNKNOWN, UNREACHED, Call, Record, now
+
+PASSING = (UNKNOWN, UNREACHED, "UNAVAILABLE", "OVERLOADED")
+ATTEMPTS = 4
+
+_serial = itertools.count(1)
+
+
+@dataclass
+class Holding:
+    key: str
+    epoch: int
+    version: int
+
+
+class Session:
+    def __init__(self, lab: Lab, record: Record, cluster: str, server: str) -> None:
+        self.cluster = cluster
+        self.label = f"{server}#{next(_serial)}"
+        self.wanted: tuple[tuple[str, int], ...] = ()
+        self.keys: set[str] = set()  # Those that it holds or awaits.
+        self.attempts = ATTEMPTS
+        self._lab = lab
+        self._record = record
+        self._id = ""
+        self._requests = itertools.count(1)
+        self._silent = threading.Event()
+
+    @property
+    def live(self) -> bool:
+        return bool(self._id) and not self._silent.is_set()
+
+    def open(self) -> Call:
+        call, answer = self._send(Call("open", 0, 0), "/v1/sessions", {"label": self.label})
+        if call.ok:
+            self._id = answer.body["session"]
+            threading.Thread(target=self._keep_alive, daemon=True).start()
+        return call
+
+    def go_silent(self) -> None:
+        self._silent.set()
+
+    def close(self) -> None:
+        self.go_silent()
+        if self._id:
+            self._send(Call("close", 0, 0), f"/v1/sessions/{self._id}", None, method="DELETE")
+
+    def activate(self, key: str, request: int = 0, **options: object) -> Call:
+        """A key without an id mints. A request number makes it a repeat."""
+        call = Call("activate", 0, 0, key=key, request=request or next(self._requests))
+        self.keys.add(key)
+        wait = options.get("waitMs", 0)
+        assert isinstance(wait, int)
+        body = {"request": call.request, **options}
+        return self._on_object(call, "/activate" if "/" in key else "", body, wait / 1000)
+
+    def write(self, holding: Holding, version: int, state: str) -> Call:
+        call = Call("write", 0, 0, key=holding.key, epoch=holding.epoch)
+        body = {"epoch": str(holding.epoch), "version": version, "state": states.encode(state)}
+        return self._on_object(replace(call, version=version, state=state), "/write", body)
+
+    def save(self, holding: Holding, size: int = 64) -> Call:
+        call = self.write(holding, holding.version + 1, states.fresh(size))
+        if call.ok:
+            holding.version = call.version
+        return call
+
+    def do(self, op: str, holding: Holding) -> Call:
+        """Reads, releases or deletes."""
+        call = Call(op, 0, 0, key=holding.key, epoch=holding.epoch)
+        return self._on_object(call, f"/{op}", {"epoch": str(holding.epoch)})
+
+    def _on_object(self, call: Call, verb: str, body: Json, wait: float = 0) -> Call:
+        path = "/v1/objects/" + "/".join(quote(p, safe="") for p in call.key.split("/", 1)) + verb
+        for attempt in range(self.attempts):
+            time.sleep(0.1 * attempt)
+            done, _ = self._send(call, path, {"session": self._id, **body}, 5 + wait)
+            if done.outcome not in PASSING:
+                break
+        return done
+
+    def _keep_alive(self) -> None:
+        rest = 1.0
+        while not self._silent.wait(rest):
+            call, _ = self._send(Call("renew", 0, 0), f"/v1/sessions/{self._id}/renew", {}, 2)
+            rest = 1.0 if call.ok else 0.2
+            self.wanted = call.wanted
+            for key, epoch in call.wanted:
+                # A grant whose answer was lost. A new mint's id is not among the keys yet.
+                if key not in self.keys and key.split("/")[0] not in self.keys:
+                    stray = ("release", Holding(key, epoch, 0))
+                    threading.Thread(target=self.do, args=stray, daemon=True).start()
+
+    def _send(
+        self, call: Call, path: str, body: Json | None, timeout: float = 5, method: str = "POST"
+    ) -> tuple[Call, Answer]:
+        host = self._lab.any_of(self.cluster)
+        start = now()
+        answer = Answer(UNREACHED)
+        if host:
+            answer = self._lab.game_server.call(host.url, method, path, body, timeout)
+        call = replace(call, start=start, end=now(), session=self.label, host=str(host))
+        call = _answered(call, answer)
+        self._record.calls.append(call)
+        if call.outcome == "SESSION_EXPIRED":
+            self.go_silent()
+        return call, answer
+
+
+def _answered(call: Call, answer: Answer) -> Call:
+    body = answer.body
+    return replace(
+        call,
+        outcome=answer.outcome,
+        status=answer.status,
+        message=answer.message,
+        key=f"{call.key}/{body['id']}" if "id" in body and "/" not in call.key else call.key,
+        epoch=int(body.get("epoch", call.epoch)),
+        version=body.get("version", call.version),
+        state=states.decode(body["state"]) if "state" in body else call.state,
+        needs_standing=body.get("needsStanding", False),
+        owner=body.get("ownerLabel", ""),
+        ttl=body.get("ttlMs", 0) / 1000,
+        standing=body.get("standingMs", 0) / 1000,
+        wanted=_grants(body.get("wanted", [])),
+        revoked=_grants(body.get("revoked", [])),
+    )
+
+
+def _grants(listed: list[Json]) -> tuple[tuple[str, int], ...]:
+    return tuple((f"{grant['class']}/{grant['id']}", int(grant["epoch"])) for grant in listed)
+
+
+def held(grant: Call) -> Holding:
+    return Holding(grant.key, grant.epoch, grant.version)

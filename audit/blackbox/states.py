@@ -1,0 +1,30 @@
+"""States that are unique, and that can be checked to the last byte from their short names."""
+
+import base64
+import hashlib
+import itertools
+
+_serial = itertools.count(1)
+
+
+def fresh(size: int = 64) -> str:
+    return f"state-{next(_serial)}-{size}"
+
+
+def content(name: str) -> bytes:
+    size = int(name.rsplit("-", 1)[1])
+    return name.encode() + b":" + hashlib.shake_128(name.encode()).digest(size)
+
+
+def encode(name: str) -> str:
+    return base64.b64encode(content(name)).decode()
+
+
+def decode(text: str) -> str:
+    data = base64.b64decode(text)
+    if not data:
+        return ""
+    name = data.split(b":")[0].decode(errors="replace")
+    size = name.rpartition("-")[2]
+    whole = size.isdecimal() and int(size) < len(data) and content(name) == data
+    return name if whole else f"garbled {data[:40]!r}"
