@@ -1,6 +1,7 @@
 """Looks into the hosts' data folders, and damages them."""
 
 import random
+from contextlib import suppress
 from pathlib import Path
 
 from . import group, states
@@ -10,15 +11,22 @@ from .record import Call, Copy, Search, now
 STANDBYS = {"inventory": 0, "escrow": 1}  # How many other clusters a write waits for.
 
 
-def search(lab: Lab, home: str, write: Call) -> Search:
+def unfit(lab: Lab) -> set[str]:
+    """The hosts that break a strict rule just now."""
+    full = used(lab.named(group.SMALL)) > group.SMALL_QUOTA - group.MIN_FREE
+    return {group.BANNED, group.SMALL} if full else {group.BANNED}
+
+
+def search(lab: Lab, home: str, write: Call, unfit_before: set[str]) -> Search:
     """The home is read first, so that a late copy has as little time as possible to arrive."""
+    excluded = unfit_before & unfit(lab)
     standbys = STANDBYS[write.key.split("/")[0]]
     hosts = lab.of(home) + [host for host in lab.hosts if standbys and host.cluster != home]
     needle = states.content(write.state)
     copies = tuple(
         Copy(host.cluster, host.rack, host.name)
         for host in hosts
-        if str(host) != group.BANNED and any(needle in _read(file) for file in _files(host))
+        if str(host) not in excluded and any(needle in _read(file) for file in _files(host))
     )
     return Search(write, now(), home, standbys, copies)
 
@@ -41,7 +49,11 @@ def corrupt(host: Host, dice: random.Random) -> str:
 
 
 def used(host: Host) -> int:
-    return sum(len(_read(file)) for file in _files(host))
+    total = 0
+    for file in _files(host):
+        with suppress(FileNotFoundError):
+            total += file.stat().st_size
+    return total
 
 
 def _files(host: Host) -> list[Path]:

@@ -80,11 +80,9 @@ class ClusterFaults(Lane):
 
     def _pause(self, hosts: list[Host]) -> None:
         self._record.note(f"pause {_names(hosts)}")
-        for host in hosts:
-            host.signal(signal.SIGSTOP)
+        together(lambda host: self._lab.command("pause", str(host)), hosts)
         self._linger()
-        for host in hosts:
-            host.signal(signal.SIGCONT)
+        together(lambda host: self._lab.command("resume", str(host)), hosts)
         self._record.note(f"resume {_names(hosts)}")
 
     def _wipe(self) -> None:
@@ -169,11 +167,21 @@ class NetworkFaults(Lane):
     def _cut(self, one: list[str], other: list[str]) -> None:
         sides = self._dice.sample([",".join(one), ",".join(other)], 2)
         words = ["cut", *sides, *self._dice.choice(([], ["--one-way"]))]
-        self._lab.command(*words)
-        self._record.note(" ".join(words))
+        self._tell_hosts(*words)
         self._linger()
-        self._lab.command("heal")
-        self._record.note("heal")
+        self._tell_hosts("heal")
+
+    def _tell_hosts(self, *words: str) -> None:
+        """The command fails if another lane stops a host while it runs, and is safe to repeat."""
+        for attempts_left in (3, 2, 1, 0):
+            try:
+                self._lab.command(*words)
+                break
+            except LabError as failure:
+                if not attempts_left:
+                    raise
+                self._record.note(f"repeating {failure}")
+        self._record.note(" ".join(words))
 
 
 class QuotaFault(Lane):
@@ -194,16 +202,16 @@ class QuotaFault(Lane):
             if grant.ok:
                 holdings.append(held(grant))
                 session.save(holdings[-1], group.MIB)
-        small = next(host for host in self._lab.hosts if str(host) == group.SMALL)
-        used = disks.used(small) // group.MIB
-        self._record.note(f"{len(holdings)} MiB of ballast; {small} uses {used} MiB")
+        used = disks.used(self._lab.named(group.SMALL)) // group.MIB
+        self._record.note(f"{len(holdings)} MiB of ballast; {group.SMALL} uses {used} MiB")
         self._linger()
         for holding in holdings:
             if self._stopping.is_set() or not session.live:
                 break
             session.do("delete", holding)
         session.close()
-        self._stopping.wait(60)
+        if len(holdings) * group.MIB > group.SMALL_QUOTA:
+            self._stopping.wait(60)
 
 
 def demand_alive(record: Record, hosts: list[Host]) -> None:

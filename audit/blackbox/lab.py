@@ -79,6 +79,9 @@ class Lab:
     def of(self, cluster: str) -> list[Host]:
         return [host for host in self.hosts if host.cluster == cluster]
 
+    def named(self, name: str) -> Host:
+        return next(host for host in self.hosts if str(host) == name)
+
     def any_of(self, cluster: str) -> Host | None:
         """A host to call. It may be paused or cut off, but its port is still its own."""
         hosts = [host for host in self.of(cluster) if not host.killed]

@@ -47,9 +47,10 @@ class Resident:
                 return False
             self._kept[key] = held(grant)
         holding = self._kept[key]
+        unfit = disks.unfit(self._lab)
         write = self.session.save(holding)
         if write.ok and search:
-            self._record.searches.append(disks.search(self._lab, self._cluster, write))
+            self._record.searches.append(disks.search(self._lab, self._cluster, write, unfit))
         elif write.outcome == "STALE_EPOCH":
             self.session.close()
         elif not write.ok:

@@ -26,6 +26,12 @@ class OneOwnerTest(JudgeTest):
         late = [*SAVED, call("release", 2, "a", 1), write(3, "a", 1, 2, "y")]
         self.breaks(late, "STALE_EPOCH_REJECTED")
 
+    def test_a_stale_delete_is_accepted_only_as_a_repeat(self) -> None:
+        late = call("delete", 4, "a", 1)
+        self.breaks([*SAVED, call("release", 2, "a", 1), late], "STALE_EPOCH_REJECTED")
+        self.breaks([grant(0, "a", 1), grant(3, "b", 2), late], "STALE_EPOCH_REJECTED")
+        self.passes([*SAVED, call("delete", 2, "a", 1), grant(3, "b", 2), late])
+
     def test_a_version_has_two_states(self) -> None:
         self.breaks([*SAVED, write(2, "a", 1, 1, "y")], "ONE_STATE_PER_VERSION")
 

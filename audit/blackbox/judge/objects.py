@@ -102,12 +102,20 @@ def _judge_real_time(calls: list[Call], grants: list[Call], tally: Tally) -> Non
                 tally.check("REPEAT_IS_THE_SAME_GRANT", call.epoch == latest.epoch, latest, call)
             else:
                 tally.check("EPOCHS_RISE", call.epoch > latest.epoch, latest, call)
-        ended = [e for e in endings[call.epoch] if e.end < call.start and e.op != call.op]
-        if call.op in ("write", "read", "delete") and (call.epoch < latest.epoch or ended):
-            tally.check("STALE_EPOCH_REJECTED", not call.ok, *(ended[:1] or [latest]), call)
+        if call.op in ("write", "read", "delete"):
+            passed = [latest] if call.epoch < latest.epoch else []
+            ended = [e for e in endings[call.epoch] if e.end < call.start] + passed
+            if ended and not _repeats_a_delete(call, deletes, ended[0]):
+                tally.check("STALE_EPOCH_REJECTED", not call.ok, ended[0], call)
         if not call.ok:
             gone = any(d.epoch >= latest.epoch and d.start < call.end for d in deletes)
             tally.check("NEVER_NOT_FOUND", call.outcome != "NOT_FOUND" or gone, latest, call)
+
+
+def _repeats_a_delete(call: Call, deletes: list[Call], ending: Call) -> bool:
+    """A delete that was made in time may be answered the same for ever."""
+    in_time = (d for d in deletes if d.epoch == call.epoch and d.start < ending.end)
+    return call.op == "delete" and any(in_time)
 
 
 def _shown(call: Call) -> tuple[int, str]:
