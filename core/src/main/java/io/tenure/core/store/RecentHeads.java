@@ -2,31 +2,43 @@ package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.store.KeyHash.Digest;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The heads that were read of late, so that an owner's writes and its release cost no read. Each
  * key has one slot. A head is known by its address, which is never used twice, so none can be
  * stale.
+ *
+ * <p>The slots are bytes in one array. As objects, they would be most of what each collection has
+ * to copy while the host stands still.
  */
 final class RecentHeads {
   private static final int MOST_SLOTS = 1 << 15;
 
-  /** For each slot, half of the key's digest and then the address. */
-  private long[] labels = new long[2];
+  private static final int HALF_DIGEST = 0;
+  private static final int ADDRESS = 8;
+  private static final int LENGTH = 16;
+  private static final int HEAD = 17;
 
-  private @Nullable ByteString[] heads = new ByteString[1];
+  /** The few heads that do not fit are read each time. */
+  private static final int SLOT_BYTES = 80;
+
+  private int slotCount = 1;
+  private ByteBuffer slots = ByteBuffer.allocate(SLOT_BYTES);
   private int added;
 
   @Nullable ByteString get(Row row) {
-    int slot = slot(row.key());
-    return labels[2 * slot + 1] == row.headAt() ? heads[slot] : null;
+    int at = slot(row.key());
+    return slots.getLong(at + ADDRESS) == row.headAt()
+        ? ByteString.copyFrom(slots.array(), at + HEAD, slots.get(at + LENGTH))
+        : null;
   }
 
   void add(Row row, ByteString head) {
-    if (heads.length < MOST_SLOTS && ++added > heads.length) {
-      labels = new long[4 * heads.length];
-      heads = new ByteString[2 * heads.length];
+    if (slotCount < MOST_SLOTS && ++added > slotCount) {
+      slotCount *= 2;
+      slots = ByteBuffer.allocate(slotCount * SLOT_BYTES);
       added = 0;
     }
     set(row.key(), row.headAt(), head);
@@ -34,19 +46,22 @@ final class RecentHeads {
 
   /** Follows a change to a key that is here. So backups, which read nothing, add nothing. */
   void update(Digest key, long address, ByteString head) {
-    if (labels[2 * slot(key)] == key.high()) {
+    if (slots.getLong(slot(key) + HALF_DIGEST) == key.high()) {
       set(key, address, head);
     }
   }
 
   private void set(Digest key, long address, ByteString head) {
-    int slot = slot(key);
-    labels[2 * slot] = key.high();
-    labels[2 * slot + 1] = address;
-    heads[slot] = head;
+    if (head.size() <= SLOT_BYTES - HEAD) {
+      int at = slot(key);
+      slots.putLong(at + HALF_DIGEST, key.high());
+      slots.putLong(at + ADDRESS, address);
+      slots.put(at + LENGTH, (byte) head.size());
+      head.copyTo(slots.array(), at + HEAD);
+    }
   }
 
   private int slot(Digest key) {
-    return (int) key.low() & (heads.length - 1);
+    return ((int) key.low() & (slotCount - 1)) * SLOT_BYTES;
   }
 }
