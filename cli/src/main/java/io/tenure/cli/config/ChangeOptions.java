@@ -53,6 +53,7 @@ final class ChangeOptions {
       if (effects.handovers() > 0) {
         text.append("lists to hand over: ").append(effects.handovers()).append('\n');
       }
+      effects.lost().forEach(what -> text.append("lost for good: ").append(what).append('\n'));
       effects.stranded().forEach(what -> text.append("stranded: ").append(what).append('\n'));
     }
     return text.toString();

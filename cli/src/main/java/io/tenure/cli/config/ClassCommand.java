@@ -28,7 +28,9 @@ import tools.jackson.dataformat.yaml.YAMLWriteFeature;
     subcommands = {ClassCommand.Apply.class, ClassCommand.Listing.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ClassCommand implements Subcommand {
-  @Command(name = "apply", description = "Adds and changes classes, from a file that has them all.")
+  @Command(
+      name = "apply",
+      description = "Adds or changes the classes in a file, and leaves the others.")
   static final class Apply implements Runnable {
     @Parameters(paramLabel = "FILE", description = "YAML or JSON, as `class list --yaml` prints.")
     Path file;

@@ -78,6 +78,8 @@ final class Watch {
                             .formatted(String.join(" or ", list.waitsFor()), list.what())),
             status.unprotected().stream()
                 .map(name -> "class " + name + " is not yet protected against losing a cluster"),
+            status.protectedClasses().stream()
+                .map(name -> "class " + name + " is protected against losing a cluster"),
             status.safeToSwitchOff().stream().map(name -> name + " is safe to switch off"))
         .flatMap(lines -> lines)
         .toList();

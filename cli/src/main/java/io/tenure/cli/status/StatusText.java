@@ -36,6 +36,7 @@ final class StatusText {
         .append(section("Being handed over", handovers(moving, all)))
         .append(section("Stranded", handovers(status.stranded(), all)))
         .append(section("Would not yet survive a cluster's loss", list(status.unprotected(), all)))
+        .append(section("Would survive a cluster's loss", list(status.protectedClasses(), all)))
         .append(section("Safe to switch off", list(status.safeToSwitchOff(), all)))
         .toString();
   }

@@ -38,6 +38,7 @@ class WatchTest {
         lists,
         lists.stream().filter(STRANDED::equals).toList(),
         List.of(),
+        List.of(),
         List.of("aus"));
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param unfinished the lists that still have records to hand over
  * @param stranded those of them that cannot go on until a dark cluster returns
  * @param unprotected the {@code survive: cluster} classes that would not yet outlive a cluster
+ * @param protectedClasses those that would
  * @param safeToSwitchOff the retired clusters that nothing needs any more
  */
 public record GroupStatus(
@@ -20,6 +21,7 @@ public record GroupStatus(
     List<Handover> unfinished,
     List<Handover> stranded,
     List<String> unprotected,
+    List<String> protectedClasses,
     List<String> safeToSwitchOff) {
 
   /**

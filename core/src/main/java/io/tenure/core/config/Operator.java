@@ -115,9 +115,13 @@ public final class Operator {
     requireLiveMajority("now joined", Seats.joined(base), survey);
     requireLiveMajority("that would be joined", Seats.joined(next), survey);
     requireSameTerms(next, survey);
+    List<String> lost =
+        request.change() instanceof Change.Abandon(var cluster)
+            ? new StatusReport(survey, parts.clusterId()).stillAt(cluster)
+            : List.of();
     var outcome =
         new ChangeOutcome(
-            next, NextConfiguration.newlyStranded(next, survey), appended(base, next));
+            next, NextConfiguration.newlyStranded(next, survey), lost, appended(base, next));
     Configuration grouped = base.toBuilder().setGroup(next.getGroup()).build();
     return settled(base, survey)
         .then(settled -> request.dryRun() ? Async.DONE : decide(grouped, next))

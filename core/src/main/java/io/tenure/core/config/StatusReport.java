@@ -5,6 +5,7 @@ import io.tenure.core.config.change.Seats;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.SurveyReply;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ final class StatusReport {
     clusters.sort(Comparator.comparing(GroupStatus.Cluster::name));
     List<GroupStatus.Handover> unfinished =
         handovers.unfinished().stream().map(this::handover).toList();
+    List<String> unprotected = handovers.unprotected();
     return new GroupStatus(
         configuration.getVersion(),
         settled,
@@ -58,8 +60,21 @@ final class StatusReport {
         settled ? List.of() : survey.lagging(),
         unfinished,
         unfinished.stream().filter(each -> !each.waitsFor().isEmpty()).toList(),
-        handovers.unprotected(),
+        unprotected,
+        configuration.getClassesList().stream()
+            .filter(type -> type.getSurvivesCluster() && !unprotected.contains(type.getName()))
+            .map(ObjectClass::getName)
+            .toList(),
         safe);
+  }
+
+  /** The objects that a cluster holds and has not handed over, in words. */
+  List<String> stillAt(String cluster) {
+    return handovers.unfinished().stream()
+        .map(this::handover)
+        .filter(list -> list.className() != null && list.from().getFirst().equals(cluster))
+        .map(GroupStatus.Handover::what)
+        .toList();
   }
 
   /** Calling the name safe to switch off would point the operator at the rebuilt cluster. */
@@ -114,7 +129,9 @@ final class StatusReport {
             .map(id -> Seats.byId(configuration, id))
             .toList();
     return new GroupStatus.Handover(
-        directory ? "directory slot " + chain.getSubject() : objectsOf(chain),
+        directory
+            ? "directory slot " + chain.getSubject()
+            : objectsOf(chain, handover.members().getFirst()),
         directory ? null : handovers.className(chain),
         chain.getSubject(),
         Seats.names(handover.members()),
@@ -122,9 +139,11 @@ final class StatusReport {
         Seats.names(handover.waitsFor()));
   }
 
-  private String objectsOf(ListChain chain) {
+  private String objectsOf(ListChain chain, Seat holder) {
     Seat seat = Seats.byId(configuration, chain.getSubject());
-    return "%s objects of %s (joined at version %d)"
-        .formatted(handovers.className(chain), seat.getCluster(), seat.getJoinedVersion());
+    String whose =
+        holder.getId() == seat.getId() ? "of" : "that " + holder.getCluster() + " inherited from";
+    return "%s objects %s %s (joined at version %d)"
+        .formatted(handovers.className(chain), whose, seat.getCluster(), seat.getJoinedVersion());
   }
 }

@@ -71,6 +71,7 @@ public final class Reporter {
         group.unfinished(),
         group.stranded(),
         group.unprotected(),
+        group.protectedClasses(),
         group.safeToSwitchOff());
   }
 

@@ -23,6 +23,7 @@ public record Status(
     List<GroupStatus.Handover> unfinished,
     List<GroupStatus.Handover> stranded,
     List<String> unprotected,
+    List<String> protectedClasses,
     List<String> safeToSwitchOff) {
 
   /** A cluster that is dark, or was never joined, lists no hosts unless it is the one asked. */

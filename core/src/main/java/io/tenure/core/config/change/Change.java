@@ -30,7 +30,7 @@ public sealed interface Change {
    */
   record Retire(List<String> leaving, boolean strand, @Nullable String heir) implements Change {}
 
-  /** Gives every class, old and new. */
+  /** Adds or replaces these classes, and leaves the others. */
   record ApplyClasses(List<ClassSpec> classes) implements Change {}
 
   /** Gives up what a retired cluster never handed over. */

@@ -17,21 +17,14 @@ final class Classes {
 
   private Classes() {}
 
-  /** Returns what changed, in words. */
+  /** Classes that are not named stay as they are. Returns what changed, in words. */
   static String apply(Configuration.Builder next, List<ClassSpec> specs) {
-    if (specs.size() > MAX_CLASSES) {
-      throw invalid("a group has at most %d classes, not %d", MAX_CLASSES, specs.size());
-    }
     List<String> names = specs.stream().map(ClassSpec::name).toList();
     NextConfiguration.requireDistinct("class", names);
     List<String> present = next.getClassesList().stream().map(ObjectClass::getName).toList();
-    for (String name : present) {
-      if (!names.contains(name)) {
-        throw invalid(
-            "class %s is left out, but a class cannot be removed, since its objects would be lost;"
-                + " list every class ('tenure class list --yaml' prints them)",
-            name);
-      }
+    long total = Stream.concat(present.stream(), names.stream()).distinct().count();
+    if (total > MAX_CLASSES) {
+      throw invalid("a group has at most %d classes, not %d", MAX_CLASSES, total);
     }
     var changes = new ArrayList<String>();
     for (ClassSpec spec : specs.stream().sorted(Comparator.comparing(ClassSpec::name)).toList()) {

@@ -186,9 +186,16 @@ class NextConfigurationTest {
     assertThat(globe.lists(RACK, 1)).containsExactly("a", "adb");
     assertThat(globe.lists(CLUSTER, 1)).containsExactly("abc");
     assertRefused(globe, classes(INVENTORY, TRADE), ErrorCode.INVALID, "cannot go back");
-    assertRefused(globe, classes(safer), ErrorCode.INVALID, "trade is left out");
     var bad = new ClassSpec("mail", 3, false, List.of("at most one per rack"));
     assertRefused(globe, classes(safer, TRADE, bad), ErrorCode.INVALID, "class mail");
+  }
+
+  @Test
+  void aClassThatIsNotNamedStaysAsItIs() {
+    var globe = new Globe("abc");
+    var before = globe.now.getClassesList();
+    globe.apply(classes(new ClassSpec("auction", 1, false, List.of())));
+    assertThat(globe.now.getClassesList()).hasSize(3).containsAll(before);
   }
 
   @Test

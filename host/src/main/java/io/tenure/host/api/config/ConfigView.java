@@ -34,8 +34,9 @@ public record ConfigView(
    *
    * @param handovers how many lists it replaces
    * @param stranded what it puts out of reach, in words
+   * @param lost what it gives up for good, in words
    */
-  public record Effects(boolean dryRun, int handovers, List<String> stranded) {}
+  public record Effects(boolean dryRun, int handovers, List<String> stranded, List<String> lost) {}
 
   /** The latest versions, oldest first. */
   public record History(List<ConfigView> versions) {}
@@ -45,7 +46,7 @@ public record ConfigView(
   }
 
   static ConfigView of(ChangeOutcome outcome, boolean dryRun, boolean settled) {
-    var effects = new Effects(dryRun, outcome.listsChanged(), outcome.stranded());
+    var effects = new Effects(dryRun, outcome.listsChanged(), outcome.stranded(), outcome.lost());
     return of(outcome.configuration(), latest(outcome.configuration()), settled, effects);
   }
 
