@@ -1,0 +1,307 @@
+package io.tenure.cli.conformance;
+
+import static io.tenure.cli.Waiting.until;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.cli.lab.Lab;
+import io.tenure.cli.lab.LabHost;
+import io.tenure.client.Claim;
+import io.tenure.client.Owned;
+import io.tenure.client.Tenure;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Tenancy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The duties of docs/wire.md, which a client in any language must meet against real hosts. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+abstract class Conformance {
+  private static final Duration TTL = Duration.ofSeconds(4);
+  private static final String TOPOLOGY =
+      """
+      clusters: {eu: {hosts: 4}}
+      joined: [eu]
+      shards: 8
+      settings: {session-ttl: 4s}
+      java-options: [-XX:TieredStopAtLevel=1]
+      classes:
+        inventory: {survive: rack}
+      """;
+
+  private List<String> command;
+  private Lab lab;
+  private Tenure rival;
+  private Tap tap;
+  private Candidate client;
+  private String id;
+
+  /** What starts the client's adapter. It may use the folder. {@code -Dadapter} overrides it. */
+  abstract List<String> command(Path folder) throws Exception;
+
+  @BeforeAll
+  void up(@TempDir Path folder) throws Exception {
+    String own = System.getProperty("adapter");
+    command = own == null ? command(folder) : List.of(own);
+    lab = Lab.temporary(Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY), folder, _ -> {});
+    rival = Tenure.connect(hosts().toArray(String[]::new));
+  }
+
+  @AfterAll
+  void down() {
+    if (lab != null) {
+      rival.close();
+      lab.close();
+    }
+  }
+
+  @BeforeEach
+  void connect(TestInfo test) throws IOException {
+    id = "Zoë/" + test.getDisplayName();
+    tap = new Tap(hosts());
+    client = new Candidate(command, tap.addresses());
+  }
+
+  @AfterEach
+  void disconnect() throws IOException {
+    client.close();
+    tap.close();
+  }
+
+  @Test
+  void savesReleasesAndDeletes() {
+    assertThat(activate("fail")).isEqualTo("error NOT_FOUND");
+    create();
+    assertThat(client.ask("write", id, "sword")).isEqualTo("ok 1");
+    assertThat(client.ask("write", id, "shield")).isEqualTo("ok 2");
+    assertThat(client.ask("read", id)).isEqualTo("ok shield");
+    assertThat(client.ask("release", id)).isEqualTo("ok");
+    assertThat(status()).isEqualTo("ok gone");
+    try (Owned other = rival.activate("inventory", id)) {
+      assertThat(other.state()).asString(UTF_8).isEqualTo("shield");
+      assertThat(activate("fail")).isEqualTo("error OWNED");
+    }
+    assertThat(activate("fail")).isEqualTo("ok 2 shield");
+    assertThat(client.ask("delete", id)).isEqualTo("ok");
+    assertThat(activate("fail")).isEqualTo("error NOT_FOUND");
+  }
+
+  @Test
+  void closesItsSessionWhenItQuits() {
+    create();
+    client.quit();
+    assertThat(rival.activate("inventory", id).created()).isFalse();
+  }
+
+  @Test
+  void repeatsACallUnchangedWhenItsAnswerIsLost() {
+    loseOneAnswer(Response::hasGrant);
+    create();
+    loseOneAnswer(Response::hasWritten);
+    assertThat(client.ask("write", id, "sword")).isEqualTo("ok 1");
+    var lost = loseOneAnswer(Response::hasGrant);
+    assertThat(client.ask("mint", "inventory")).isEqualTo("ok " + lost.get().getGrant().getId());
+  }
+
+  @Test
+  void aRefusalAfterALostAnswerIsUnknownAndEndsOwnership() {
+    create();
+    var attempts = new AtomicInteger();
+    tap.filter(
+        call -> {
+          if (call.request().hasWrite() && attempts.incrementAndGet() == 1) {
+            throw new IOException("lost");
+          }
+          return call.request().hasWrite() ? refuse(call, ErrorCode.RULES_UNMET) : call.response();
+        });
+    assertThat(client.ask("write", id, "sword")).isEqualTo("error UNKNOWN");
+    assertThat(status()).isEqualTo("ok gone");
+    assertThat(activate("wait")).isEqualTo("ok 1 sword");
+  }
+
+  @Test
+  void releasesAGrantThatItNeverLearnedOf() {
+    tap.filter(
+        call -> call.response().hasGrant() ? refuse(call, ErrorCode.NOT_FOUND) : call.response());
+    assertThat(activate("fail create")).isEqualTo("error NOT_FOUND");
+    assertThat(rival.activate("inventory", id, Claim.WAIT).created()).isFalse();
+  }
+
+  @Test
+  void hearsThatAnObjectIsWantedAndWaitsItsOwnTurn() {
+    create();
+    var next = rival.activateAsync("inventory", id, Claim.WAIT);
+    until(() -> assertThat(status()).isEqualTo("ok wanted"));
+    assertThat(client.ask("write", id, "sword")).isEqualTo("ok 1");
+    assertThat(client.ask("release", id)).isEqualTo("ok");
+    next.join().onWanted(next.join()::release);
+    assertThat(activate("wait")).isEqualTo("ok 1 sword");
+  }
+
+  @Test
+  void givesUpATakenObjectBeforeItsNextGrantAndKeepsTheRest() {
+    create();
+    assertThat(client.ask("activate inventory kept fail create")).isEqualTo("ok 0");
+    assertThat(rival.activate("inventory", id, Claim.TAKE).isOwned()).isTrue();
+    assertThat(status()).isEqualTo("ok gone");
+    assertThat(client.ask("write", id, "late")).startsWith("error");
+    assertThat(client.ask("write kept sword")).isEqualTo("ok 1");
+  }
+
+  @Test
+  void heedsARevocationThatOvertakesItsGrant() {
+    var revoked = new AtomicReference<Tenancy>();
+    var renewals = new AtomicInteger();
+    tap.filter(
+        call -> {
+          Response answer = call.response();
+          if (answer.hasGrant() && renewals.get() < 2) {
+            var grant = Tenancy.newBuilder().setClassName("inventory").setId(id);
+            grant.setSession(call.request().getActivate().getSession());
+            revoked.set(grant.setEpoch(answer.getGrant().getEpoch()).build());
+            return refuse(call, ErrorCode.UNKNOWN);
+          }
+          // Only one renewal tells of it, and the next shows that the client has read that one.
+          if (answer.hasLease() && revoked.get() != null && renewals.incrementAndGet() == 1) {
+            var lease = answer.getLease().toBuilder().addRevoked(revoked.get());
+            return answer.toBuilder().setLease(lease).build();
+          }
+          return answer;
+        });
+    assertThat(activate("fail create")).isEqualTo("error UNKNOWN");
+    assertThat(renewals).hasValueGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void countsItsLeaseFromWhenItAskedAndThenOpensANewSession() throws InterruptedException {
+    create();
+    var lastAsked = new CompletableFuture<Long>();
+    tap.filter(
+        call -> {
+          if (!call.request().hasRenew()) {
+            return call.response();
+          }
+          if (!lastAsked.complete(call.askedNanos())) {
+            return null;
+          }
+          Thread.sleep(400);
+          return call.response();
+        });
+    Thread.sleep(TTL.plusNanos(lastAsked.join() - System.nanoTime()));
+    assertThat(status()).isEqualTo("ok gone");
+    tap.filter(Tap.Exchange::response);
+    assertThat(activate("wait")).isEqualTo("ok 0");
+  }
+
+  @Test
+  void givesUpWhatNeedsStandingWhenThatEndsAndNeverTakesItBack() throws IOException {
+    var standingMs = new AtomicInteger(3000);
+    var renewals = new AtomicInteger();
+    client.close();
+    tap.filter(
+        call -> {
+          var answer = call.response().toBuilder();
+          if (answer.hasLease()) {
+            answer.getLeaseBuilder().setStandingMs(standingMs.get());
+            renewals.incrementAndGet();
+          } else if (answer.hasGrant()) {
+            answer
+                .getGrantBuilder()
+                .setNeedsStanding(call.request().getActivate().getId().equals(id));
+          }
+          return answer.build();
+        });
+    client = new Candidate(command, tap.addresses());
+    create();
+    assertThat(client.ask("activate inventory local fail create")).isEqualTo("ok 0");
+    standingMs.set(0);
+    until(() -> assertThat(status()).isEqualTo("ok gone"));
+    standingMs.set(3000);
+    renewals.set(0);
+    until(() -> assertThat(renewals).hasValueGreaterThan(1));
+    assertThat(status()).isEqualTo("ok gone");
+    assertThat(client.ask("status local")).isEqualTo("ok owned");
+  }
+
+  @Test
+  void findsThePrimariesAndKeepsItsObjectsWhenAHostDies() {
+    List<String> ids = IntStream.range(0, 16).mapToObj(i -> id + i).toList();
+    for (String each : ids) {
+      assertThat(client.ask("activate inventory", each, "fail create")).isEqualTo("ok 0");
+    }
+    Set<String> misrouted = ConcurrentHashMap.newKeySet();
+    tap.filter(
+        call -> {
+          if (call.response().getMisrouted()) {
+            misrouted.add(call.request().getRead().getId());
+          }
+          return call.response();
+        });
+    lab.kill("eu/h4");
+    try {
+      ids.forEach(each -> assertThat(client.ask("write", each, "sword")).isEqualTo("ok 1"));
+      until(
+          () -> {
+            misrouted.clear();
+            ids.forEach(each -> assertThat(client.ask("read", each)).isEqualTo("ok sword"));
+            assertThat(misrouted).isEmpty();
+          });
+    } finally {
+      lab.start("eu/h4");
+    }
+  }
+
+  private List<String> hosts() {
+    return lab.hosts().stream().map(LabHost::address).toList();
+  }
+
+  private String activate(String how) {
+    return client.ask("activate inventory", id, how);
+  }
+
+  private void create() {
+    assertThat(activate("fail create")).isEqualTo("ok 0");
+  }
+
+  private String status() {
+    return client.ask("status", id);
+  }
+
+  private AtomicReference<Response> loseOneAnswer(Predicate<Response> which) {
+    var lost = new AtomicReference<Response>();
+    tap.filter(
+        call -> {
+          if (which.test(call.response()) && lost.compareAndSet(null, call.response())) {
+            throw new IOException("lost");
+          }
+          return call.response();
+        });
+    return lost;
+  }
+
+  private static Response refuse(Tap.Exchange call, ErrorCode code) {
+    return call.response().toBuilder().setFailure(Failure.newBuilder().setCode(code)).build();
+  }
+}

@@ -1,0 +1,82 @@
+package io.tenure.cli.conformance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Options;
+import io.tenure.client.Owned;
+import io.tenure.client.Tenure;
+import io.tenure.client.TenureException;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Puts the Java client under the conformance suite, by the line protocol of docs/wire.md. */
+public final class JavaAdapter {
+  private static final Map<String, Claim> CLAIMS =
+      Map.of("fail", Claim.FAIL, "wait", Claim.WAIT, "take", Claim.TAKE);
+
+  private final Tenure tenure;
+  private final Map<String, Owned> held = new HashMap<>();
+  private final Set<Owned> wanted = ConcurrentHashMap.newKeySet();
+
+  private JavaAdapter(Tenure tenure) {
+    this.tenure = tenure;
+  }
+
+  public static void main(String[] args) {
+    var timeout = Duration.ofSeconds(Long.parseLong(args[0]));
+    var options = Options.of(List.of(args).subList(1, args.length)).withTimeout(timeout);
+    var out = new PrintStream(System.out, true, UTF_8);
+    try (var tenure = Tenure.connect(options)) {
+      var adapter = new JavaAdapter(tenure);
+      new BufferedReader(new InputStreamReader(System.in, UTF_8))
+          .lines()
+          .forEach(line -> out.println(adapter.answer(List.of(line.split(" ", -1)))));
+    }
+  }
+
+  private String answer(List<String> words) {
+    try {
+      return ("ok " + obey(words)).strip();
+    } catch (TenureException failed) {
+      return "error " + failed.code();
+    }
+  }
+
+  private String obey(List<String> words) {
+    Owned object = held.get(words.get(1));
+    return switch (words.getFirst()) {
+      case "activate" -> {
+        Claim claim = CLAIMS.get(words.get(3));
+        claim = words.size() > 4 ? claim.orCreate() : claim;
+        Owned granted = keep(tenure.activate(words.get(1), words.get(2), claim));
+        yield granted.version() + " " + new String(granted.state(), UTF_8);
+      }
+      case "mint" -> keep(tenure.mint(words.get(1))).id();
+      case "write" -> Long.toString(object.write(words.get(2).getBytes(UTF_8)).getVersion());
+      case "read" -> new String(object.read(), UTF_8);
+      case "release" -> {
+        object.release();
+        yield "";
+      }
+      case "delete" -> {
+        object.delete();
+        yield "";
+      }
+      case "status" -> !object.isOwned() ? "gone" : wanted.contains(object) ? "wanted" : "owned";
+      default -> throw new IllegalArgumentException("no such command: " + words);
+    };
+  }
+
+  private Owned keep(Owned granted) {
+    held.put(granted.id(), granted);
+    return granted.onWanted(() -> wanted.add(granted));
+  }
+}

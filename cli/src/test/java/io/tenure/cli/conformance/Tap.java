@@ -1,0 +1,136 @@
+package io.tenure.cli.conformance;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Stands between a client and a lab's hosts. It passes every request on, and edits the answers. */
+final class Tap implements AutoCloseable {
+  /** A notice has an empty request. */
+  record Exchange(Request request, long askedNanos, Response response) {}
+
+  interface Filter {
+    /** Returns what the client is to get, or null for nothing. Throwing breaks the connection. */
+    @Nullable Response pass(Exchange exchange) throws IOException, InterruptedException;
+  }
+
+  private interface Task {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final Map<String, String> fronts = new LinkedHashMap<>();
+  private final Queue<Closeable> sockets = new ConcurrentLinkedQueue<>();
+  private volatile Filter filter = Exchange::response;
+
+  Tap(List<String> hosts) throws IOException {
+    for (String host : hosts) {
+      var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+      sockets.add(listener);
+      fronts.put(host, "127.0.0.1:" + listener.getLocalPort());
+      int port = Integer.parseInt(host.substring(host.lastIndexOf(':') + 1));
+      start(
+          () -> {
+            while (true) {
+              Socket client = listener.accept();
+              sockets.add(client);
+              start(() -> relay(client, port), client);
+            }
+          },
+          listener);
+    }
+  }
+
+  List<String> addresses() {
+    return List.copyOf(fronts.values());
+  }
+
+  void filter(Filter next) {
+    filter = next;
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Closeable socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private void relay(Socket client, int port) throws IOException {
+    try (var host = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      client.setTcpNoDelay(true);
+      host.setTcpNoDelay(true);
+      var asked = new ConcurrentHashMap<Long, Exchange>();
+      start(() -> relayAnswers(host, client, asked), client);
+      var in = new DataInputStream(client.getInputStream());
+      byte[] preamble = in.readNBytes(4);
+      if (new String(preamble, US_ASCII).equals("TNC1")) {
+        host.getOutputStream().write(preamble);
+        while (true) {
+          var request = Request.parseFrom(in.readNBytes(in.readInt()));
+          asked.put(
+              request.getId(),
+              new Exchange(request, System.nanoTime(), Response.getDefaultInstance()));
+          send(host.getOutputStream(), request.toByteArray());
+        }
+      }
+    }
+  }
+
+  private void relayAnswers(Socket host, Socket client, Map<Long, Exchange> asked)
+      throws IOException, InterruptedException {
+    var in = new DataInputStream(host.getInputStream());
+    while (true) {
+      Response response = disguise(Response.parseFrom(in.readNBytes(in.readInt())));
+      Exchange open = asked.remove(response.getId());
+      Response passed =
+          filter.pass(
+              open == null
+                  ? new Exchange(Request.getDefaultInstance(), 0, response)
+                  : new Exchange(open.request(), open.askedNanos(), response));
+      if (passed != null) {
+        send(client.getOutputStream(), passed.toByteArray());
+      }
+    }
+  }
+
+  /** Or routes would lead the client past the tap. */
+  private Response disguise(Response response) {
+    if (!response.hasRoutes()) {
+      return response;
+    }
+    var routes = response.getRoutes().toBuilder().clearHosts();
+    response.getRoutes().getHostsList().forEach(host -> routes.addHosts(fronts.get(host)));
+    return response.toBuilder().setRoutes(routes).build();
+  }
+
+  private static void send(OutputStream out, byte[] body) throws IOException {
+    out.write(ByteBuffer.allocate(4 + body.length).putInt(body.length).put(body).array());
+  }
+
+  private static void start(Task task, Closeable socket) {
+    Thread.startVirtualThread(
+        () -> {
+          try (socket) {
+            task.run();
+          } catch (IOException | InterruptedException ended) {
+            // One side has hung up, and closing the socket tells the other.
+          }
+        });
+  }
+}

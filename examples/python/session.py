@@ -1,0 +1,165 @@
+"""A session: its lease, the calls made under it, and the objects that it holds or awaits."""
+
+import asyncio
+import itertools
+import random
+import time
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
+
+import client_pb2 as wire
+
+from hosts import Hosts, Name
+
+PASSING = (wire.UNKNOWN, wire.UNAVAILABLE, wire.OVERLOADED)
+ATTEMPT_SECONDS = 2.0
+
+
+class TenureError(Exception):
+    """With any code but UNKNOWN, nothing was granted or written."""
+
+    def __init__(self, code: wire.ErrorCode, message: str) -> None:
+        super().__init__(f"{wire.ErrorCode.Name(code)}: {message}")
+        self.code = code
+
+
+async def repeat(
+    hosts: Hosts,
+    request: wire.Request,
+    name: Name | None,
+    seconds: float,
+    needed: Callable[[], bool] = lambda: True,
+) -> wire.Response:
+    """Sends the same request until it has a verdict."""
+    deadline = time.monotonic() + seconds
+    unsure = False
+    backoff = 0.02
+    while True:
+        allowed = ATTEMPT_SECONDS + request.activate.wait_ms / 1000
+        response = await hosts.call(request, name, min(allowed, deadline - time.monotonic()))
+        if not response.HasField("failure"):
+            return response
+        last = response.failure
+        unsure |= last.code == wire.UNKNOWN and not request.HasField("read")
+        delay = last.retry_after_ms / 1000 + random.uniform(backoff / 2, backoff)
+        if last.code not in PASSING or time.monotonic() + delay > deadline or not needed():
+            # A refusal says nothing about an earlier attempt that went unanswered.
+            raise TenureError(wire.UNKNOWN if unsure else last.code, last.message)
+        await asyncio.sleep(delay)
+        backoff = min(2 * backoff, 0.5)
+
+
+@dataclass
+class Slot:
+    """A session's dealings with one object. Notices may overtake a grant, so they are kept here."""
+
+    grant: wire.Grant | None = None
+    wanted_epoch: int = 0
+    revoked_epoch: int = 0
+    letting_go: bool = False
+    wanted: asyncio.Event = field(default_factory=asyncio.Event)
+    vacated: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Session:
+    def __init__(self, hosts: Hosts, lease: wire.Lease, sent_at: float, timeout: float) -> None:
+        self.hosts, self.timeout = hosts, timeout
+        self.id, self.mint_prefix = lease.session, lease.mint_prefix
+        self.requests = itertools.count(1)
+        self.slots: dict[Name, Slot] = {}
+        self._chores: set[asyncio.Task[None]] = set()
+        self._ended = False
+        self._standing_end = sent_at
+        self._renewal_gap = 0.0
+        self._extend(lease, sent_at)
+
+    def valid(self) -> bool:
+        return not self._ended and time.monotonic() < self._lease_end
+
+    def owns(self, name: Name, slot: Slot) -> bool:
+        """Reads the clock, so it is right even straight after a pause."""
+        if slot.grant is None or slot.letting_go or slot.grant.epoch <= slot.revoked_epoch:
+            return False
+        needs_standing = slot.grant.needs_standing or name[0] in self._standing_classes
+        return self.valid() and (not needs_standing or time.monotonic() < self._standing_end)
+
+    def hold(self, name: Name, epoch: int) -> wire.Hold:
+        return wire.Hold(class_name=name[0], id=name[1], session=self.id, epoch=epoch)
+
+    async def call(self, request: wire.Request, name: Name, wait: float = 0) -> wire.Response:
+        return await repeat(self.hosts, request, name, self.timeout + wait, self.valid)
+
+    async def keep_alive(self) -> None:
+        """Returns when the session has ended."""
+        while self.valid():
+            await asyncio.sleep(self._renewal_gap * random.uniform(0.5, 1))
+            sent_at = time.monotonic()
+            renew = wire.Request(renew=wire.SessionRef(session=self.id))
+            response = await self.hosts.call(renew, None, min(ATTEMPT_SECONDS, self._ttl / 4))
+            if response.HasField("lease") and self.valid():
+                self._renewed(response.lease, sent_at)
+            elif response.failure.code == wire.SESSION_EXPIRED:
+                self._ended = True
+            else:
+                self._renewal_gap = 0.1
+
+    async def close(self) -> None:
+        """Until the cluster is told, or its lease runs out there, the objects stay owned."""
+        self._ended = True
+        await self._try(wire.Request(close_session=wire.SessionRef(session=self.id)), None)
+
+    def note_wanted(self, tenancy: wire.Tenancy) -> None:
+        name = tenancy.class_name, tenancy.id
+        slot = self.slots.get(name)
+        if slot is None:  # Granted to an activation that we gave up.
+            slot = self.slots[name] = Slot(wire.Grant(epoch=tenancy.epoch))
+            self.let_go(name, slot)
+        slot.wanted_epoch = max(slot.wanted_epoch, tenancy.epoch)
+        if slot.grant and slot.grant.epoch == tenancy.epoch:
+            slot.wanted.set()
+
+    def let_go(self, name: Name, slot: Slot, undo: wire.Activate | None = None) -> None:
+        """Frees the object in the background. `undo` is an activation that may have succeeded."""
+        if not slot.letting_go:
+            slot.letting_go = True
+            self._start(self._free(name, slot, undo))
+
+    async def _free(self, name: Name, slot: Slot, undo: wire.Activate | None) -> None:
+        if undo:
+            found = await self._try(wire.Request(activate=undo), name)
+            slot.grant = found.grant if found else None
+        if slot.grant:
+            await self._try(wire.Request(release=self.hold(name, slot.grant.epoch)), name)
+        del self.slots[name]
+        slot.vacated.set()
+
+    async def _try(self, request: wire.Request, name: Name | None) -> wire.Response | None:
+        """If it fails, the next `wanted` or the end of the lease frees the object."""
+        try:
+            return await repeat(self.hosts, request, name, self.timeout)
+        except TenureError:
+            return None
+
+    def _start(self, chore: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(chore)
+        self._chores.add(task)
+        task.add_done_callback(self._chores.discard)
+
+    def _renewed(self, lease: wire.Lease, sent_at: float) -> None:
+        for tenancy in lease.revoked:
+            if slot := self.slots.get((tenancy.class_name, tenancy.id)):
+                slot.revoked_epoch = max(slot.revoked_epoch, tenancy.epoch)
+        # Before the lease is extended, so that what was lost stays lost.
+        for name, held in self.slots.items():
+            if held.grant and not self.owns(name, held):
+                self.let_go(name, held)
+        self._extend(lease, sent_at)
+        for tenancy in lease.wanted:
+            self.note_wanted(tenancy)
+
+    def _extend(self, lease: wire.Lease, sent_at: float) -> None:
+        self._ttl, standing = lease.ttl_ms / 1000, lease.standing_ms / 1000
+        self._lease_end = sent_at + self._ttl
+        self._standing_end = max(self._standing_end, sent_at + standing)
+        self._standing_classes = set(lease.standing_classes)
+        self._renewal_gap = max(self._ttl / 5, min(self._ttl, standing)) / 4

@@ -1,0 +1,183 @@
+"""A Tenure client for asyncio. docs/wire.md gives the reasons for what it does."""
+
+import asyncio
+import ssl
+import time
+from typing import Self
+
+import client_pb2 as wire
+
+from hosts import Hosts, Name
+from session import PASSING, Session, Slot, TenureError, repeat
+
+__all__ = ["Owned", "Tenure", "TenureError"]
+
+
+class Owned:
+    """One grant of one object. `await owned.wanted.wait()` returns when someone waits for it."""
+
+    def __init__(self, session: Session, name: Name, slot: Slot, grant: wire.Grant) -> None:
+        self.id, self.epoch, self.wanted = name[1], grant.epoch, slot.wanted
+        self.version, self.state = grant.version, grant.state
+        self._session, self._name, self._slot = session, name, slot
+        self._hold = session.hold(name, grant.epoch)
+        self._turn = asyncio.Lock()
+
+    def is_owned(self) -> bool:
+        """Turns false, for good, before anyone else can be granted the object."""
+        return self._session.owns(self._name, self._slot)
+
+    async def write(self, state: bytes) -> None:
+        """After UNKNOWN the object is lost, and the next grant's state says what was saved."""
+        async with self._turn:
+            write = wire.Write(hold=self._hold, version=self.version + 1, state=state)
+            await self._use(wire.Request(write=write))
+            self.version, self.state = write.version, state
+
+    async def read(self) -> bytes:
+        async with self._turn:
+            return (await self._use(wire.Request(read=self._hold))).contents.state
+
+    async def delete(self) -> None:
+        async with self._turn:
+            self._require_owned()
+            # The next owner may be granted before the answer is here, so ownership ends now.
+            self._slot.letting_go = True
+            try:
+                await self._session.call(wire.Request(delete=self._hold), self._name)
+            finally:
+                self._slot.letting_go = False
+                self._session.let_go(self._name, self._slot)
+
+    async def release(self) -> None:
+        async with self._turn:
+            self._session.let_go(self._name, self._slot)
+            await self._slot.vacated.wait()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.release()
+
+    def _require_owned(self) -> None:
+        if not self.is_owned():
+            raise TenureError(wire.STALE_EPOCH, f"{self.id} was released or lost")
+
+    async def _use(self, request: wire.Request) -> wire.Response:
+        self._require_owned()
+        try:
+            return await self._session.call(request, self._name)
+        except BaseException as error:  # A cancelled write is an unknown one.
+            harmless = (wire.UNAVAILABLE, wire.OVERLOADED, wire.RULES_UNMET, wire.TOO_LARGE)
+            if not (isinstance(error, TenureError) and error.code in harmless):
+                self._session.let_go(self._name, self._slot)
+            raise
+
+
+class Tenure:
+    """Use it with `async with`. Name a few hosts of one cluster, by their listen addresses."""
+
+    def __init__(
+        self,
+        *hosts: str,
+        label: str = "game server",
+        timeout: float = 15,
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        self._hosts = Hosts(list(hosts), tls, self._notice)
+        self._label, self._timeout = label, timeout
+        self._opening = asyncio.Lock()
+        self._session: Session | None = None
+        self._renewals: asyncio.Task[None] | None = None
+
+    async def __aenter__(self) -> Self:
+        await self._live_session()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._end_session()
+        self._hosts.close()
+
+    async def activate(
+        self,
+        class_name: str,
+        id: str,
+        if_owned: wire.IfOwned = wire.FAIL,
+        *,
+        create: bool = False,
+        accept_loss: bool = False,
+        wait: float = 30,
+    ) -> Owned:
+        session, name = await self._live_session(), (class_name, id)
+        # The cluster sees a session as one owner, so its own claimants must take turns here.
+        while slot := session.slots.get(name):
+            if slot.grant and not session.owns(name, slot):
+                session.let_go(name, slot)
+            if not slot.letting_go:
+                raise TenureError(wire.OWNED, f"this client holds or awaits {id}")
+            await slot.vacated.wait()
+        wait = 0 if if_owned == wire.FAIL else wait
+        claim = wire.Activate(
+            class_name=class_name,
+            id=id,
+            session=session.id,
+            request=next(session.requests),
+            create=create,
+            if_owned=if_owned,
+            wait_ms=round(wait * 1000),
+            accept_loss=accept_loss,
+        )
+        return await self._claim(session, name, claim.request, wire.Request(activate=claim), wait)
+
+    async def mint(self, class_name: str) -> Owned:
+        session = await self._live_session()
+        mint = wire.Mint(class_name=class_name, session=session.id, request=next(session.requests))
+        name = class_name, f"{session.mint_prefix}{mint.request}"
+        return await self._claim(session, name, mint.request, wire.Request(mint=mint), 0)
+
+    async def _claim(
+        self, session: Session, name: Name, number: int, request: wire.Request, wait: float
+    ) -> Owned:
+        slot = session.slots[name] = Slot()
+        try:
+            grant = slot.grant = (await session.call(request, name, wait)).grant
+        except BaseException as error:
+            refused = isinstance(error, TenureError) and error.code != wire.UNKNOWN
+            undo = wire.Activate(class_name=name[0], id=name[1], session=session.id, request=number)
+            session.let_go(name, slot, None if refused else undo)
+            raise
+        if not session.owns(name, slot):
+            session.let_go(name, slot)
+            raise TenureError(wire.UNKNOWN, "the grant was revoked or had lapsed when it arrived")
+        if slot.wanted_epoch == grant.epoch:
+            slot.wanted.set()
+        return Owned(session, name, slot, grant)
+
+    async def _live_session(self) -> Session:
+        async with self._opening:
+            if self._session is None or not self._session.valid():
+                await self._end_session()
+                self._session = await self._open_session()
+                self._renewals = asyncio.create_task(self._session.keep_alive())
+            return self._session
+
+    async def _open_session(self) -> Session:
+        request = wire.Request(open_session=wire.OpenSession(label=self._label))
+        sent_at = time.monotonic()  # Of the first attempt, which can only shorten the lease.
+        try:
+            lease = (await repeat(self._hosts, request, None, self._timeout)).lease
+        except TenureError as error:
+            code = wire.UNAVAILABLE if error.code in PASSING else error.code
+            raise TenureError(code, f"no session could be opened ({error})") from error
+        return Session(self._hosts, lease, sent_at, self._timeout)
+
+    async def _end_session(self) -> None:
+        if self._session and self._renewals:
+            self._renewals.cancel()
+            await self._session.close()
+            self._session = None
+
+    def _notice(self, tenancy: wire.Tenancy) -> None:
+        if self._session and self._session.id == tenancy.session:
+            self._session.note_wanted(tenancy)
