@@ -32,6 +32,9 @@ public final class Main {
       description = "Show this help.")
   boolean help;
 
+  @Option(names = "--version", versionHelp = true, description = "Show the release.")
+  boolean version;
+
   public static void main(String[] args) {
     System.exit(commandLine(args).execute(args));
   }
@@ -39,6 +42,7 @@ public final class Main {
   /** The parser for these arguments. Tests give it their own streams before they execute it. */
   public static CommandLine commandLine(String... args) {
     var root = new CommandLine(new Main());
+    root.getCommandSpec().version("tenure " + Main.class.getPackage().getImplementationVersion());
     subcommandsFor(args).forEach(type -> root.addSubcommand(type));
     return root.registerConverter(Duration.class, converter(Units::duration))
         .registerConverter(Size.class, converter(Size::parse))

@@ -1,0 +1,133 @@
+package io.tenure.cli.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.cli.lab.Lab;
+import io.tenure.cli.lab.LabHost;
+import io.tenure.client.Claim;
+import io.tenure.client.Tenure;
+import java.io.IOException;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * The data folders that each release wrote, after a crash. Every later one must open them whole.
+ */
+class ReleasedDataTest {
+  private static final Path FIXTURES = Path.of("src/test/resources/released-data");
+  private static final List<String> CLUSTERS = List.of("use", "deu", "jpn");
+  private static final int OBJECTS = 20;
+  private static final String TOPOLOGY =
+      """
+      clusters: {use: {hosts: 1}, deu: {hosts: 1}, jpn: {hosts: 1}}
+      joined: [use, deu, jpn]
+      shards: 4
+      settings: {session-ttl: 4s}
+      classes:
+        inventory: {replicas: 1, survive: rack}
+        escrow: {replicas: 1, survive: cluster}
+      """;
+
+  @TempDir Path folder;
+
+  static List<Path> fixtures() throws IOException {
+    try (Stream<Path> files = Files.list(FIXTURES)) {
+      return files.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  void opensWhole(Path fixture) throws IOException {
+    try (var zip = FileSystems.newFileSystem(fixture)) {
+      copy(zip.getPath("/"), folder);
+    }
+    try (Lab lab = up()) {
+      assertThat(new Terminal(lab.host("use/h1")).run("config history"))
+          .contains("retire jpn", "add jpn");
+      var players = new Players(lab, "use");
+      for (int i = 0; i < OBJECTS; i++) {
+        assertThat(players.load("inventory", "p" + i)).isEqualTo(state(i));
+      }
+      assertThat(players.load("inventory", "moved")).isEqualTo("second");
+      assertThat(players.load("inventory", "deleted")).isEqualTo("NOT_FOUND");
+      assertThat(players.load("escrow", "owned")).isEqualTo("gold");
+      players.save("escrow", "owned", "silver");
+      assertThat(new Players(lab, "deu").load("escrow", "owned")).isEqualTo("silver");
+    }
+  }
+
+  /** Run once for each release: {@code bin/test -Dtest=ReleasedDataTest -Drelease=VERSION}. */
+  @Test
+  @EnabledIfSystemProperty(named = "release", matches = ".+")
+  void writeAFixture() throws IOException {
+    try (Lab lab = up()) {
+      for (int i = 0; i < OBJECTS; i++) {
+        new Players(lab, CLUSTERS.get(i % 3)).save("inventory", "p" + i, state(i));
+      }
+      var operator = new Terminal(lab.host("use/h1"));
+      operator.run("config retire jpn --wait");
+      operator.run("config add jpn --wait");
+      new Players(lab, "deu").save("inventory", "moved", "first");
+      var players = new Players(lab, "jpn");
+      players.save("inventory", "moved", "second");
+      players.save("escrow", "owned", "gold");
+      try (Tenure tenure = players.connect()) {
+        tenure.activate("inventory", "deleted", Claim.FAIL.orCreate()).delete();
+        assertThat(tenure.activate("escrow", "owned").isOwned()).isTrue();
+        lab.hosts().stream().map(LabHost::id).forEach(lab::kill);
+      }
+    }
+    Path fixture = FIXTURES.resolve(System.getProperty("release") + ".zip");
+    assertThat(fixture).doesNotExist();
+    try (var zip = FileSystems.newFileSystem(fixture, Map.of("create", true))) {
+      for (String cluster : CLUSTERS) {
+        String data = "hosts/" + cluster + "/h1/data";
+        copy(folder.resolve(data), zip.getPath(data));
+      }
+    }
+  }
+
+  private static String state(int i) {
+    return ("item " + i + ";").repeat(i * i * i);
+  }
+
+  /** The folders remember each other's addresses, so these are fixed. */
+  private static String host(int i) {
+    return """
+      {"cluster": "%s", "name": "h1", "rack": "r1", "pid": 0, "data": "none", "state": "stopped",
+       "address": "127.0.0.1:174%2$d0", "http": "http://127.0.0.1:174%2$d1"}\
+      """
+        .formatted(CLUSTERS.get(i), i);
+  }
+
+  private Lab up() throws IOException {
+    Files.writeString(
+        folder.resolve("hosts.json"),
+        IntStream.range(0, CLUSTERS.size())
+            .mapToObj(ReleasedDataTest::host)
+            .collect(Collectors.joining(",", "[", "]")));
+    return Lab.temporary(Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY), folder, _ -> {});
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path target = to.resolve(from.relativize(file).toString());
+        Files.createDirectories(target.getParent());
+        Files.copy(file, target);
+      }
+    }
+  }
+}
