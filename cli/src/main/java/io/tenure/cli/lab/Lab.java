@@ -182,6 +182,19 @@ public final class Lab implements AutoCloseable {
 
   private void tellCuts(List<LabHost> hosts) {
     var cuts = new LabNetwork.Cuts(folder.state().cuts());
-    hosts.parallelStream().forEach(host -> host.client().post("/v1/lab/cuts", cuts, Map.class));
+    var patience = new Patience(USUAL_PATIENCE);
+    hosts.parallelStream().forEach(host -> patience.await(() -> tell(host, cuts)));
+  }
+
+  /**
+   * A host that is starting is asked again. One that has just died gets the cuts when it starts.
+   */
+  private static @Nullable String tell(LabHost host, LabNetwork.Cuts cuts) {
+    try {
+      host.client().post("/v1/lab/cuts", cuts, Map.class);
+      return null;
+    } catch (CommandFailure silent) {
+      return HostProcess.isAlive(host) ? host.id() + " has not been told of the cuts" : null;
+    }
   }
 }

@@ -11,7 +11,7 @@ public record Outage(ShardId shard, String reason) {
   /** Null if the map and the roster show nothing wrong. */
   static @Nullable String reason(@Nullable ShardState state, Roster roster) {
     if (state == null) {
-      return "it has not been placed yet";
+      return "this host has not yet heard from its controller where the shard is";
     }
     if (Terms.running(Terms.primary(state), roster) != null) {
       if (state.hasNext()) {
