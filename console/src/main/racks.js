@@ -70,9 +70,15 @@ function classes(layout) {
   /** @param {number} shards */
   const few = (shards) => (shards > 0 ? count(shards) : NONE);
   const rows = layout.classes.map((each) =>
-    row([each.name, conformance([each]), few(each.repairing), few(each.relaxed), few(each.unmet)]),
+    row([
+      each.name,
+      conformance([each]),
+      few(each.underReplicated),
+      few(each.relaxed),
+      few(each.unmet),
+    ]),
   );
-  return table(["Class", "Shards conforming", "Repairing", "Relaxed", "Rules unmet"], rows);
+  return table(["Class", "Shards conforming", "Short of a copy", "Relaxed", "Rules unmet"], rows);
 }
 
 /** @param {Layout} layout */
@@ -83,7 +89,7 @@ function repair({ replicasToCopy, replicasWaiting, pace, classes, drains, unavai
   return [
     replicasToCopy > 0
       ? line("warn", `Repair${pace.paused ? " is paused" : ""}: ${backlog}`)
-      : line("good", "Repair has nothing to copy"),
+      : line("idle", "Repair has nothing to copy"),
     ...classes.flatMap(({ name, unmet, reasons }) =>
       reasons.map((reason) => line(unmet > 0 ? "bad" : "warn", `${name}: ${reason}`)),
     ),

@@ -51,7 +51,7 @@ export interface ClassShards {
   name: string;
   shards: number;
   conforming: number;
-  repairing: number;
+  underReplicated: number;
   relaxed: number;
   unmet: number;
   reasons: string[];

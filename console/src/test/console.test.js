@@ -161,9 +161,17 @@ test("refuses inline code and markup from strings, and serves only its own files
 });
 
 test("shows a dead host, a dark cluster, and then that its own host is gone", async () => {
-  lab.run("kill", "use/h4");
-  await page.locator(".host.bad", { hasText: "h4" }).waitFor();
+  const voters = await page.locator(".host.voter").allTextContents();
+  const bystander = ["h2", "h3", "h4"].filter((host) => !voters.includes(host))[0];
+  const voter = voters.filter((host) => host !== "h1")[0];
+  lab.run("kill", `use/${bystander}`);
+  await page.locator(".host.bad", { hasText: bystander }).waitFor();
   await shows("attention", /use: \d+ shards? unavailable/);
+  // With no host left for a third copy, nothing is being repaired, yet the shards are short.
+  lab.run("kill", `use/${voter}`);
+  await shows("attention", "the rules of (directory) are unmet");
+  await page.locator("#racks tr", { hasText: "(directory)0 / 88–8" }).waitFor();
+  lab.run("start", `use/${voter}`);
   lab.run("kill", "deu/h1");
   await shows("attention", "deu: does not answer");
   lab.run("kill", DESK);

@@ -33,7 +33,7 @@ function cluster([name, hostCount]) {
         name: type,
         shards: 1024,
         conforming: 1024 - repairing,
-        repairing,
+        underReplicated: repairing,
         relaxed: 0,
         unmet: 0,
         reasons: [],

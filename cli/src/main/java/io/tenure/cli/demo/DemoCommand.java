@@ -45,7 +45,10 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
       passed = outcome.passed();
       if (passed && keepRunning) {
         script.encore();
-        say("Trading goes on until Ctrl-C. Try: tenure status --host " + stage.console());
+        say(
+            "Trading goes on until Ctrl-C. Open "
+                + stage.console()
+                + " and look up inventory player-7");
         Thread.currentThread().join();
       }
       return passed ? 0 : CommandFailure.REFUSED;

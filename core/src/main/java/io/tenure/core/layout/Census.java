@@ -37,13 +37,16 @@ final class Census {
   private void count(Table table) {
     int conforming = 0;
     int repairing = 0;
+    int underReplicated = 0;
     int relaxed = 0;
     int unmet = 0;
     var reasons = new LinkedHashSet<String>();
     List<ShardState> states = terrain.shards(table.number());
     for (ShardState shard : states) {
       ShardPlacement placement = shard.getPlacement();
-      int missing = countCopies(table, shard);
+      List<String> complete = terrain.completeInReach(shard);
+      int missing = countCopies(table, shard, complete);
+      underReplicated += complete.size() < table.policy().replicas() ? 1 : 0;
       repairing += missing > 0 ? 1 : 0;
       reasons.addAll(terrain.complaints(table, placement));
       if (!placement.getUnmet().isEmpty()) {
@@ -66,14 +69,14 @@ final class Census {
             states.size(),
             conforming,
             repairing,
+            underReplicated,
             relaxed,
             unmet,
             List.copyOf(reasons)));
   }
 
   /** Returns how many of the shard's placed replicas are not complete and in reach. */
-  private int countCopies(Table table, ShardState shard) {
-    List<String> complete = terrain.completeInReach(shard);
+  private int countCopies(Table table, ShardState shard, List<String> complete) {
     int missing =
         (int)
             shard.getPlacement().getHostsList().stream().filter(h -> !complete.contains(h)).count();

@@ -25,6 +25,7 @@ public record LayoutStatus(
    * One class's conformance.
    *
    * @param conforming shards with all their replicas complete, within every rule
+   * @param underReplicated shards short of complete copies in reach, even with nowhere to put more
    * @param relaxed shards that bend a {@code prefer} rule
    * @param unmet shards that refuse writes, as no layout meets the strict rules
    * @param reasons the rules that are bent or unmet
@@ -34,6 +35,7 @@ public record LayoutStatus(
       int shards,
       int conforming,
       int repairing,
+      int underReplicated,
       int relaxed,
       int unmet,
       List<String> reasons) {}

@@ -14,7 +14,7 @@ import io.tenure.host.json.Json;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** On a controller's leader, logs a change's course: who made it, its settling and its handover. */
+/** On a controller's leader, logs a change's course: who made it and why, and its handover. */
 final class ChangeLog {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeLog.class);
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(100);
@@ -23,7 +23,6 @@ final class ChangeLog {
   private final GroupMember group;
   private final Coalesced review;
   private long seen;
-  private boolean unsettled;
   private boolean handingOver;
 
   ChangeLog(Node node) {
@@ -44,7 +43,6 @@ final class ChangeLog {
     boolean news = version > seen;
     seen = version;
     if (!node.controller().leading() || version == 0) {
-      unsettled = false;
       handingOver = false;
       return;
     }
@@ -53,13 +51,6 @@ final class ChangeLog {
           .filter(change -> change.getVersion() == version)
           .forEach(ChangeLog::introduce);
     }
-    if (!group.settled()) {
-      review.request();
-    } else if (news || unsettled) {
-      LOG.info("configuration {} is settled: no host grants under an earlier one", version);
-    }
-    unsettled = !group.settled();
-
     int lists = configuration.getChainsList().stream().mapToInt(this::unfinished).sum();
     if (lists > 0 && (news || !handingOver)) {
       LOG.info("handover is under way in the group: {} lists are unfinished", lists);

@@ -95,7 +95,11 @@ final class Gauges {
     for (LayoutStatus.ClassStatus each : layout.classes()) {
       String[] label = {"class", each.name()};
       add("cluster_shards", "Shards", each.shards(), label);
-      add("cluster_shards_under_replicated", "Shards short of a copy", each.repairing(), label);
+      add(
+          "cluster_shards_under_replicated",
+          "Shards short of a copy",
+          each.underReplicated(),
+          label);
       add("cluster_shards_relaxed", "Shards that bend a prefer rule", each.relaxed(), label);
       add("cluster_shards_unmet", "Shards whose strict rules cannot be met", each.unmet(), label);
     }

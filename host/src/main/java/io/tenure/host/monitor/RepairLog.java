@@ -1,6 +1,5 @@
 package io.tenure.host.monitor;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.Node;
@@ -11,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * On a controller's leader, logs when shards run short of copies or become unavailable, and when
- * that is over. It looks a moment after each change, so what mends itself at once makes no noise.
+ * that is over. It looks twice before it speaks, so what mends itself at once makes no noise.
  */
 final class RepairLog {
   private static final Logger LOG = LoggerFactory.getLogger(RepairLog.class);
@@ -20,9 +19,9 @@ final class RepairLog {
 
   private final Node node;
   private final Coalesced review;
-  private boolean copying;
+  private boolean wanting;
   private boolean outage;
-  private long beganNanos;
+  private boolean lookingAgain;
   private long toldNanos;
 
   RepairLog(Node node) {
@@ -40,7 +39,7 @@ final class RepairLog {
     if (node.controller().leading()) {
       review.request();
     } else {
-      copying = false;
+      wanting = false;
       outage = false;
     }
   }
@@ -52,23 +51,33 @@ final class RepairLog {
   }
 
   private void tell(LayoutStatus layout) {
-    tellOutage(layout);
+    int shortShards =
+        layout.classes().stream().mapToInt(LayoutStatus.ClassStatus::underReplicated).sum();
+    boolean news = (!wanting && shortShards > 0) || (!outage && layout.unavailableShards() > 0);
+    lookingAgain = news && !lookingAgain;
+    if (lookingAgain) {
+      review.request();
+    } else {
+      tellOutage(layout);
+      tellCopies(layout, shortShards);
+    }
+  }
+
+  private void tellCopies(LayoutStatus layout, int shortShards) {
     long now = node.ports().scheduler().nowNanos();
-    int left = layout.replicasToCopy();
-    if (left > 0 && (!copying || now - toldNanos >= PROGRESS_NANOS)) {
-      beganNanos = copying ? beganNanos : now;
+    if (shortShards > 0 && (!wanting || now - toldNanos >= PROGRESS_NANOS)) {
       toldNanos = now;
       LOG.info(
-          "{} replicas are to be copied, of which {} wait for a lost host to return; {} shards are"
-              + " down to one copy",
-          left,
-          layout.replicasWaiting(),
-          layout.shardsAtOneCopy());
-    } else if (left == 0 && copying) {
-      LOG.info(
-          "every replica is complete, after about {} s", NANOSECONDS.toSeconds(now - beganNanos));
+          "{} shards are short of a copy, and {} down to one; {} replicas are being copied, and {}"
+              + " wait for a lost host",
+          shortShards,
+          layout.shardsAtOneCopy(),
+          layout.replicasToCopy() - layout.replicasWaiting(),
+          layout.replicasWaiting());
+    } else if (shortShards == 0 && wanting) {
+      LOG.info("every shard has all its copies again");
     }
-    copying = left > 0;
+    wanting = shortShards > 0;
   }
 
   private void tellOutage(LayoutStatus layout) {
