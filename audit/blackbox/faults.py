@@ -7,7 +7,7 @@ import threading
 from collections.abc import Callable, Iterator
 
 from . import disks, group
-from .crew import together
+from .crew import together, until
 from .lab import Host, Lab, LabError
 from .record import Demand, Record, Tampering, now
 from .session import Session, held
@@ -172,15 +172,18 @@ class NetworkFaults(Lane):
         self._tell_hosts("heal")
 
     def _tell_hosts(self, *words: str) -> None:
-        """The command fails if another lane stops a host while it runs, and is safe to repeat."""
-        for attempts_left in (3, 2, 1, 0):
+        """The command fails while another lane stops or starts a host, and is safe to repeat."""
+
+        def attempt() -> str:
             try:
                 self._lab.command(*words)
-                break
             except LabError as failure:
-                if not attempts_left:
-                    raise
-                self._record.note(f"repeating {failure}")
+                self._record.note(str(failure))
+                return str(failure)
+            return ""
+
+        if failure := until(attempt, now() + 20):
+            raise LabError(failure)
         self._record.note(" ".join(words))
 
 
