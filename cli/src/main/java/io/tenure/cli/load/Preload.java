@@ -16,13 +16,19 @@ final class Preload {
   private static final long PAUSE_NANOS = 500_000_000L;
 
   /** Creating a name waits for other regions, so it takes many at once to fill a cluster. */
-  private static final int WINDOW = 1_024;
+  private static final int MOST_AT_ONCE = 1_024;
+
+  private static final int FEWEST_AT_ONCE = 32;
+
+  /** Longer than any round trip, so an object that takes longer has been standing in queues. */
+  private static final long PROMPT_NANOS = 600_000_000L;
 
   private final Site site;
   private final Region.Pool pool;
   private final boolean keep;
   private final LongAdder progress;
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+  private double window = FEWEST_AT_ONCE;
   private int next;
   private int loaded;
 
@@ -38,23 +44,21 @@ final class Preload {
     if (site.count(pool) == 0) {
       finished.complete(true);
     }
-    for (int i = 0; i < WINDOW; i++) {
-      loadNext();
-    }
+    loadMore();
     return finished;
   }
 
-  private void loadNext() {
-    if (next < site.count(pool) && !finished.isDone()) {
-      load(site.id(pool, next++), TRIES);
+  private void loadMore() {
+    while (next - loaded < window && next < site.count(pool) && !finished.isDone()) {
+      load(site.id(pool, next++), site.loop.nowNanos(), TRIES);
     }
   }
 
-  private void load(String id, int triesLeft) {
+  private void load(String id, long began, int triesLeft) {
     Consumer<Failure> again =
         failure -> {
           if (triesLeft > 1 && failure.getCode() != ErrorCode.INVALID) {
-            site.loop.after(PAUSE_NANOS, () -> load(id, triesLeft - 1));
+            site.loop.after(PAUSE_NANOS, () -> load(id, began, triesLeft - 1));
           } else {
             finished.completeExceptionally(
                 CommandFailure.refused(
@@ -72,10 +76,10 @@ final class Preload {
             site.workload.inventoryClass,
             id,
             Claim.WAIT.orCreate(),
-            Callback.of(holding -> fill(holding, again), again));
+            Callback.of(holding -> fill(holding, began, again), again));
   }
 
-  private void fill(Holding holding, Consumer<Failure> again) {
+  private void fill(Holding holding, long began, Consumer<Failure> again) {
     long version = holding.contents().getVersion();
     if (!States.genuine(holding.id(), version, holding.contents().getState())) {
       finished.completeExceptionally(
@@ -83,23 +87,23 @@ final class Preload {
               "%s/%s has a state that `load` did not write; give the workload classes of its own"
                   .formatted(holding.className(), holding.id())));
     } else if (version > 0) {
-      settle(holding, again);
+      settle(holding, began, again);
     } else {
       holding.write(
           States.make(holding.id(), 1, site.draws.inventoryBytes(), site.draws.random()),
           Callback.of(
-              written -> settle(holding, again),
+              written -> settle(holding, began, again),
               failure -> site.letGo(holding, false, released -> again.accept(failure))));
     }
   }
 
-  private void settle(Holding holding, Consumer<Failure> again) {
+  private void settle(Holding holding, long began, Consumer<Failure> again) {
     if (keep) {
       site.watch(holding);
       saveLater(holding, site.draws.random().nextLong(site.workload.residentSave.toNanos()));
-      counted();
+      counted(began);
     } else {
-      holding.release(Callback.of(done -> counted(), again));
+      holding.release(Callback.of(done -> counted(began), again));
     }
   }
 
@@ -116,11 +120,13 @@ final class Preload {
         });
   }
 
-  private void counted() {
+  private void counted(long began) {
     progress.increment();
     if (++loaded == site.count(pool)) {
       finished.complete(true);
     }
-    loadNext();
+    window += site.loop.nowNanos() - began < PROMPT_NANOS ? 0.25 : -0.5;
+    window = Math.clamp(window, FEWEST_AT_ONCE, MOST_AT_ONCE);
+    loadMore();
   }
 }

@@ -40,6 +40,7 @@ final class Suspicions implements HostHealth {
   private final MapLedger map;
   private final Map<String, Blame> blamed = new HashMap<>();
   private final Map<String, Strikes> strikes = new HashMap<>();
+  private final Congestion congestion = new Congestion();
   private final Disputes disputes = new Disputes();
   private final List<Runnable> listeners = new ArrayList<>();
 
@@ -90,15 +91,19 @@ final class Suspicions implements HostHealth {
         checkReset(accused);
       }
     }
-    var slow = new ArrayList<>(complaint.getStuckList());
+    hearOfSlow(reporter, complaint.getStuckList(), true);
     // With nobody to take a late host's place, blaming it would turn slow writes into refused ones.
     if (complaint.getLateCount() > 0 && hasSpareHost()) {
-      slow.addAll(complaint.getLateList());
+      hearOfSlow(reporter, complaint.getLateList(), false);
     }
+  }
+
+  private void hearOfSlow(Peer reporter, List<ShardMember> slow, boolean stuck) {
     for (ShardMember member : slow) {
       Peer accused = Terms.running(member, roster);
       if (accused != null && usable(accused.name())) {
-        checkLate(reporter, accused);
+        congestion.add(reporter.name(), accused.name(), ports.scheduler().nowNanos());
+        checkLate(reporter, accused, stuck);
       }
     }
   }
@@ -113,10 +118,16 @@ final class Suspicions implements HostHealth {
         });
   }
 
-  private void checkLate(Peer reporter, Peer accused) {
+  private void checkLate(Peer reporter, Peer accused, boolean stuck) {
     Async<Finding> finding = prober.probe(accused);
     finding.always(
         () -> {
+          if (!stuck
+              && finding.now() != Finding.GONE
+              && congestion.widespread(roster.hosts().size(), ports.scheduler().nowNanos())) {
+            ports.probe().count("shard_lateness_put_down_to_load");
+            return;
+          }
           switch (finding.now()) {
             case GONE -> blame(accused, "its process is gone");
             case SILENT -> blameIfFew(accused, "it is late to answer or to sync");

@@ -56,6 +56,7 @@ public final class SimGroup {
   private final List<Call> history = new ArrayList<>();
   private final ConfigurationWatch configurations = new ConfigurationWatch(hosts);
   private final ControllerWatch controllers = new ControllerWatch();
+  private boolean comparesMaps = true;
   private BiConsumer<Machine<Node>, ByteBuffer> diskWatcher = (host, synced) -> {};
 
   public SimGroup(World world, Settings settings) {
@@ -184,6 +185,11 @@ public final class SimGroup {
     diskWatcher = watcher;
   }
 
+  /** For timing large groups, where comparing every host's map at each change takes hours. */
+  public void skipComparingMaps() {
+    comparesMaps = false;
+  }
+
   public World world() {
     return world;
   }
@@ -264,7 +270,9 @@ public final class SimGroup {
         .forEach(other -> seeds.add(hosts(other).getFirst().address()));
     var node = new Node(ports, settings, tags(host), seeds);
     node.group().onChange(() -> configurations.saw(host, node.group().configuration()));
-    controllers.watch(host, node);
+    if (comparesMaps) {
+      controllers.watch(host, node);
+    }
     node.start();
     configurations.saw(host, node.group().configuration());
     return node;

@@ -40,6 +40,7 @@ public final class AddCluster {
   public AddCluster(World world, Settings settings) {
     this.world = world;
     group = new SimGroup(world, settings);
+    group.skipComparingMaps();
   }
 
   /**

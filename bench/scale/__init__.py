@@ -1,0 +1,1 @@
+"""A large group on many machines: its plan, what each machine does, and the report."""

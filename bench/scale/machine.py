@@ -1,0 +1,120 @@
+"""One machine's part of each step. It touches only its own processes and files."""
+
+import gzip
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from scale import copies, costs
+from scale.changes import Operator, sleep_until
+from scale.plan import TENURE, Play
+
+
+class Machine:
+    def __init__(self, name: str, lab: Path, out: Path) -> None:
+        self.name, self.lab, self.out = name, lab, out
+        self.plan = json.loads((out / "plan.json").read_text())
+        self.serves = name in json.loads((out / "lab.json").read_text())["machines"]
+        self.drives = name in self.plan["drivers"]
+
+    def up(self) -> int:
+        if not self.serves:
+            return 0
+        if not (self.lab / "hosts.json").exists():
+            topology = str(self.out / "lab.json")
+            return self._lab("up", topology, "--machine", self.name, "--timeout", "5m")
+        stopped = [host for host in self._hosts() if not costs.running(host)]
+        with ThreadPoolExecutor() as pool:
+            ids = [f"{host['cluster']}/{host['name']}" for host in stopped]
+            return max(pool.map(lambda host: self._lab("start", host), ids), default=0)
+
+    def idle(self) -> int:
+        if self.serves:
+            self._save("idle.costs", costs.measure(self._hosts(), 20))
+        return 0
+
+    def scan(self) -> int:
+        if self.serves:
+            self._save("copies", [copies.scan(host) for host in self._hosts()])
+        return 0
+
+    def preload(self, history: bool) -> int:
+        return self._load("preload", {}, ["--preload-only"], history) if self.drives else 0
+
+    def play(self, play: Play) -> int:
+        with ThreadPoolExecutor(8) as pool:
+            parts = []
+            if self.serves:
+                parts += [pool.submit(self._deal_faults, play), pool.submit(self._watch, play)]
+            if self.name == next(iter(self.plan["drivers"])):
+                parts.append(pool.submit(self._operate, play))
+            status = self._offer(play) if self.drives else 0
+            for part in parts:
+                part.result()
+        return status
+
+    def _offer(self, play: Play) -> int:
+        rates = [event for event in play.events if event.kind == "rate"]
+        keys = {
+            "rate": play.rate,
+            "warmup": f"{play.warmup}s",
+            "duration": f"{play.seconds}s",
+            "steps": [{"from": f"{each.second}s", "rate": int(each.what)} for each in rates],
+        }
+        # The load starts measuring on the next whole second.
+        start = time.strftime("%Y-%m-%dT%H:%M:%S.5Z", time.gmtime(play.start_at - 1))
+        saved = str(self.out / f"{play.name}.waits")
+        options = ["--skip-preload", "--start-at", start, "--save", saved]
+        return self._load(play.name, keys, options, history=True)
+
+    def _load(self, name: str, keys: dict[str, Any], options: list[str], history: bool) -> int:
+        workload = self.out / f"{name}.workload.json"
+        workload.write_text(json.dumps(self.plan["workload"] | keys))
+        command = [TENURE, "load", str(workload), "--threads", str(self.plan["threads"])]
+        command += self.plan["drivers"][self.name] + options
+        calls = self.out / f"{name}.jsonl"
+        if history:
+            command += ["--history", str(calls), "--sample", str(self.plan["sample"])]
+        status = subprocess.run(command, check=False).returncode
+        if calls.exists():
+            with calls.open("rb") as plain, gzip.open(f"{calls}.gz", "wb", 4) as packed:
+                shutil.copyfileobj(plain, packed)
+            calls.unlink()
+        return status
+
+    def _operate(self, play: Play) -> None:
+        self._save(f"{play.name}.events", Operator(self.plan["http"], play).run())
+
+    def _deal_faults(self, play: Play) -> None:
+        signals = {"freeze": signal.SIGSTOP, "kill": signal.SIGKILL}
+        for event in play.events:
+            if event.kind in signals:
+                sleep_until(play.time_of(event.second))
+                for host in self._hosts():
+                    names = {host["cluster"], f"{host['cluster']}/{host['rack']}"}
+                    if names & set(event.what.split(",")) and costs.running(host):
+                        os.kill(host["pid"], signals[event.kind])
+
+    def _watch(self, play: Play) -> None:
+        """Costs are those before the first event; the logs are read after the last."""
+        sleep_until(play.time_of(0))
+        steady = min([event.second for event in play.events] + [play.seconds])
+        self._save(f"{play.name}.costs", costs.measure(self._hosts(), max(1, steady - 1)))
+        sleep_until(play.time_of(play.seconds))
+        self._save(f"{play.name}.logs", [costs.read_log(host) for host in self._hosts()])
+
+    def _lab(self, *words: str) -> int:
+        command = [TENURE, "lab", *words, "--dir", str(self.lab)]
+        return subprocess.run(command, stdout=subprocess.DEVNULL, check=False).returncode
+
+    def _hosts(self) -> Any:
+        return json.loads((self.lab / "hosts.json").read_text())
+
+    def _save(self, name: str, value: object) -> None:
+        (self.out / name).write_text(json.dumps(value))

@@ -1,0 +1,65 @@
+"""The command line. Each machine is given the same steps, and does its own part of each."""
+
+import argparse
+from pathlib import Path
+
+from scale import copies, plan, report
+from scale.machine import Machine
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="bench/scale/run", description=__doc__)
+    steps = parser.add_subparsers(dest="step", required=True)
+
+    def step(name: str, does: str, on_machine: bool = True) -> argparse.ArgumentParser:
+        added = steps.add_parser(name, help=does, description=does)
+        added.add_argument("--out", type=Path, required=True, help="the plan and the results")
+        if on_machine:
+            added.add_argument("--machine", required=True, help="which machine this is")
+            added.add_argument("--dir", type=Path, required=True, help="the lab's folder")
+        return added
+
+    plan.add_options(step("plan", "write the topology and the workload", on_machine=False))
+    step("up", "start this machine's hosts, or those of them that have stopped")
+    step("idle", "measure what this machine's hosts cost for 20 s")
+    step("preload", "create the objects, or read back those that exist").add_argument(
+        "--history", action="store_true", help="record the calls"
+    )
+    play = step("play", "offer load while the events happen")
+    play.add_argument("name", help="names the results")
+    play.add_argument("--start-at", type=int, required=True, help="in seconds since 1970")
+    play.add_argument("--rate", type=int, required=True, help="activations a second")
+    play.add_argument("--seconds", type=int, required=True)
+    play.add_argument("--warmup", type=int, default=30, help="seconds; default 30")
+    play.add_argument(
+        "--at",
+        action="append",
+        default=[],
+        metavar="SECOND:EVENT",
+        help="rate=N, add=CLUSTER, retire=CLUSTER, freeze=WHO or kill=WHO, "
+        "where WHO lists clusters and racks, as in jpn or use/r2,deu/r2",
+    )
+    step("scan", "list the states on the disks of this machine's stopped hosts")
+    summary = step("report", "sum up the machines' folders, gathered in --out", on_machine=False)
+    summary.add_argument("name")
+    summary.add_argument("--plot", type=Path, help="an image to draw; needs matplotlib")
+    step("copies", "hold the histories against a scan", on_machine=False).add_argument(
+        "--before", type=float, required=True, help="when the scan began, in seconds since 1970"
+    )
+
+    args = parser.parse_args()
+    if args.step == "plan":
+        return plan.write(args)
+    if args.step == "report":
+        return report.show(args.out, args.name, args.plot)
+    if args.step == "copies":
+        return copies.judge(args.out, args.before)
+    machine = Machine(args.machine, args.dir, args.out)
+    if args.step == "play":
+        events = sorted(plan.Event.parse(text) for text in args.at)
+        return machine.play(
+            plan.Play(args.name, args.start_at, args.rate, args.warmup, args.seconds, events)
+        )
+    if args.step == "preload":
+        return machine.preload(args.history)
+    return {"up": machine.up, "idle": machine.idle, "scan": machine.scan}[args.step]()

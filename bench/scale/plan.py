@@ -1,0 +1,121 @@
+"""The shape of a run: clusters, racks, the workload, and which machine drives which players."""
+
+import argparse
+import json
+import os
+import subprocess
+from pathlib import Path
+from typing import Any, NamedTuple
+
+TENURE = os.environ.get("TENURE", str(Path(__file__).resolve().parents[2] / "bin/tenure"))
+CLUSTERS = "use usc usw bra uks deu swe uae ind sgp jpn kor aus zaf can".split()  # noqa: SIM905
+SHARES = [0.845**place for place in range(len(CLUSTERS))]
+RACK_SHARES = [30.0, 27.0, 23.0, 20.0]
+
+
+class Event(NamedTuple):
+    second: int
+    kind: str
+    what: str
+
+    @staticmethod
+    def parse(text: str) -> "Event":
+        second, _, rest = text.partition(":")
+        kind, _, what = rest.partition("=")
+        if not (second.isdigit() and what and kind in ("rate", "add", "retire", "freeze", "kill")):
+            raise SystemExit(f"--at {text} is not SECOND:EVENT; see --help")
+        return Event(int(second), kind, what)
+
+
+class Play(NamedTuple):
+    name: str
+    start_at: int
+    rate: int
+    warmup: int
+    seconds: int
+    events: list[Event]
+
+    def time_of(self, second: int) -> int:
+        return self.start_at + self.warmup + second
+
+
+def add_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--servers", nargs="+", required=True, help="the machines that run hosts")
+    add("--drivers", nargs="+", required=True, help="the machines that offer load")
+    add("--hosts", type=int, required=True, help="42 gives 14 clusters of three, and no spare")
+    add("--objects", type=int, required=True)
+    add("--shrink", type=int, default=1, help="makes states this many times smaller, up to 12")
+    add("--threads", type=int, default=4, help="on each driver; default 4")
+    add("--sample", type=int, default=1, help="record the history of one object in this many")
+    add("--lab", type=json.loads, default={}, help="more keys for the lab's file, as JSON")
+
+
+def apportion(total: int, shares: list[float], least: int) -> list[int]:
+    counts = [least] * len(shares)
+    for _ in range(total - sum(counts)):
+        counts[max(range(len(shares)), key=lambda i: shares[i] / (counts[i] + 0.5))] += 1
+    return counts
+
+
+def clusters(hosts: int) -> dict[str, Any]:
+    if hosts < len(RACK_SHARES) * len(CLUSTERS):
+        return {name: {"hosts": 3} for name in CLUSTERS[: hosts // 3]}
+    sizes = apportion(hosts, SHARES, len(RACK_SHARES))
+    return {
+        name: {"hosts": size, "rack-sizes": apportion(size, RACK_SHARES, 1)}
+        for name, size in zip(CLUSTERS, sizes, strict=True)
+    }
+
+
+def parts(names: list[str], drivers: list[str]) -> dict[str, list[str]]:
+    """A driver takes neighbouring clusters, since escrows roam only within one process."""
+    count = min(len(drivers), len(names) // 2)
+    groups = [names[len(names) * i // count : len(names) * (i + 1) // count] for i in range(count)]
+    shares = [sum(SHARES[CLUSTERS.index(name)] for name in group) for group in groups]
+    options = [
+        ["--clusters", ",".join(group), "--part", f"{part + 1}/{processes}"]
+        for group, processes in zip(groups, apportion(len(drivers), shares, 1), strict=True)
+        for part in range(processes)
+    ]
+    return dict(zip(drivers, options, strict=True))
+
+
+def write(args: argparse.Namespace) -> int:
+    rules = ["at most 1 per rack", "host != use/h17", "freedisk > 64MiB"]
+    sized = clusters(args.hosts)
+    lab = {
+        "clusters": sized,
+        "joined": list(sized)[:14],
+        "rtt": "azure",
+        "classes": {
+            "inventory": {"replicas": 3, "survive": "rack", "rules": rules},
+            "escrow": {"replicas": 3, "survive": "cluster", "rules": rules},
+        },
+        "frozen-disk-readings": True,
+        "machines": args.servers,
+        "insecure": True,
+    } | args.lab
+    args.out.mkdir(parents=True, exist_ok=True)
+    (args.out / "lab.json").write_text(json.dumps(lab))
+    listing = [TENURE, "lab", "plan", args.out / "lab.json", "--json"]
+    hosts = json.loads(subprocess.run(listing, stdout=subprocess.PIPE, check=True).stdout)
+    seeds = {name: [host for host in hosts if host["cluster"] == name][::-1] for name in sized}
+    for name, members in seeds.items():
+        seeds[name] = list({host["rack"]: host for host in members}.values())
+    workload = {
+        "objects": args.objects,
+        "state-median": f"{1536 // args.shrink}B",
+        "escrow-state-min": f"{300 // args.shrink}B",
+        "escrow-state-max": f"{2048 // args.shrink}B",
+        "clusters": {name: {"hosts": [host["address"] for host in seeds[name]]} for name in sized},
+    }
+    plan = {
+        "workload": workload,
+        "drivers": parts(list(sized), args.drivers),
+        "threads": args.threads,
+        "sample": args.sample,
+        "http": {name: {host["rack"]: host["http"] for host in seeds[name]} for name in sized},
+    }
+    (args.out / "plan.json").write_text(json.dumps(plan))
+    return 0

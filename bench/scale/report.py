@@ -1,0 +1,101 @@
+"""Sums up one run from every machine's results, and checks the histories."""
+
+import gzip
+import json
+import statistics
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from scale.plan import TENURE
+
+
+def show(out: Path, name: str, plot: Path | None) -> int:
+    for phase in ("idle", name):
+        _costs(phase, _gather(out, f"{phase}.costs"))
+    [run] = _gather(out, f"{name}.events")
+    events = run["events"]
+    everyone = _merge(out, name, [])
+    struck = {event["what"] for event in events}
+    others = _merge(out, name, [each for each in everyone["clusters"] if each not in struck])
+    print(json.dumps({key: everyone["total"][key] for key in ("waits", "incidents")}))
+    _phases(run, everyone["series"], others["series"])
+    _changes(run, [log for logs in _gather(out, f"{name}.logs") for log in logs])
+    if plot:
+        from scale.plot import draw  # Only this needs matplotlib.
+
+        draw(run, everyone["series"], others["series"], plot)
+    print("wrong answers:", everyone["wrongAnswers"], flush=True)
+    return _check(out) or len(everyone["wrongAnswers"])
+
+
+def _gather(out: Path, name: str) -> list[Any]:
+    return [json.loads(file.read_text()) for file in sorted(out.glob(f"*/{name}"))]
+
+
+def _merge(out: Path, name: str, clusters: list[str]) -> Any:
+    command = [TENURE, "load", "--json", "--merge", *map(str, out.glob(f"*/{name}.waits"))]
+    command += ["--clusters", ",".join(clusters)] if clusters else []
+    return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
+
+
+def _costs(phase: str, machines: list[Any]) -> None:
+    hosts = [host for machine in machines for host in machine["hosts"]]
+    if not hosts:
+        return
+    cores = sum(host["corePercent"] for host in hosts) / 100
+    print(f"{phase}: {len(hosts)} hosts use {cores:.1f} cores; median and greatest of")
+    print("  busyPercent", _spread([machine["busyPercent"] for machine in machines]))
+    for key in ("corePercent", "residentMiB", "descriptors"):
+        largest, smallest = (
+            _spread([host[key] for host in hosts if host["cluster"] == cluster] or [0])
+            for cluster in ("use", "zaf")
+        )
+        print(f"  {key} {_spread([host[key] for host in hosts])}; use {largest}; zaf {smallest}")
+
+
+def _spread(values: list[float]) -> str:
+    return f"{statistics.median(values):.2f}, {max(values):.2f}"
+
+
+def _phases(run: Any, everyone: list[Any], others: list[Any]) -> None:
+    """A phase runs from one event to the next. Its p99 leaves out the clusters that events name."""
+    starts = [(0, "steady")] + [(e["second"], f"{e['kind']} {e['what']}") for e in run["events"]]
+    ends = [second for second, _ in starts[1:]] + [run["seconds"]]
+    for (start, label), end in zip(starts, ends, strict=True):
+        span = range(run["from"] + start, run["from"] + end)
+        points = [point for point in everyone if point["epochSecond"] in span]
+        p99s = [p["localP99Next5sMs"] for p in others if p["epochSecond"] in span[:-4]] or [0]
+        granted = sum(point["granted"] for point in points) // max(1, len(span))
+        refused = sum(point["refused"] for point in points)
+        print(f"{start:4} s {label}: {granted}/s, {refused} refused, 5 s p99 {_spread(p99s)} ms")
+
+
+def _changes(run: Any, logs: list[Any]) -> None:
+    for event in run["events"]:
+        version = str(event.get("version"))
+        had = [log["had"][version] for log in logs if version in log["had"]]
+        settled = [log["settled"][version] for log in logs if version in log["settled"]]
+        if had and settled:
+            print(
+                f"version {version}: on {len(had)} hosts {max(had) - min(had):.2f} s after the "
+                f"first; {len(settled)} knew it settled by {max(settled) - min(had):.2f} s"
+            )
+        if len(event) > 3:
+            print(json.dumps(event))
+    replaced = sorted(round(at - run["from"]) for log in logs for at in log["replaced"])
+    during = [second for second in replaced if second >= 0]
+    print(f"hosts replaced: {len(replaced) - len(during)} before, {len(during)} at {during[:40]}")
+    stopped = [log["id"] for log in logs if not log["running"]]
+    print(f"{len(stopped)} of {len(logs)} hosts have stopped: {stopped[:10]}")
+
+
+def _check(out: Path) -> int:
+    """Every run's histories, since a later run reads what an earlier one wrote."""
+    with tempfile.TemporaryDirectory() as folder:
+        files = []
+        for packed in out.glob("*/*.jsonl.gz"):
+            files.append(Path(folder, f"{packed.parent.name}-{packed.stem}"))
+            files[-1].write_bytes(gzip.decompress(packed.read_bytes()))
+        return subprocess.run([TENURE, "check", *files], check=False).returncode

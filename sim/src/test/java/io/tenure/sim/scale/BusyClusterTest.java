@@ -1,0 +1,35 @@
+package io.tenure.sim.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.Settings;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BusyClusterTest {
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+
+  @Test
+  void whenEveryHostIsSlowNoneIsReplaced() {
+    group.addCluster("use", 24, 4);
+    group.init(128);
+    group.found(List.of("use"), List.of(SimGroup.INVENTORY));
+    group.awaitServing();
+    SimClient game = group.client("use");
+    world.await(game.session());
+    group.hosts().forEach(host -> host.disk().latency(Duration.ofMillis(250)));
+    for (int round = 0; round < 300; round++) {
+      IntStream.range(0, 20).forEach(_ -> game.mint("inventory").then(game::delete));
+      world.runFor(Duration.ofMillis(100));
+    }
+    assertThat(world.probe("shard_lateness_put_down_to_load")).isPositive();
+    assertThat(world.probe("shard_host_blamed")).isZero();
+    group.check();
+  }
+}
