@@ -14,6 +14,7 @@ from typing import Any
 from suite.machine import Machine
 
 ROOT = Path(__file__).resolve().parents[2]
+MAIN = "io.tenure.cli.Main"
 
 Json = dict[str, Any]
 Word = str | int | Path

@@ -7,6 +7,7 @@ from suite.sections import change, cycles, interfaces, latency, memory, regions,
 
 SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "cycles": cycles.tenure,
+    "tls": cycles.with_tls,
     "etcd": cycles.etcd,
     "jraft": cycles.jraft,
     "batched-peers": cycles.batched_peers,

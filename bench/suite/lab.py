@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from suite.bench import Bench, Json, Word, run, say
+from suite.bench import MAIN, Bench, Json, Word, run, say
 from suite.machine import SERVERS, core_list, cpu_seconds
 
 
@@ -64,7 +64,7 @@ class Lab:
     def control(self, *words: Word) -> None:
         words = ("lab", *words, "--dir", self.folder)
         if self.overlay:
-            command = self.bench.java("io.tenure.cli.Main", *words, overlay=self.overlay)
+            command = self.bench.java(MAIN, *words, overlay=self.overlay)
         else:
             command = self.bench.tenure(*words)
         run(command, {"TENURE_JAVA_OPTS": self.java_options})
@@ -101,9 +101,10 @@ def group(
 
 
 @contextmanager
-def three_servers(bench: Bench, java_options: str = "") -> Iterator[Lab]:
+def three_servers(bench: Bench, java_options: str = "", tls: bool = False) -> Iterator[Lab]:
     """One cluster, on the cores that the peers' three servers get. Clients have the rest."""
-    with group(bench, {"clusters": {"use": {"hosts": SERVERS}}}, java_options) as lab:
+    topology: Json = {"clusters": {"use": {"hosts": SERVERS}}} | ({"tls": True} if tls else {})
+    with group(bench, topology, java_options) as lab:
         for host, cores in zip(lab.hosts(), bench.machine.server_cores(), strict=True):
             run(["taskset", "--all-tasks", "--cpu-list", "--pid", core_list(cores), host.pid])
         yield replace(lab, client_cores=bench.machine.client_cores())

@@ -11,7 +11,7 @@ from datetime import datetime
 from pathlib import Path
 from statistics import median
 
-from suite.bench import ROOT, Failed, Json, Word, run, sleep_until, wait_for
+from suite.bench import MAIN, ROOT, Failed, Json, Word, run, sleep_until, wait_for
 from suite.lab import Lab
 from suite.machine import core_list
 
@@ -137,7 +137,9 @@ def offering(lab: Lab, workload: Json, warmup: int, seconds: int, *more: Word) -
     threads = min(bench.machine.load_threads(), max(1, workload["objects"] // 10_000))
     command = [
         *("taskset", "--cpu-list", core_list(lab.client_cores)),
-        *bench.tenure("load", file, "--dir", lab.folder, "--json", "--threads", threads),
+        # A collector that hardly pauses, or the generator's pauses would count as the hosts'.
+        *bench.java("-XX:+UseZGC", f"-Xms{bench.machine.heap_mib(4, most=2048)}m", MAIN),
+        *("load", file, "--dir", lab.folder, "--json", "--threads", threads),
         *("--history", folder / "history.jsonl", "--sample", ONE_OBJECT_IN),
         *("--save", folder / "saved.json", *more),
     ]

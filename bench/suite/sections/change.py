@@ -7,33 +7,34 @@ from contextlib import ExitStack, contextmanager
 
 from suite import world
 from suite.api import GameServer, ask, game_server
-from suite.bench import Bench, Json, sleep_until, wait_for
+from suite.bench import Bench, Json, sleep_until
 from suite.lab import Lab, group
 from suite.load import Load, offering
 
-JOINED = ["use", "usc", "uks", "deu"]
-SPARE = "swe"
+JOINED = ["use", "usc", "uks", "deu", "swe"]
+SPARE = "can"
 RETIRED = "uks"
 HEIR = "deu"
 STAYING = [cluster for cluster in JOINED if cluster != RETIRED]
-STEADY_SECONDS = 15
-ADD_SECONDS = 10
+STEADY_SECONDS = 12
+ADD_SECONDS = 8
 PROBES = 8
 
 
 def planned(bench: Bench) -> Json:
     """Adds a cluster, then retires a reachable one that has a fifth of the traffic."""
-    with _loaded(bench, "inventory", STEADY_SECONDS + ADD_SECONDS + 25) as (lab, load, claim):
+    seconds = STEADY_SECONDS + ADD_SECONDS + bench.seconds(15, 120)
+    with _loaded(bench, "inventory", seconds) as (lab, load, claim):
         load.wait_until(STEADY_SECONDS)
         added = time.time()
         ask(lab.hosts(HEIR)[0], "/v1/config/add", {"clusters": [SPARE]})
         load.wait_until(STEADY_SECONDS + ADD_SECONDS)
         retired = time.time()
-        figures = _retire(lab, claim, strand=False)
+        figures = _retire(lab, load, claim, strand=False)
         report = load.report(*STAYING)
     steady = report.typical_5s(before=added)
     add = report.worst_5s(added, retired)
-    retire = report.worst_5s(retired, retired + figures["handoverSeconds"])
+    retire = report.worst_5s(retired, time.time())
     return figures | {
         "steadyP99Ms": steady,
         "steadyWorstRatio": report.worst_5s(0, added) / steady,
@@ -46,20 +47,20 @@ def planned(bench: Bench) -> Json:
 
 def outage(bench: Bench) -> Json:
     """Cuts that cluster off, and retires it ten seconds later."""
-    with _loaded(bench, "escrow", STEADY_SECONDS + 50) as (lab, load, claim):
+    with _loaded(bench, "escrow", STEADY_SECONDS + bench.seconds(50, 150)) as (lab, load, claim):
         load.wait_until(STEADY_SECONDS)
         cut = time.time()
         lab.control("cut", RETIRED, ",".join([*STAYING, SPARE]))
         sleep_until(cut + 10)
         retired = time.time()
-        figures = _retire(lab, claim, strand=True)
+        figures = _retire(lab, load, claim, strand=True)
         report = load.report(*STAYING)
     steady = report.typical_5s(before=cut)
     return figures | {
         "steadyP99Ms": steady,
         "steadyWorstRatio": report.worst_5s(0, cut) / steady,
         "darkP99Ratio": report.worst_5s(cut, retired) / steady,
-        "retireP99Ratio": report.worst_5s(retired, retired + figures["handoverSeconds"]) / steady,
+        "retireP99Ratio": report.worst_5s(retired, time.time()) / steady,
         "evicted": report.evicted,
     }
 
@@ -71,7 +72,7 @@ def _loaded(
     """Also gives a way to claim, at the heir, free objects that live in the cluster to retire."""
     names = [f"{probe_class}/probe-{number}" for number in range(PROBES)]
     topology = world.topology(bench, [*JOINED, SPARE]) | {"joined": JOINED}
-    workload = world.workload(JOINED, bench.machine.scaled(6_000))
+    workload = world.workload(JOINED, bench.machine.scaled(3_000))
     with group(bench, topology) as lab, ExitStack() as stack:
         with game_server(lab.hosts(RETIRED)[0]) as server:
             for name in names:
@@ -85,22 +86,22 @@ def _loaded(
         yield lab, stack.enter_context(offering(lab, workload, 25, seconds)), claim
 
 
-def _retire(lab: Lab, claim: Callable[[], object], strand: bool) -> Json:
-    """Times count from the operator's request."""
+def _retire(lab: Lab, load: Load, claim: Callable[[], object], strand: bool) -> Json:
+    """Times count from the operator's request. The handover is followed while the load lasts."""
     host = lab.hosts(HEIR)[0]
     began = time.monotonic()
     ask(host, "/v1/config/retire", {"clusters": [RETIRED], "heir": HEIR, "strand": strand})
     accepted = time.monotonic()
     claim()
     granted = time.monotonic()
-
-    def handed_over() -> bool:
+    handed_over = None
+    while handed_over is None and time.time() < load.start() + load.seconds:
+        time.sleep(1)
         status = ask(host, "/v1/config/status")
-        return len(status["unfinished"]) == len(status["stranded"])
-
-    wait_for("the handover", handed_over, limit=300, every=1)
+        if len(status["unfinished"]) == len(status["stranded"]):
+            handed_over = time.monotonic() - began
     return {
         "acceptedSeconds": accepted - began,
         "grantedSeconds": granted - began,
-        "handoverSeconds": time.monotonic() - began,
+        "handoverSeconds": handed_over,
     }

@@ -9,6 +9,8 @@ from suite.machine import SERVERS
 # As many objects as the peers keep, and as many calls in flight as SOFAJRaft is given.
 OBJECTS = 128_000
 IN_FLIGHT = 4_000
+# Seconds until the compiler has gone quiet.
+WARM_UP = 25
 
 
 def cycle(lab: Lab, changes: Json, warmup: int, seconds: int) -> Json:
@@ -29,7 +31,13 @@ def cycle(lab: Lab, changes: Json, warmup: int, seconds: int) -> Json:
 def tenure(bench: Bench) -> Json:
     """Three hosts in a closed loop, rewriting each object often enough that compaction runs."""
     with three_servers(bench) as lab:
-        return cycle(lab, {}, warmup=15, seconds=bench.seconds(20, 40))
+        return cycle(lab, {}, warmup=WARM_UP, seconds=bench.seconds(15, 30))
+
+
+def with_tls(bench: Bench) -> Json:
+    """The same, with mutual TLS on every connection."""
+    with three_servers(bench, tls=True) as lab:
+        return cycle(lab, {}, warmup=WARM_UP, seconds=bench.seconds(15, 30))
 
 
 def etcd(bench: Bench) -> Json:
@@ -40,7 +48,7 @@ def etcd(bench: Bench) -> Json:
 def jraft(bench: Bench) -> Json:
     """The same cycles on a bare state machine over SOFAJRaft."""
     heap = bench.machine.heap_mib(SERVERS, most=6144)
-    return peers.cycles(bench, "jraft", 15, "--heap", f"{heap}m")
+    return peers.cycles(bench, "jraft", WARM_UP, "--heap", f"{heap}m")
 
 
 def batched_peers(bench: Bench) -> Json:

@@ -37,8 +37,8 @@ def ask_all(bench: Bench) -> Json:
 
 
 def _waits(lab: Lab) -> Json:
-    workload = world.workload(REGIONS, lab.bench.machine.scaled(3_000))
-    seconds = lab.bench.seconds(15, 30)
+    workload = world.workload(REGIONS, lab.bench.machine.scaled(2_000))
+    seconds = lab.bench.seconds(10, 30)
     with offering(lab, workload, lab.bench.seconds(10, 20), seconds) as load:
         cpu = load.server_cpu_seconds()
         report = load.report()

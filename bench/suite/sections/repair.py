@@ -3,26 +3,26 @@
 import os
 import signal
 import time
-from collections.abc import Iterable
+from collections.abc import Callable
+from contextlib import suppress
 
 from suite.api import ask
-from suite.bench import Bench, Json, Word, run, timed, wait_for
+from suite.bench import Bench, Json, timed, wait_for
 from suite.lab import Host, Lab, classes, group
 from suite.load import offering, preload
 
 RACKS: Json = {"clusters": {"use": {"hosts": 8, "racks": 4}}}
-LOST_RACK = "r4"
 STEADY_SECONDS = 15
 MIB = 1 << 20
 
 
 def killed(bench: Bench) -> Json:
-    """Kills one rack of four, and follows the repair, which begins after a minute."""
-    with group(bench, RACKS) as lab, offering(lab, _workload(lab), 20, 105) as load:
+    """Kills the controller's leader with its rack, one of four, and follows the repair."""
+    with group(bench, RACKS) as lab, offering(lab, _workload(lab), 20, 100) as load:
         load.wait_until(STEADY_SECONDS)
         lost = time.time()
-        _signal(_lost_hosts(lab), signal.SIGKILL)
-        began, ended = _repair(lab)
+        survivor = _lose_rack(lab, _leaders_rack(lab), signal.SIGKILL)
+        began, ended = _repair(survivor)
         report = load.report()
     steady = report.typical_5s(before=lost)
     return {
@@ -40,7 +40,7 @@ def silent(bench: Bench) -> Json:
     """Freezes that rack, so that no connection is reset."""
     with group(bench, RACKS) as lab, offering(lab, _workload(lab), 15, 15) as load:
         load.wait_until(3)
-        _signal(_lost_hosts(lab), signal.SIGSTOP)
+        _lose_rack(lab, _leaders_rack(lab), signal.SIGSTOP)
         report = load.report()
     return {
         "longestWriteSeconds": report.longest("write") / 1000,
@@ -50,8 +50,8 @@ def silent(bench: Bench) -> Json:
 
 
 def frozen_readings(bench: Bench) -> Json:
-    """Kills that rack while the controller believes that three nearly full hosts are empty."""
-    quota, threshold = 1024, 450
+    """Kills a rack while the controller believes that three nearly full hosts are empty."""
+    quota, threshold = 1024, 400
     small = ["use/h1", "use/h2", "use/h3"]
     strict = classes()
     strict["inventory"]["rules"] = ["at most 1 per rack", f"freedisk > {threshold}MiB"]
@@ -60,7 +60,7 @@ def frozen_readings(bench: Bench) -> Json:
         "frozen-disk-readings": True,
         "hosts": {host: {"quota": f"{quota}MiB"} for host in small},
     }
-    # Each host starts with about 480 MiB. An even repair would bring it to 640.
+    # Each host starts with 480 MiB of states. An even repair would bring it to 640.
     data = {"mode": "cycles", "objects": 40_000, "cycle-state": "32KiB"}
     with group(bench, topology) as lab:
         preload(lab, data)
@@ -69,13 +69,13 @@ def frozen_readings(bench: Bench) -> Json:
             return [quota - _used_mib(host) for host in lab.hosts() if host.id in small]
 
         before = free()
-        _signal(_lost_hosts(lab), signal.SIGKILL)
-        _repair(lab)
-        after = free()
+        readings = []
+        _repair(_lose_rack(lab, "r4", signal.SIGKILL), lambda: readings.append(free()))
+    after = [min(of_host) for of_host in zip(*readings, strict=True)]
     return {
         "thresholdMiB": threshold,
         "leastFreeBeforeMiB": min(before),
-        "leastFreeAfterMiB": min(after),
+        "leastFreeDuringRepairMiB": min(after),
         "hostsPushedOver": sum(b > threshold >= a for b, a in zip(before, after, strict=True)),
     }
 
@@ -91,7 +91,7 @@ def host_at_peak(bench: Bench) -> Json:
         load.wait_until(15)
         back = time.time()
         restart = timed(lambda: lab.control("start", "use/h4"))
-        catch_up = wait_for("catching up", lambda: _backlog(lab)[0] == 0, 300, every=0.5)
+        catch_up = wait_for("catching up", lambda: _backlog(lab.hosts()[0])[0] == 0, 300, every=0.5)
         report = load.report()
 
     def rates(since: float, until: float) -> list[int]:
@@ -114,31 +114,43 @@ def _workload(lab: Lab) -> Json:
     return {"rate": rate, "objects": 20 * rate}
 
 
-def _lost_hosts(lab: Lab) -> list[Host]:
-    return [host for host in lab.hosts() if host.rack == LOST_RACK]
+def _leaders_rack(lab: Lab) -> str:
+    (cluster,) = ask(lab.hosts()[0], "/v1/status")["clusters"]
+    return next(host.rack for host in lab.hosts() if host.id == f"use/{cluster['leader']}")
 
 
-def _signal(hosts: Iterable[Host], number: signal.Signals) -> None:
-    """Not through `lab`, whose commands would reach a rack's hosts half a second apart."""
-    for host in hosts:
-        os.kill(host.pid, number)
+def _lose_rack(lab: Lab, rack: str, how: signal.Signals) -> Host:
+    """Returns a survivor. Not through `lab`, which would reach the hosts half a second apart."""
+    for host in lab.hosts():
+        if host.rack == rack:
+            os.kill(host.pid, how)
+    return next(host for host in lab.hosts() if host.rack != rack)
 
 
-def _repair(lab: Lab) -> tuple[float, float]:
-    """When copying began and ended."""
-    wait_for("a backlog", lambda: _backlog(lab)[1] > 0, 30, every=0.5)
-    wait_for("copying to begin", lambda: _backlog(lab)[1] == 0, 120, every=0.5)
+def _repair(host: Host, meanwhile: Callable[[], None] = lambda: None) -> tuple[float, float]:
+    """When copying began, a minute after the loss, and when it ended."""
+    wait_for("a backlog", lambda: _backlog(host)[1] > 0, 30, every=0.5)
+    wait_for("copying to begin", lambda: _backlog(host)[1] == 0, 120, every=0.5)
     began = time.time()
-    wait_for("the repair", lambda: _backlog(lab)[0] == 0, 600, every=0.5)
+
+    def repaired() -> bool:
+        done = _backlog(host)[0] == 0
+        meanwhile()
+        return done
+
+    wait_for("the repair", repaired, 600, every=0.5)
     return began, time.time()
 
 
-def _backlog(lab: Lab) -> tuple[int, int]:
+def _backlog(host: Host) -> tuple[int, int]:
     """Replicas to copy, and those of them that wait for their host to return."""
-    status = ask(lab.hosts()[0], "/v1/repair")
+    status = ask(host, "/v1/repair")
     return status["replicasToCopy"], status["replicasWaiting"]
 
 
 def _used_mib(host: Host) -> float:
-    command: list[Word] = ["du", "--summarize", "--bytes", host.data]
-    return int(run(command).split()[0]) / MIB
+    used = 0
+    for file in host.data.rglob("*"):
+        with suppress(FileNotFoundError):  # The host has just deleted it.
+            used += file.stat().st_size
+    return used / MIB

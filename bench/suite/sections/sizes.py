@@ -2,7 +2,7 @@
 
 from suite.bench import Bench, Json
 from suite.lab import three_servers
-from suite.sections.cycles import OBJECTS, cycle
+from suite.sections.cycles import OBJECTS, WARM_UP, cycle
 
 # A state's size, the objects, and the calls in flight. Larger states rewrite fewer objects.
 SIZES = [
@@ -20,7 +20,7 @@ def states(bench: Bench) -> Json:
             size: cycle(
                 lab,
                 {"cycle-state": size, "objects": objects, "concurrency": in_flight},
-                warmup=15 if objects == OBJECTS else 4,
+                warmup=WARM_UP if objects == OBJECTS else 4,
                 seconds=8,
             )
             for size, objects, in_flight in SIZES
@@ -30,4 +30,4 @@ def states(bench: Bench) -> Json:
 def many_objects(bench: Bench) -> Json:
     """Ten times the objects of `cycles`."""
     with three_servers(bench) as lab:
-        return cycle(lab, {"objects": 10 * OBJECTS}, warmup=15, seconds=bench.seconds(20, 60))
+        return cycle(lab, {"objects": 10 * OBJECTS}, warmup=WARM_UP, seconds=bench.seconds(20, 60))
