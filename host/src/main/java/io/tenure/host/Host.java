@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.Node;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.port.Address;
@@ -32,6 +33,9 @@ import java.util.ServiceLoader;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,21 +43,24 @@ import org.slf4j.LoggerFactory;
  * A real host: the core on a socket, a data folder and a clock. It has no orderly shutdown, since
  * everything acknowledged is already on disk and a crash is the path that is tested.
  */
-public final class Host {
+public final class Host implements AutoCloseable {
   /** The exit status of a host that met a bug or a failed disk. */
   public static final int CRASHED = 70;
 
   private static final Logger log = LoggerFactory.getLogger(Host.class);
 
   private final HostSpec spec;
-  private final Loop loop = new Loop(Host::crash);
+  private final Loop loop;
+  private final ScheduledExecutorService chores =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("certificate", true));
   private final Counters counters = new Counters();
   private final Guard guard;
   private final FolderDisk disk;
   private final Listener listener;
   private final Listener httpListener;
 
-  private Host(HostSpec spec) throws IOException {
+  private Host(HostSpec spec, Consumer<Throwable> onBug) throws IOException {
+    loop = new Loop(onBug);
     this.spec = spec;
     guard = spec.tls() == null ? Guard.NONE : secure(spec.tls());
     listener = new Listener(loop, spec.listen(), counters);
@@ -67,7 +74,12 @@ public final class Host {
    * @throws IOException if a port or the data folder cannot be used, in words for the operator
    */
   public static Host start(HostSpec spec) throws IOException {
-    var host = new Host(spec);
+    return start(spec, Host::crash);
+  }
+
+  /** For a host that shares its process. It must not be used after {@code onBug} is called. */
+  public static Host start(HostSpec spec, Consumer<Throwable> onBug) throws IOException {
+    var host = new Host(spec, onBug);
     var outcome = new CompletableFuture<Host>();
     host.loop.execute(
         () -> {
@@ -94,11 +106,19 @@ public final class Host {
     return (guard.encrypts() ? "https://" : "http://") + httpListener.address();
   }
 
+  /** Frees the ports and the folder, as abruptly as a crash. */
+  @Override
+  public void close() throws IOException {
+    chores.shutdownNow();
+    loop.close();
+    disk.close();
+  }
+
   private Guard secure(Path certificate) throws IOException {
     Address advertised = Objects.requireNonNullElse(spec.advertise(), spec.listen());
     CertificateFile file = CertificateWatch.open(certificate, advertised);
     var tls = new TlsGuard(file, counters);
-    new CertificateWatch(file, tls, advertised).start();
+    new CertificateWatch(file, tls, advertised).start(chores);
     return tls;
   }
 

@@ -5,6 +5,7 @@ import io.tenure.core.record.Desk;
 import io.tenure.core.record.Desks;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
@@ -32,6 +33,7 @@ final class Dispatcher implements Gateway {
   private final RouteTable routes;
   private final ObjectCalls objectCalls;
   private final Intake intake;
+  private final ByteBudget writing = new ByteBudget(64, "states being written");
   private int openCalls;
 
   /** A client behind another host hears that an object is wanted when it renews its session. */
@@ -89,7 +91,11 @@ final class Dispatcher implements Gateway {
           sessions.close(request.getCloseSession().getSession(), principal).map(ObjectCalls::done);
       case ROUTES -> Async.of(Response.newBuilder().setRoutes(routes.current()));
       case CALL_NOT_SET -> Async.of(ObjectCalls.done(Done.DONE));
-      case ACTIVATE, MINT, WRITE, READ, RELEASE, DELETE ->
+      case WRITE ->
+          writing.spend(
+              request.getWrite().getState().size(),
+              () -> intake.admit(request, () -> route(caller, request)));
+      case ACTIVATE, MINT, READ, RELEASE, DELETE ->
           intake.admit(request, () -> route(caller, request));
     };
   }

@@ -8,6 +8,7 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
@@ -26,6 +27,7 @@ public final class Grants {
   private final Sessions sessions;
   private final SeatRecords records;
   private final Owners owners;
+  private final ByteBudget granting = new ByteBudget(32, "states being granted");
 
   public Grants(Atlas atlas, Sessions sessions, SeatRecords records, Owners owners) {
     this.atlas = atlas;
@@ -79,9 +81,12 @@ public final class Grants {
     ByteString state = record.body();
     Head.Builder next = ownedBy(head.toBuilder(), claim).clearCreated();
     Async<Done> commit =
-        head.getGrant() < Epochs.LAST_GRANT
-            ? record.changeAtHome(next.build())
-            : record.changeHead(next.setGeneration(head.getGeneration() + 1).setGrant(1));
+        granting.spend(
+            state.size(),
+            () ->
+                head.getGrant() < Epochs.LAST_GRANT
+                    ? record.changeAtHome(next.build())
+                    : record.changeHead(next.setGeneration(head.getGeneration() + 1).setGrant(1)));
     return commit.map(done -> describe(record.head(), state).setTakenOver(head.getOwned()));
   }
 

@@ -8,6 +8,7 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
@@ -27,6 +28,7 @@ public final class OwnerCalls {
   private final Sessions sessions;
   private final SeatRecords records;
   private final Waiters waiters;
+  private final ByteBudget reading = new ByteBudget(32, "states being read");
 
   public OwnerCalls(Atlas atlas, Sessions sessions, SeatRecords records, Waiters waiters) {
     this.atlas = atlas;
@@ -75,7 +77,9 @@ public final class OwnerCalls {
         record -> {
           var contents =
               Contents.newBuilder().setVersion(record.head().getVersion()).setState(record.body());
-          return record.confirm().map(confirmed -> contents.build());
+          return reading
+              .spend(contents.getState().size(), record::confirm)
+              .map(confirmed -> contents.build());
         });
   }
 

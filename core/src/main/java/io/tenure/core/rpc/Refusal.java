@@ -5,6 +5,9 @@ import io.tenure.protocol.wire.Failure;
 
 /** An expected failure, fit to show a client. Any other exception is a bug and stops the host. */
 public final class Refusal extends RuntimeException {
+  /** A message may quote its caller's input, and must still fit in a frame. */
+  private static final int MAX_CHARACTERS = 8 << 10;
+
   private final Failure failure;
 
   public Refusal(Failure failure) {
@@ -20,7 +23,10 @@ public final class Refusal extends RuntimeException {
     this(
         Failure.newBuilder()
             .setCode(code)
-            .setMessage(message)
+            .setMessage(
+                message.length() > MAX_CHARACTERS
+                    ? message.substring(0, MAX_CHARACTERS) + "..."
+                    : message)
             .setRetryAfterMs(retryAfterMs)
             .build());
   }

@@ -3,6 +3,7 @@ package io.tenure.host.api;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.PageRequest;
 import io.tenure.core.wire.RestoreOutcome;
@@ -42,7 +43,11 @@ public final class CatalogRoutes implements RouteSet {
   }
 
   /** The body of an import. */
-  public record Batch(List<Saved> objects) {}
+  public record Batch(List<Saved> objects) {
+    int bytes() {
+      return objects.stream().mapToInt(each -> each.id().length() + each.state().length()).sum();
+    }
+  }
 
   /** What became of one object of a batch; {@code error} and {@code message} go with a refusal. */
   public record Outcome(Result result, @Nullable ErrorCode error, @Nullable String message) {}
@@ -60,6 +65,7 @@ public final class CatalogRoutes implements RouteSet {
 
   @Override
   public void addTo(Router router, Node node) {
+    var importing = new ByteBudget(64, "objects to import");
     router.get(
         "/v1/objects/{class}/{id}",
         Role.OPERATOR,
@@ -80,7 +86,7 @@ public final class CatalogRoutes implements RouteSet {
         "/v1/catalog/{class}",
         Role.OPERATOR,
         Batch.class,
-        (call, batch) -> load(node, call, batch));
+        (call, batch) -> importing.spend(batch.bytes(), () -> load(node, call, batch)));
   }
 
   private static Async<?> page(Node node, Call call) {

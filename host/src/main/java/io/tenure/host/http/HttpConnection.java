@@ -15,8 +15,11 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.host.net.Gathering;
 import io.tenure.host.net.Guard;
+import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayDeque;
@@ -32,8 +35,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private final Router router;
   private final Access access;
   private final Channel channel;
+  private final Listener listener;
+  private final Gathering gathering;
   private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(2);
   private boolean busy;
+  private boolean admitted;
 
   private HttpConnection(Loop loop, Router router, Guard guard, Channel channel) {
     super(false);
@@ -41,17 +47,21 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     this.router = router;
     this.channel = channel;
     access = new Access(guard, channel);
+    listener = Listener.of(channel);
+    gathering = listener.gathering(guard);
   }
 
   public static void setUp(Loop loop, Router router, Guard guard, Channel channel) {
+    var connection = new HttpConnection(loop, router, guard, channel);
     guard.accepted(channel);
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(0, 0, IDLE_SECONDS),
+            connection.gathering,
             new HttpServerCodec(),
             new BodyLimit(),
-            new HttpConnection(loop, router, guard, channel));
+            connection);
   }
 
   @Override
@@ -75,12 +85,19 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    context.close();
+    // While a call is open, its caller would take the refusal for that call's answer.
+    if (cause instanceof Refusal refusal && !busy) {
+      busy = true;
+      send(Answers.refusing(refusal), false);
+    } else {
+      context.close();
+    }
   }
 
   private void next() {
     if (!busy && !waiting.isEmpty()) {
       busy = true;
+      gathering.completed();
       FullHttpRequest request = waiting.remove();
       Throwable fault = request.decoderResult().cause();
       boolean keep = HttpUtil.isKeepAlive(request) && (fault == null || fault instanceof Refusal);
@@ -88,14 +105,18 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
           () ->
               Async.attempt(() -> carryOut(request))
                   .whenDone(
-                      response -> send(response, keep),
-                      refusal -> send(Answers.refusing(refusal), keep)));
+                      response -> answer(response, keep),
+                      refusal -> send(Answers.refusing(refusal), keep && admitted)));
       request.release();
     }
     channel.config().setAutoRead(waiting.isEmpty());
   }
 
   private Async<FullHttpResponse> carryOut(FullHttpRequest request) {
+    if (!admitted) {
+      listener.requireRoom();
+      admitted = true;
+    }
     Throwable fault = request.decoderResult().cause();
     if (fault != null) {
       throw fault instanceof Refusal refusal
@@ -131,12 +152,23 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     return response.setStatus(HttpResponseStatus.METHOD_NOT_ALLOWED);
   }
 
-  private void send(FullHttpResponse response, boolean keepAlive) {
+  private void answer(FullHttpResponse response, boolean keepAlive) {
+    try {
+      listener.unread().spend(response.content().readableBytes(), () -> send(response, keepAlive));
+    } catch (Refusal full) {
+      String reason = "the answer was dropped: " + full.reason();
+      send(Answers.refusing(new Refusal(ErrorCode.UNKNOWN, reason, 200)), keepAlive);
+    }
+  }
+
+  private Async<Done> send(FullHttpResponse response, boolean keepAlive) {
+    var sent = new Async<Done>();
     response.headers().set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
     channel
         .writeAndFlush(response)
         .addListener(
             written -> {
+              sent.complete(Done.DONE);
               if (!keepAlive || !written.isSuccess()) {
                 channel.close();
               } else if (waiting.isEmpty()) {
@@ -146,6 +178,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
                 loop.soon(this::resume);
               }
             });
+    return sent;
   }
 
   private void resume() {

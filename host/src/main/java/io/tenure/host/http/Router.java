@@ -89,7 +89,7 @@ public final class Router {
 
   private static <B> B parse(byte[] body, Class<B> type) {
     try {
-      return Json.bind(Json.STRICT, body.length == 0 ? NO_FIELDS : body, type);
+      return Json.bind(Json.BOUNDED, body.length == 0 ? NO_FIELDS : body, type);
     } catch (JacksonException bad) {
       throw new Refusal(ErrorCode.INVALID, "in the body: " + Json.explain(bad));
     }

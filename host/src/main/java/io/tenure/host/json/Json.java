@@ -10,7 +10,10 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
@@ -29,7 +32,16 @@ import tools.jackson.databind.json.JsonMapper;
  * value by throwing {@link IllegalArgumentException}. Output leaves nulls out.
  */
 public final class Json {
+  /** A body of tiny values would take a hundred times its size, and hold up the core meanwhile. */
+  private static final StreamReadConstraints LIMITS =
+      StreamReadConstraints.builder().maxTokenCount(50_000).build();
+
   public static final JsonMapper STRICT = strict(JsonMapper.builder()).build();
+
+  /** For requests' bodies. */
+  public static final JsonMapper BOUNDED =
+      strict(JsonMapper.builder(JsonFactory.builder().streamReadConstraints(LIMITS).build()))
+          .build();
 
   /** For a host's answers, to which a later release may add keys. */
   public static final JsonMapper TOLERANT =
@@ -88,6 +100,8 @@ public final class Json {
                   .map(String::valueOf)
                   .sorted()
                   .collect(joining(", "));
+      case StreamConstraintsException _ ->
+          failure.getOriginalMessage().replaceFirst(", from `.*`", "");
       case InvalidNullException _ -> "a value is required";
       case MismatchedInputException mismatch when mismatch.getTargetType() != null ->
           "expected " + describe(mismatch.getTargetType());

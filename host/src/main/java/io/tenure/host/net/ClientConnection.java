@@ -6,6 +6,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.timeout.ReadTimeoutException;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.tenure.core.gateway.Caller;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.rpc.Async;
@@ -15,12 +17,17 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
+import org.jspecify.annotations.Nullable;
 
 /** One game server's connection, in the format of client.proto. */
 final class ClientConnection extends Framed implements Caller {
   static final String FORMAT = "TNC1";
   private static final int MAX_OPEN_REQUESTS = 65_536;
   private static final int SMALL_ANSWER_BYTES = 1 << 10;
+  private static final int IDLE_SECONDS = 3600;
+
+  /** Unknown fields are kept with a request, so their bytes must be bounded too. */
+  private static final int MAX_BYTES_BESIDE_STATE = 4 << 10;
 
   /** A client that leaves this much unread is not read from until it catches up. */
   private static final WriteBufferWaterMark UNREAD = new WriteBufferWaterMark(4 << 20, 16 << 20);
@@ -28,16 +35,19 @@ final class ClientConnection extends Framed implements Caller {
   private final Loop loop;
   private final Gateway gateway;
   private final Outbox outbox;
+  private final Gathering gathering;
   private final Channel channel;
   private final String principal;
   private int openRequests;
 
-  ClientConnection(Loop loop, Gateway gateway, Outbox outbox, Channel channel, String principal) {
+  ClientConnection(
+      Loop loop, Guard guard, Gateway gateway, Outbox outbox, Channel channel, String principal) {
     this.loop = loop;
     this.gateway = gateway;
     this.outbox = outbox;
     this.channel = channel;
     this.principal = principal;
+    gathering = Listener.of(channel).gathering(guard);
   }
 
   static Response failure(long id, Refusal refusal) {
@@ -46,6 +56,7 @@ final class ClientConnection extends Framed implements Caller {
 
   void start() {
     channel.config().setWriteBufferWaterMark(UNREAD);
+    channel.pipeline().addLast(new ReadTimeoutHandler(IDLE_SECONDS), gathering);
     install(channel.pipeline(), Limits.FRAME_BYTES);
     outbox.attach(channel);
   }
@@ -66,10 +77,11 @@ final class ClientConnection extends Framed implements Caller {
 
   @Override
   void read(ByteBuf frame) throws InvalidProtocolBufferException {
+    gathering.completed();
     Request request = Request.parseFrom(frame.nioBuffer());
-    if (openRequests >= MAX_OPEN_REQUESTS || outbox.isFull()) {
-      String reason = "too many requests or unread answers on one connection";
-      outbox.add(failure(request.getId(), new Refusal(ErrorCode.OVERLOADED, reason, 200)));
+    Refusal refusal = objection(request, frame.readableBytes());
+    if (refusal != null) {
+      outbox.add(failure(request.getId(), refusal));
       return;
     }
     openRequests++;
@@ -87,12 +99,44 @@ final class ClientConnection extends Framed implements Caller {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof TooLongFrameException) {
-      String reason = "a frame may have at most " + Limits.FRAME_BYTES + " bytes";
-      outbox.add(failure(0, new Refusal(ErrorCode.TOO_LARGE, reason)));
+    Refusal parting =
+        switch (cause) {
+          case Refusal refusal -> refusal;
+          case TooLongFrameException _ ->
+              new Refusal(
+                  ErrorCode.TOO_LARGE, "a frame may have at most " + Limits.FRAME_BYTES + " bytes");
+          case InvalidProtocolBufferException _ ->
+              new Refusal(ErrorCode.INVALID, "a frame is not a Request: " + cause.getMessage());
+          case ReadTimeoutException _ ->
+              new Refusal(ErrorCode.UNAVAILABLE, "the connection was idle for an hour");
+          default -> null;
+        };
+    if (parting != null) {
+      outbox.add(failure(0, parting));
       outbox.flush();
     }
-    super.exceptionCaught(context, cause);
+    super.exceptionCaught(context, parting == null ? cause : parting);
+  }
+
+  private @Nullable Refusal objection(Request request, int bytes) {
+    if (openRequests >= MAX_OPEN_REQUESTS || outbox.isFull()) {
+      return new Refusal(
+          ErrorCode.OVERLOADED, "too many requests or unread answers on one connection", 200);
+    }
+    if (bytes - request.getWrite().getState().size() > MAX_BYTES_BESIDE_STATE) {
+      return new Refusal(
+          ErrorCode.TOO_LARGE,
+          "beside its state a request has at most 4 KiB, and an id or a label 256 bytes");
+    }
+    // A later release's call must not be taken for a ping, and so be answered as done.
+    if (request.getCallCase() == Request.CallCase.CALL_NOT_SET
+        && !request.getUnknownFields().isEmpty()) {
+      return new Refusal(
+          ErrorCode.INVALID,
+          "this host does not know the call in field "
+              + request.getUnknownFields().asMap().keySet());
+    }
+    return null;
   }
 
   private void answer(Response response) {

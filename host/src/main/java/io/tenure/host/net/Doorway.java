@@ -68,9 +68,10 @@ final class Doorway extends ByteToMessageDecoder {
             guard.admit(context.channel(), Set.of(Kind.HOST));
             host.run();
           }
-          case ClientConnection.FORMAT ->
-              client.accept(
-                  guard.admit(context.channel(), Set.of(Kind.GAME_SERVER, Kind.OPERATOR)));
+          case ClientConnection.FORMAT -> {
+            Listener.of(context.channel()).requireRoom();
+            client.accept(guard.admit(context.channel(), Set.of(Kind.GAME_SERVER, Kind.OPERATOR)));
+          }
           case "GET ", "POST", "DELE" -> redirect(context);
           default -> throw unknown(format);
         }

@@ -80,7 +80,7 @@ public final class TcpNetwork implements Network {
                       outbox,
                       () -> attach(new Link(this, outbox, self, null), connection),
                       principal ->
-                          new ClientConnection(loop, gateway, outbox, connection, principal)
+                          new ClientConnection(loop, guard, gateway, outbox, connection, principal)
                               .start()));
         });
   }

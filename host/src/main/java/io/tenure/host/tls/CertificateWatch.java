@@ -1,7 +1,6 @@
 package io.tenure.host.tls;
 
 import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.port.Address;
 import io.tenure.host.net.Endpoints;
 import io.tenure.protocol.tls.CertificateFile;
@@ -16,7 +15,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,13 +53,12 @@ public final class CertificateWatch {
     return file;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the process.
-  public void start() {
-    Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("certificate", true))
-        .scheduleWithFixedDelay(this::look, 0, PERIOD_SECONDS, TimeUnit.SECONDS);
+  @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the thread.
+  public void start(ScheduledExecutorService thread) {
+    thread.scheduleWithFixedDelay(this::look, 0, PERIOD_SECONDS, TimeUnit.SECONDS);
   }
 
-  void look() {
+  private void look() {
     boolean changed = false;
     try {
       changed = file.reload();

@@ -121,11 +121,16 @@ public final class TlsGuard implements Guard {
           "this host takes only TLS; connect with a certificate from `tenure certs`,"
               + " and for HTTP with https://");
     }
+    if (holder == null) {
+      throw new Refusal(
+          ErrorCode.FORBIDDEN,
+          "this needs a certificate from the group's own authority, and none was shown; see `tenure certs`");
+    }
     String roles =
         allowed.stream().sorted().map(String::valueOf).collect(Collectors.joining(" or "));
-    String shown = holder == null ? "none was shown" : "this one is for " + holder.identity();
     throw new Refusal(
-        ErrorCode.FORBIDDEN, "this needs a certificate for the role " + roles + ", and " + shown);
+        ErrorCode.FORBIDDEN,
+        "this needs the role " + roles + ", and the certificate is for " + holder.identity());
   }
 
   /**

@@ -36,6 +36,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TcpNetworkTest {
+  private static final int MAX_CALLERS = 8;
+
   private record Got(Peer from, Packet packet) {}
 
   private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
@@ -49,7 +51,7 @@ class TcpNetworkTest {
     final TcpNetwork network;
 
     End(String address) throws IOException {
-      var listener = new Listener(loop, new Address(address), counted::add);
+      var listener = new Listener(loop, new Address(address), counted::add, MAX_CALLERS);
       self = new Peer("use", "h" + ends.size(), ends.size(), listener.address());
       network = new TcpNetwork(loop, self, Guard.NONE, counted::add);
       ends.add(this);
@@ -181,6 +183,36 @@ class TcpNetworkTest {
       assertThat(LinkHello.parseFrom(frame(host)).getRefusal()).contains("TNH9", "TNH1");
       assertThat(Response.parseFrom(frame(client)).getFailure().getMessage())
           .contains("TNC2", "TNC1");
+    }
+  }
+
+  @Test
+  void aClientPastTheLimitIsToldSoAndHostsStillGetIn() throws Exception {
+    var full = new End();
+    var clients = new ArrayList<Socket>();
+    for (int i = 0; i <= MAX_CALLERS; i++) {
+      Socket client = connect(full, "TNC1");
+      clients.add(client);
+      client.getOutputStream().write(new byte[4]);
+      assertThat(Response.parseFrom(frame(client)).getFailure().getMessage())
+          .isEqualTo(i < MAX_CALLERS ? "" : "this port has its limit of 8 connections");
+    }
+    var other = new End();
+    other.send(full, packet(1));
+    assertThat(full.events.take()).isEqualTo(new Got(other.self, packet(1)));
+    for (Socket client : clients) {
+      client.close();
+    }
+  }
+
+  @Test
+  void aCallFromALaterReleaseIsNotAnsweredAsDone() throws Exception {
+    try (Socket client = connect(new End(), "TNC1")) {
+      // The id 7, and an empty message in field 14.
+      client.getOutputStream().write(new byte[] {0, 0, 0, 4, 8, 7, 14 << 3 | 2, 0});
+      Response answer = Response.parseFrom(frame(client));
+      assertThat(answer.getId()).isEqualTo(7);
+      assertThat(answer.getFailure().getMessage()).contains("does not know the call", "14");
     }
   }
 

@@ -30,7 +30,8 @@ public final class TlsFailures {
       return "its certificate is not for that address; see `tenure certs host --address`: " + said;
     }
     if (said.contains("Received fatal alert")) {
-      return "it refused the certificate here, and its log says why: " + said;
+      return "it refused the certificate here, which may be out of date or from another authority:  "
+          + said;
     }
     if (said.contains("nrecognized") || said.contains("not an SSL/TLS record")) {
       return "it does not speak TLS";

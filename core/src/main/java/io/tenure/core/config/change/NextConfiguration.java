@@ -2,6 +2,7 @@ package io.tenure.core.config.change;
 
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.PastChange;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.ErrorCode;
@@ -18,6 +19,9 @@ public final class NextConfiguration {
 
   public static final int MAX_JOINED = 64;
   static final int HISTORY = 64;
+
+  /** Every host holds the whole configuration, and gossip carries it in one message. */
+  private static final int MAX_CLASS_BYTES = 256 << 10;
 
   private final Configuration current;
   private final Surroundings world;
@@ -41,6 +45,11 @@ public final class NextConfiguration {
     var maker = new NextConfiguration(current, world);
     String summary = maker.apply(change);
     Configuration made = maker.finish(entry.toBuilder().setSummary(summary));
+    if (made.getClassesList().stream().mapToInt(ObjectClass::getSerializedSize).sum()
+        > MAX_CLASS_BYTES) {
+      throw new Refusal(
+          ErrorCode.TOO_LARGE, "the rules of all classes together have at most 256 KiB");
+    }
     if (!change.strand()) {
       requireNothingStranded(made, world);
     }

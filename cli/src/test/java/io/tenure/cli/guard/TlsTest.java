@@ -1,0 +1,307 @@
+package io.tenure.cli.guard;
+
+import static io.tenure.cli.guard.LocalGroup.tenure;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.cli.HostClient;
+import io.tenure.cli.certs.Authority;
+import io.tenure.client.Claim;
+import io.tenure.client.Options;
+import io.tenure.client.Owned;
+import io.tenure.client.Tenure;
+import io.tenure.core.wire.LinkHello;
+import io.tenure.host.net.Endpoints;
+import io.tenure.protocol.tls.CertificateFile;
+import io.tenure.protocol.tls.Identity;
+import io.tenure.protocol.tls.Pem;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A group with TLS, set up and used through the commands and the client. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TlsTest {
+  @TempDir static Path folder;
+  private static LocalGroup group;
+
+  @BeforeAll
+  static void start() throws IOException {
+    for (String order :
+        List.of("authority", "host all", "operator ann", "game-server one", "game-server two")) {
+      assertThat(tenure((Object[]) ("certs " + order + " --dir " + folder).split(" ", -1)).status())
+          .isZero();
+    }
+    group = new LocalGroup(folder, file("host-all"), file("operator-ann"));
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    group.close();
+    assertThat(group.bugs).isEmpty();
+  }
+
+  @Test
+  void aGameServerOwnsAnObjectAndTheHistoryNamesTheOperator() throws IOException {
+    try (var tenure = Tenure.connect(options(), context("game-server-one"));
+        Owned owned = tenure.activate("inventory", "p1", Claim.FAIL.orCreate())) {
+      owned.write(new byte[1 << 20]);
+      assertThat(owned.read()).hasSize(1 << 20);
+    }
+    var history = tenure("config", "history", "--host", url(), "--tls", file("operator-ann"));
+    assertThat(history.output()).contains(" ann ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "operator-ann, GET /v1/classes, 200",
+    "game-server-one, GET /v1/classes, 403",
+    "game-server-one, POST /v1/config, 403",
+    "game-server-one, POST /v1/repair/pause, 403",
+    "game-server-one, GET /v1/objects/inventory/p1, 403",
+    "game-server-one, POST /v1/sessions, 200",
+    "host-all, POST /v1/sessions, 403",
+    "host-all, POST /v1/config, 403",
+    "anonymous, GET /v1/status, 403",
+    "anonymous, POST /v1/sessions, 403",
+    "anonymous, GET /health, 200",
+    "plain, POST /v1/sessions, 403"
+  })
+  void eachRoleHasItsOwnRoutes(String holder, String call, int status) throws Exception {
+    assertThat(http(holder, call, "")).startsWith("HTTP/1.1 " + status);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "POST /v1/repair/resume, Origin: https://localhost, 200",
+    "POST /v1/repair/resume, Origin: https://page.example, 403",
+    "POST /v1/repair/resume, Origin: null, 403",
+    "POST /v1/repair/resume, User-Agent: Mozilla/5.0, 403",
+    "GET /v1/classes, Sec-Fetch-Site: cross-site, 403",
+    "GET /v1/classes, Sec-Fetch-Site: same-origin, 200"
+  })
+  void aPageCannotBorrowTheOperatorsCertificate(String call, String header, int status)
+      throws Exception {
+    assertThat(http("operator-ann", call, header + "\r\n")).startsWith("HTTP/1.1 " + status);
+  }
+
+  @Test
+  void aSessionAnswersOnlyToTheCertificateThatOpenedIt() {
+    Object session =
+        client("game-server-one", 0).post("/v1/sessions", Map.of(), Map.class).get("session");
+    var claim = Map.of("session", session, "request", 1, "create", true);
+    // At every host, so that the call is both served at once and passed on.
+    for (int host = 0; host < 3; host++) {
+      HostClient other = client("game-server-two", host);
+      for (Runnable call :
+          List.<Runnable>of(
+              () -> other.post("/v1/objects/inventory/p2/activate", claim, Map.class),
+              () -> other.post("/v1/sessions/" + session + "/renew", Map.of(), Map.class),
+              () -> other.delete("/v1/sessions/" + session, Map.class))) {
+        LocalGroup.until(() -> assertThatThrownBy(call::run).hasMessageContaining("FORBIDDEN"));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "game-server-one, needs the role host",
+    "operator-ann, needs the role host",
+    "anonymous, none was shown",
+    "plain, only TLS"
+  })
+  void onlyAHostMaySpeakToAHostAsOne(String holder, String refusal) throws Exception {
+    try (Socket socket = connect(holder, Endpoints.resolve(group.hosts.getFirst().address()))) {
+      socket.getOutputStream().write("TNH1".getBytes(US_ASCII));
+      var in = new DataInputStream(socket.getInputStream());
+      assertThat(LinkHello.parseFrom(in.readNBytes(in.readInt())).getRefusal()).contains(refusal);
+      assertThat(in.read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void aClientIsToldWhatIsWrong() throws Exception {
+    Options brief = options().withTimeout(Duration.ofSeconds(3));
+    assertThatThrownBy(() -> Tenure.connect(brief)).hasMessageContaining("only TLS");
+
+    Path other = folder.resolve("other");
+    tenure("certs", "authority", "--dir", other);
+    tenure("certs", "game-server", "eve", "--dir", other);
+    assertThatThrownBy(() -> Tenure.connect(brief, context("other/game-server-eve")))
+        .hasMessageContaining("from an authority that the file here does not hold");
+
+    // It trusts the hosts, but they have no reason to trust it.
+    Files.writeString(
+        file("stranger"),
+        Files.readString(file("other/game-server-eve")) + Files.readString(file("authority")));
+    assertThatThrownBy(() -> client("stranger", 0).get("/v1/config", Map.class))
+        .hasMessageContaining("the group's own authority");
+
+    Pem old =
+        Authority.open(folder)
+            .issue(
+                new Identity(Identity.Kind.OPERATOR, "old"),
+                List.of(),
+                Instant.now().minusSeconds(60));
+    Files.writeString(file("old"), old.text());
+    assertThat(tenure("status", "--host", url(), "--tls", file("old")).output())
+        .contains("old.pem: the certificate expired at");
+  }
+
+  @Test
+  void aHostTakesUpAReplacedFileAndOutlivesABadOne() throws Exception {
+    tenure("certs", "host", "all", "--dir", folder, "--out", file("renewed"));
+    X509Certificate renewed = CertificateFile.open(file("renewed")).current().certificate();
+    assertThat(served()).isNotEqualTo(renewed);
+    Files.move(file("renewed"), file("host-all"), StandardCopyOption.ATOMIC_MOVE);
+    LocalGroup.until(() -> assertThat(served()).isEqualTo(renewed));
+
+    Path copy = Files.copy(file("host-all"), file("copy"));
+    CertificateFile held = CertificateFile.open(copy);
+    for (String unfit : List.of("", Files.readString(file("operator-ann")))) {
+      Files.writeString(copy, unfit);
+      assertThatThrownBy(held::reload).hasMessageContaining("copy.pem");
+      assertThat(held.current().certificate()).isEqualTo(renewed);
+    }
+  }
+
+  @Test
+  void aConnectionEndsWithItsCertificate() throws Exception {
+    var holder = new Identity(Identity.Kind.GAME_SERVER, "brief");
+    Files.writeString(
+        file("brief"),
+        Authority.open(folder).issue(holder, List.of(), Instant.now().plusSeconds(5)).text());
+    try (Socket socket = connect("brief", Endpoints.resolve(group.hosts.getFirst().address()))) {
+      socket.getOutputStream().write("TNC1\0\0\0\2\10\1".getBytes(US_ASCII));
+      assertThat(socket.getInputStream().readAllBytes())
+          .as("the ping's answer, then the end")
+          .hasSize(8);
+    }
+  }
+
+  @Test
+  void keysAreTheOwnersAloneAndAreNeverOverwritten() throws Exception {
+    String made = tenure("certs", "operator", "bob", "--dir", folder).output().strip();
+    char[] password = made.substring(made.lastIndexOf(' ') + 1).toCharArray();
+    Path browser = folder.resolve("operator-bob.p12");
+    assertThat(KeyStore.getInstance(browser.toFile(), password).isKeyEntry("tenure bob")).isTrue();
+    for (Path secret : List.of(browser, file("operator-bob"), folder.resolve("authority.key"))) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
+          .isEqualTo("rw-------");
+    }
+    String before = Files.readString(file("operator-bob"));
+    assertThat(tenure("certs", "operator", "bob", "--dir", folder).status()).isOne();
+    assertThat(tenure("certs", "authority", "--dir", folder).output())
+        .contains("never overwritten");
+    assertThat(file("operator-bob")).hasContent(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "operator-ann, 127.0.0.1:1, a host needs one from",
+    "host-all, h1.invalid:1, tenure certs host --address h1.invalid",
+    "authority, 127.0.0.1:1, it must hold a key"
+  })
+  void aHostDoesNotStartWithAnUnfitFile(String holder, String advertise, String message) {
+    Path data = folder.resolve("unused");
+    var ran =
+        tenure(
+            "host",
+            "--cluster=x",
+            "--name=x",
+            "--listen=127.0.0.1:0",
+            "--http=127.0.0.1:0",
+            "--data",
+            data,
+            "--advertise",
+            advertise,
+            "--tls",
+            file(holder));
+    assertThat(ran.output()).contains(message);
+    assertThat(data).doesNotExist();
+  }
+
+  private static X509Certificate served() {
+    try (var socket = (SSLSocket) connect("operator-ann", httpPort())) {
+      return (X509Certificate) socket.getSession().getPeerCertificates()[0];
+    } catch (IOException failed) {
+      throw new UncheckedIOException(failed);
+    } catch (Exception failed) {
+      throw new IllegalStateException(failed);
+    }
+  }
+
+  private static String http(String holder, String call, String headers) throws Exception {
+    try (Socket socket = connect(holder, httpPort())) {
+      String request =
+          call + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n" + headers + "\r\n";
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private static Socket connect(String holder, InetSocketAddress to) throws Exception {
+    SocketFactory sockets =
+        switch (holder) {
+          case "plain" -> SocketFactory.getDefault();
+          case "anonymous" -> {
+            TrustManager[] trust = {CertificateFile.open(file("operator-ann")).current().trust()};
+            var keyless = SSLContext.getInstance("TLS");
+            keyless.init(null, trust, null);
+            yield keyless.getSocketFactory();
+          }
+          default -> context(holder).getSocketFactory();
+        };
+    return sockets.createSocket(to.getAddress(), to.getPort());
+  }
+
+  private static InetSocketAddress httpPort() {
+    return new InetSocketAddress(URI.create(url()).getHost(), URI.create(url()).getPort());
+  }
+
+  private static HostClient client(String holder, int host) {
+    return new HostClient(group.hosts.get(host).httpUrl(), file(holder), Duration.ofSeconds(30));
+  }
+
+  private static SSLContext context(String holder) throws IOException {
+    return CertificateFile.open(file(holder)).context();
+  }
+
+  private static Options options() {
+    return Options.of(List.of(group.address(0)));
+  }
+
+  private static String url() {
+    return group.hosts.getFirst().httpUrl();
+  }
+
+  private static Path file(String holder) {
+    return folder.resolve(holder + ".pem");
+  }
+}
