@@ -32,6 +32,7 @@ tests:
       - { series: 'tenure_cluster_repair_backlog{cluster="us",host="h1"}', values: 9x40 }
       - { series: 'tenure_cluster_hosts{cluster="us",host="h1",state="down"}', values: 1x35 stale }
       - { series: 'tenure_cluster_hosts{cluster="us",host="h2",state="down"}', values: _x36 1x4 }
+      - { series: 'tenure_certificate_expiry_timestamp_seconds{cluster="us",host="h1"}', values: 86400x40 }
       - { series: 'tenure_group_cluster_dark{cluster="us",host="h1",peer="eu"}', values: 1x40 }
       - { series: 'tenure_group_cluster_dark{cluster="us",host="h1",peer="us"}', values: 0x40 }
     promql_expr_test:
@@ -39,6 +40,7 @@ tests:
         eval_time: 40m
         exp_samples:
           - { labels: '{alertname="TenureCallsFailing",cluster="eu"}', value: 1 }
+          - { labels: '{alertname="TenureCertificateExpiring",cluster="us"}', value: 1 }
           - { labels: '{alertname="TenureChangeUnsettled",cluster="eu"}', value: 1 }
           - { labels: '{alertname="TenureClusterDark",peer="eu"}', value: 1 }
           - { labels: '{alertname="TenureClusterInactive",cluster="eu"}', value: 1 }

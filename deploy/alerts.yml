@@ -155,6 +155,13 @@ groups:
           summary: "{{ $labels.cluster }}/{{ $labels.host }} has {{ $value | humanizePercentage }} of its disk left"
           action: Add hosts or disk.
 
+      - alert: TenureCertificateExpiring
+        expr: min by (cluster) (tenure_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "A host's certificate in {{ $labels.cluster }} expires in {{ $value | humanizeDuration }}"
+          action: Replace the file with one from `tenure certs host`. The host reloads it.
+
       # An event's series begins at its first occurrence, which increase() alone would miss.
       - alert: TenureDiskDamaged
         expr: >

@@ -136,7 +136,7 @@ public final class Host implements AutoCloseable {
     var ports = new Ports(self, loop, network, disk, random, counters);
     var node = new Node(ports, spec.settings(), spec.tags(), spec.join());
 
-    Gateway gateway = Monitor.watch(node, router, loop, counters::snapshot);
+    Gateway gateway = Monitor.watch(node, guard, router, loop, counters::snapshot);
     new SessionRoutes().addTo(router, gateway);
     new ObjectRoutes().addTo(router, gateway);
     ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));

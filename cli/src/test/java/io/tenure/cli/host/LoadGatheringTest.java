@@ -10,6 +10,7 @@ import io.tenure.core.wire.ClusterLoadRequest;
 import io.tenure.core.wire.HostLoadRequest;
 import io.tenure.host.http.Router;
 import io.tenure.host.monitor.Monitor;
+import io.tenure.host.net.Guard;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
@@ -31,7 +32,10 @@ class LoadGatheringTest {
     group.addCluster("use", HOSTS, 10);
     group.init(8);
     group.found(List.of("use"), List.of(SimGroup.INVENTORY));
-    group.hosts().forEach(host -> Monitor.watch(host.get(), new Router(), Runnable::run, Map::of));
+    group
+        .hosts()
+        .forEach(
+            host -> Monitor.watch(host.get(), Guard.NONE, new Router(), Runnable::run, Map::of));
     world
         .network()
         .drop(

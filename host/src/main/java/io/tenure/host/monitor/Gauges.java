@@ -10,6 +10,8 @@ import io.tenure.core.port.Disk;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Seat;
+import io.tenure.host.net.Guard;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,9 +29,10 @@ final class Gauges {
   private Gauges() {}
 
   /** A part that cannot be read just now is left out. */
-  static Async<List<Gauge>> read(Node node) {
+  static Async<List<Gauge>> read(Node node, Guard guard) {
     var reading = new Gauges();
     reading.host(node);
+    guard.expiry().ifPresent(reading::certificate);
     if (!node.controller().leading()) {
       return Async.of(reading.gauges);
     }
@@ -67,6 +70,13 @@ final class Gauges {
     add("disk_free_bytes", "What is left of the disk or quota", (double) disk.freeBytes());
     add("disk_capacity_bytes", "The size of the disk or quota", (double) disk.capacityBytes());
     flag("disk_full", "Whether the disk is too full to save on", !node.shards().hasRoom());
+  }
+
+  private void certificate(Instant expiry) {
+    add(
+        "certificate_expiry_timestamp_seconds",
+        "When this host's certificate expires",
+        (double) expiry.getEpochSecond());
   }
 
   private void cluster(Node node) {

@@ -5,6 +5,7 @@ import io.tenure.core.gateway.Gateway;
 import io.tenure.core.rpc.Async;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
+import io.tenure.host.net.Guard;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -22,13 +23,17 @@ public final class Monitor {
    * @return the gateway to give game servers' calls to, so that they are counted
    */
   public static Gateway watch(
-      Node node, Router router, Executor core, Supplier<? extends Map<String, Long>> events) {
+      Node node,
+      Guard guard,
+      Router router,
+      Executor core,
+      Supplier<? extends Map<String, Long>> events) {
     var tally = new Tally();
     new ClusterMeter(node, tally);
     new ChangeLog(node).follow();
     new RepairLog(node).follow();
     var group = new GroupMeter(node);
-    var scraper = new Scraper(node, core, tally, events);
+    var scraper = new Scraper(node, guard, core, tally, events);
     var scrapes = new Shared<>(node.ports().scheduler()::nowNanos, Duration.ZERO, scraper::scrape);
     router.get("/live", Role.PUBLIC, _ -> Async.DONE);
     router.get("/metrics", Role.ANYONE, _ -> scrapes.get());

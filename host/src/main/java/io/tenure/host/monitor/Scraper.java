@@ -4,6 +4,7 @@ import io.tenure.core.Node;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Content;
+import io.tenure.host.net.Guard;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ final class Scraper {
   private static final Logger LOG = LoggerFactory.getLogger(Scraper.class);
 
   private final Node node;
+  private final Guard guard;
   private final Executor core;
   private final Tally tally;
   private final Supplier<? extends Map<String, Long>> events;
@@ -28,15 +30,22 @@ final class Scraper {
   /** Made at the first scrape, so a host that nobody scrapes never loads the library. */
   private volatile @Nullable Exposition exposition;
 
-  Scraper(Node node, Executor core, Tally tally, Supplier<? extends Map<String, Long>> events) {
+  Scraper(
+      Node node,
+      Guard guard,
+      Executor core,
+      Tally tally,
+      Supplier<? extends Map<String, Long>> events) {
     this.node = node;
+    this.guard = guard;
     this.core = core;
     this.tally = tally;
     this.events = events;
   }
 
   Async<Content> scrape() {
-    return Gauges.read(node).then(gauges -> writeElsewhere(tally.copy(), events.get(), gauges));
+    return Gauges.read(node, guard)
+        .then(gauges -> writeElsewhere(tally.copy(), events.get(), gauges));
   }
 
   private Async<Content> writeElsewhere(

@@ -3,6 +3,8 @@ package io.tenure.host.net;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import io.tenure.protocol.tls.Identity;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.Set;
 
 /** Secures a host's connections, and says who is at the other end of one. */
@@ -30,6 +32,11 @@ public interface Guard {
       };
 
   boolean encrypts();
+
+  /** When the certificate in use expires, if there is one. */
+  default Optional<Instant> expiry() {
+    return Optional.empty();
+  }
 
   /** Comes before any other handler is added. */
   void accepted(Channel connection);

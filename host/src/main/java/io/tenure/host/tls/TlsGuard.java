@@ -26,6 +26,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -65,6 +66,11 @@ public final class TlsGuard implements Guard {
   @Override
   public boolean encrypts() {
     return true;
+  }
+
+  @Override
+  public Optional<Instant> expiry() {
+    return Optional.of(Credentials.expiry(file.current().certificate()));
   }
 
   @Override
