@@ -106,7 +106,7 @@ public final class Authority {
 
   /** The usual name of a holder's file in the authority's folder. */
   public static String fileName(Identity holder) {
-    return holder.kind() + "-" + holder.name() + ".pem";
+    return holder.kind() + "-" + holder.name().replace('/', '-') + ".pem";
   }
 
   /** A new key with its certificate, which ends no later than the authority's own. */

@@ -41,7 +41,7 @@ public final class CertsCommand implements Subcommand {
   }
 
   static final class Order {
-    @Parameters(paramLabel = "NAME", description = "The holder's name.")
+    @Parameters(paramLabel = "NAME", description = "The holder's name, such as alice or eu/h1.")
     String name;
 
     @Mixin Folder folder;
@@ -63,7 +63,10 @@ public final class CertsCommand implements Subcommand {
 
     private Identity holder(Kind kind) {
       try {
-        HostSpec.checkName("certificate", name);
+        Stream.of(name.split("/", 2)).forEach(part -> HostSpec.checkName("certificate", part));
+        if (name.length() > 64) {
+          throw new IllegalArgumentException("a certificate's name has at most 64 characters");
+        }
       } catch (IllegalArgumentException bad) {
         throw CommandFailure.badInput(String.valueOf(bad.getMessage()));
       }

@@ -135,7 +135,10 @@ public final class Json {
     return String.valueOf(message)
         .lines()
         .filter(line -> !line.isBlank() && !line.startsWith(" "))
-        .map(line -> line.replaceFirst(" ?\\((for|start marker|enable|consider) .*", ""))
+        .map(
+            line ->
+                line.replaceFirst(
+                    "( ?\\((for|start marker|enable|consider|not recognized)|: enable) .*", ""))
         .collect(joining(": "));
   }
 }
