@@ -35,13 +35,16 @@ final class InitCommand implements Runnable {
             Formed cluster %s, with %d shards in each class.
             Hosts:  %s
             Voters: %s
-            It serves once it is joined: tenure config add %s
+            It serves once it is joined.
+            To join a group:     tenure config add %s
+            To found a new one:  tenure config inject %s --after 0
             """
                 .formatted(
                     formed.cluster(),
                     formed.shards(),
                     String.join(", ", formed.hosts()),
                     String.join(", ", formed.voters()),
+                    formed.cluster(),
                     formed.cluster()));
   }
 }
