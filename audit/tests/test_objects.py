@@ -96,6 +96,10 @@ class ApiTest(JudgeTest):
     def test_a_repeat_gets_another_grant(self) -> None:
         self.breaks([grant(0, "a", 1), grant(1, "a", 2, request=1)], "REPEAT_IS_THE_SAME_GRANT")
 
+    def test_a_repeat_after_a_rival_may_be_a_new_grant(self) -> None:
+        rival = grant(1, "b", 0, outcome="UNKNOWN")
+        self.passes([grant(0, "a", 1), rival, grant(2, "a", 3, request=1)])
+
     def test_a_refused_claimant_turns_out_to_own(self) -> None:
         refused = grant(0, "a", 0, outcome="UNAVAILABLE")
         owned = grant(1, "b", 0, outcome="OWNED", owner="a")

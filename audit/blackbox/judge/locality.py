@@ -1,5 +1,6 @@
 """Promise 6 and the rolling restart, from the residents' calls."""
 
+from dataclasses import replace
 from itertools import pairwise
 from statistics import median
 
@@ -49,7 +50,8 @@ def _judge_eviction(rule: str, span: Steady, calls: list[Call], tally: Tally) ->
     grants = {c.key: c for c in kept if c.op == "activate" and c.ok and c.end < span.start}
     for grant in grants.values():
         session = [call for call in calls if call.session == grant.session and not call.key]
-        end = lease_end(grant, session)
+        # A lapse before the span is not this span's fault.
+        end = lease_end(replace(grant, end=span.start), session)
         tally.check(rule, end >= span.end, span, grant, f"was held only to {end:.1f}")
 
 

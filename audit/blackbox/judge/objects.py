@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from ..record import Call, Record
+from ..record import UNKNOWN, Call, Record
 from .tally import Tally, grouped
 
 EMPTY = (0, "")
@@ -98,7 +98,7 @@ def _judge_real_time(calls: list[Call], grants: list[Call], tally: Tally) -> Non
             continue
         if call.op == "activate" and call.ok:
             repeat = (call.session, call.request) == (latest.session, latest.request)
-            if repeat:
+            if repeat and not _contested(latest, call, calls):
                 tally.check("REPEAT_IS_THE_SAME_GRANT", call.epoch == latest.epoch, latest, call)
             else:
                 tally.check("EPOCHS_RISE", call.epoch > latest.epoch, latest, call)
@@ -110,6 +110,15 @@ def _judge_real_time(calls: list[Call], grants: list[Call], tally: Tally) -> Non
         if not call.ok:
             gone = any(d.epoch >= latest.epoch and d.start < call.end for d in deletes)
             tally.check("NEVER_NOT_FOUND", call.outcome != "NOT_FOUND" or gone, latest, call)
+
+
+def _contested(grant: Call, repeat: Call, calls: list[Call]) -> bool:
+    """Whether another claimant may have had a turn, after which a repeat is a new grant."""
+    rivals = (c for c in calls if c.op == "activate" and c.session != grant.session)
+    return repeat.epoch != grant.epoch and any(
+        rival.start < repeat.end and (rival.end > grant.start or rival.outcome == UNKNOWN)
+        for rival in rivals
+    )
 
 
 def _repeats_a_delete(call: Call, deletes: list[Call], ending: Call) -> bool:
