@@ -172,15 +172,15 @@ public record Call(
         Op.HELD, object, session, cluster, epoch, 0, 0, false, false, startUs, startUs, PENDING);
   }
 
-  boolean ok() {
+  public boolean ok() {
     return outcome.equals(OK);
   }
 
-  boolean ok(Op kind) {
+  public boolean ok(Op kind) {
     return op == kind && ok();
   }
 
-  boolean mayHaveHappened() {
+  public boolean mayHaveHappened() {
     return ok() || outcome.equals(UNKNOWN) || outcome.equals(PENDING);
   }
 
@@ -189,7 +189,12 @@ public record Call(
     return ok() && (op == Op.ACTIVATE || op == Op.WRITE || op == Op.READ);
   }
 
-  boolean minted() {
+  /** The high bits of the epoch, which rise only when a lost object starts again. */
+  public long era() {
+    return epoch >>> 54;
+  }
+
+  public boolean minted() {
     return object.startsWith("~", object.indexOf('/') + 1);
   }
 }

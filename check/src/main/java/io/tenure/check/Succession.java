@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * writes, so every owner must start from a state that the one before could have left.
  */
 final class Succession {
+
   private final List<Call> calls;
   private final Findings findings;
 
@@ -87,7 +88,7 @@ final class Succession {
     boolean fresh = grant.version() == 0 && grant.state() == 0;
     if (deleted != null) {
       // A delete can be lost with an abandoned cluster, like any write.
-      if (!fresh || (grant.minted() && !lossAccepted())) {
+      if (!fresh || (grant.minted() && !lossAccepted(deleted, grant))) {
         findings.add(Promise.DELETED_STAYS_DELETED, deleted, grant);
       }
       return;
@@ -99,7 +100,7 @@ final class Succession {
     }
     if (fresh) {
       boolean recreated = maybeDeleted && !grant.minted();
-      if (!recreated && !lossAccepted()) {
+      if (!recreated && !lossAccepted(last, grant)) {
         findings.add(Promise.WRITTEN_NEVER_LOST, last, grant);
       }
     } else if (any(
@@ -133,8 +134,17 @@ final class Succession {
     }
   }
 
-  private boolean lossAccepted() {
-    return any(call -> call.acceptLoss() && call.mayHaveHappened());
+  /**
+   * Only an abandonment raises the era, and only a claim made in between starts the object again.
+   */
+  private boolean lossAccepted(Call before, Call grant) {
+    return grant.era() > before.era()
+        && any(
+            call ->
+                call.acceptLoss()
+                    && call.mayHaveHappened()
+                    && (!call.ok()
+                        || (call.epoch() > before.epoch() && call.epoch() <= grant.epoch())));
   }
 
   private boolean any(Predicate<Call> test) {

@@ -146,7 +146,7 @@ class CheckerTest {
         .containsExactly(Promise.WRITTEN_NEVER_LOST);
     assertThat(broken(grant(1, 1, 11), plain(Op.ACTIVATE, 0, "NOT_FOUND")))
         .containsExactly(Promise.WRITTEN_NEVER_LOST);
-    assertThat(broken(grant(1, 1, 11), grant(2, 0, 0).asking(false, true))).isEmpty();
+
     assertThat(
             broken(
                 grant(1, 1, 11), plain(Op.DELETE, 1, UNKNOWN), plain(Op.ACTIVATE, 0, "NOT_FOUND")))
@@ -158,8 +158,7 @@ class CheckerTest {
     assertThat(broken(grant(1, 1, 11), plain(Op.DELETE, 1, OK), grant(2, 1, 11)))
         .containsExactly(Promise.DELETED_STAYS_DELETED);
     id = "~5-1";
-    assertThat(broken(grant(1, 0, 0), plain(Op.DELETE, 1, OK), grant(2, 0, 0).asking(false, true)))
-        .isEmpty();
+
     assertThat(broken(grant(1, 0, 0), plain(Op.DELETE, 1, OK), grant(2, 0, 0)))
         .containsExactly(Promise.DELETED_STAYS_DELETED);
   }
@@ -172,6 +171,39 @@ class CheckerTest {
     assertThat(broken(first, span, next)).isEmpty();
     assertThat(broken(first, span.ended(now + 100, OK), next))
         .containsExactly(Promise.OWNERS_NEVER_OVERLAP);
+  }
+
+  @Test
+  void acceptingLossExcusesOnlyTheRestartThatItAskedForInALaterEra() {
+    long nextEra = 1L << 54;
+    Call first = grant(1, 0, 0).asking(false, true);
+    Call saved = write(1, 1, 7, OK);
+    Call restart = grant(nextEra, 0, 0);
+    assertThat(broken(first, saved, restart.asking(false, true))).isEmpty();
+    assertThat(
+            broken(first, saved, plain(Op.ACTIVATE, 0, Call.UNKNOWN).asking(false, true), restart))
+        .isEmpty();
+    assertThat(broken(first, saved, restart)).containsExactly(Promise.WRITTEN_NEVER_LOST);
+    assertThat(broken(first, saved, grant(2, 0, 0).asking(false, true)))
+        .containsExactly(Promise.WRITTEN_NEVER_LOST);
+  }
+
+  @Test
+  void aDeletedMintedIdStartsAgainOnlyEmptyAndInALaterEra() {
+    id = "~1-1-1";
+    long nextEra = 1L << 54;
+    Call first = grant(1, 0, 0);
+    Call saved = write(1, 1, 7, OK);
+    Call deleted = plain(Op.DELETE, 1, OK);
+    assertThat(broken(first, saved, deleted, grant(nextEra, 0, 0).asking(false, true))).isEmpty();
+    for (Call back :
+        List.of(
+            grant(nextEra, 0, 0),
+            grant(2, 0, 0).asking(false, true),
+            grant(nextEra, 1, 7).asking(false, true))) {
+      assertThat(broken(first, saved, deleted, back))
+          .containsExactly(Promise.DELETED_STAYS_DELETED);
+    }
   }
 
   @Test

@@ -96,6 +96,10 @@ final class Session {
       extend(lease, sentAt);
       noticeLapse();
       lease.getWantedList().forEach(this::wanted);
+      for (Tenancy doubted : lease.getDoubtedList()) {
+        slot(new ObjectName(doubted.getClassName(), doubted.getId()))
+            .releaseIfStray(doubted.getEpoch());
+      }
     }
   }
 

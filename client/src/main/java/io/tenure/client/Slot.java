@@ -88,7 +88,13 @@ final class Slot {
       activation.noteWanted(epoch);
     } else if (holding != null && holding.epoch() == epoch) {
       holding.wanted();
-    } else if (vacant()) {
+    } else {
+      releaseIfStray(epoch);
+    }
+  }
+
+  void releaseIfStray(long epoch) {
+    if (vacant()) {
       release(epoch);
     }
   }
@@ -98,8 +104,8 @@ final class Slot {
       activation.noteRevoked(epoch);
     } else if (holding != null && holding.epoch() <= epoch) {
       holding.lose(Loss.TAKEN);
-    } else if (vacant()) {
-      release(epoch);
+    } else {
+      releaseIfStray(epoch);
     }
   }
 

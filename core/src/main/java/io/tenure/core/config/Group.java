@@ -33,8 +33,12 @@ public interface Group {
   /** How much standing this host can vouch for on behalf of a seat; 0 if none. */
   long standingLeftNanos(int seat);
 
-  /** Whether this process has had standing, and it ended less than the isolation limit ago. */
-  boolean maySave();
+  /** Until the isolation limit past the end of this process's standing; 0 if it has had none. */
+  long savingLeftNanos();
+
+  default boolean maySave() {
+    return savingLeftNanos() > 0;
+  }
 
   /**
    * One of the few hosts through which this one reaches a seat's cluster; null if none is known.

@@ -131,8 +131,8 @@ public final class GroupMember implements Group {
   }
 
   @Override
-  public boolean maySave() {
-    return lease.maySave();
+  public long savingLeftNanos() {
+    return lease.savingLeftNanos();
   }
 
   @Override

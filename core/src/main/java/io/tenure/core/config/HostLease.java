@@ -72,8 +72,9 @@ final class HostLease {
     return standing.leftNanos(seat, parts.nowNanos());
   }
 
-  boolean maySave() {
-    return standing.endedLessThan(parts.settings().isolationLimit().toNanos(), parts.nowNanos());
+  long savingLeftNanos() {
+    return standing.leftWithGraceNanos(
+        parts.settings().isolationLimit().toNanos(), parts.nowNanos());
   }
 
   /** Others would outwait this host by the wrong lease, so it must not go on as a member. */

@@ -21,7 +21,8 @@ final class SeatLease {
     return seat != 0 && seat == this.seat ? Math.max(0, endNanos - nowNanos) : 0;
   }
 
-  boolean endedLessThan(long agoNanos, long nowNanos) {
-    return seat != 0 && nowNanos - endNanos < agoNanos;
+  /** How long until the standing will have been over for that long. */
+  long leftWithGraceNanos(long graceNanos, long nowNanos) {
+    return seat == 0 ? 0 : Math.max(0, endNanos - nowNanos + graceNanos);
   }
 }

@@ -121,6 +121,9 @@ public final class ClusterController implements Controller {
         .scheduler()
         .soon(
             () -> {
+              if (!consensus.hasLog()) {
+                identity.leaveIfNeverLed();
+              }
               consensus.start(identity.era());
               link.start();
             });

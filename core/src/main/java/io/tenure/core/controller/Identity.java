@@ -79,6 +79,17 @@ final class Identity {
     return joined;
   }
 
+  /**
+   * For a host with no log. An init that was cut short leaves its founder in a cluster that never
+   * existed, which could then be neither recovered nor formed again.
+   */
+  void leaveIfNeverLed() {
+    if (stored.getLeadersCount() == 0) {
+      stored = stored.toBuilder().clearClusterId().clearEra().build();
+      messenger.stampCluster(0);
+    }
+  }
+
   /** So that a restart finds the cluster even if the seeds are gone. */
   void rememberLeader(Address leader) {
     if (!stored.getLeadersList().contains(leader.text())) {

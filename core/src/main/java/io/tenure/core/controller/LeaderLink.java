@@ -66,7 +66,8 @@ final class LeaderLink {
     messenger.on(ControlPush.class, Scope.CLUSTER, this::pushed);
     messenger.onDisconnect(
         address -> {
-          if (address.equals(leader)) {
+          // Nothing would make a leader follow itself again.
+          if (address.equals(leader) && consensus.leadingTerm() == 0) {
             drop();
           }
         });

@@ -83,11 +83,10 @@ public final class Heir implements SeatRecords.Inheritance {
           break;
         }
         if (list.getAbandoned()) {
-          // Standbys keep no note of who read them, so what lies further back may be outdated.
-          if (atlas.objectClass(record.desk().table()).getSurvivesCluster()) {
-            break;
-          }
           skippedAbandoned = true;
+        } else if (skippedAbandoned && list.getMembersCount() > 1) {
+          // Standbys keep no note of who read them, so what they have may be outdated.
+          break;
         } else if (!without.contains(list.getHolderSince())) {
           return read(list).then(this::take);
         }

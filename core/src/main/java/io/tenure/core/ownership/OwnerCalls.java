@@ -75,6 +75,7 @@ public final class OwnerCalls {
         desk,
         hold,
         record -> {
+          requireMaySave();
           var contents =
               Contents.newBuilder().setVersion(record.head().getVersion()).setState(record.body());
           return reading
@@ -146,7 +147,7 @@ public final class OwnerCalls {
   private void requireMaySave() {
     if (!atlas.group().maySave()) {
       throw Refusals.unavailable(
-          "this host saves nothing until its cluster is back in touch with the others");
+          "this host reads and saves nothing until its cluster is back in touch with the others");
     }
   }
 

@@ -41,6 +41,7 @@ public final class Owners {
   private static final class Dispute {
     final long beganNanos;
     long toldNanos;
+    long doubtedNanos;
     long takingSinceNanos;
     boolean taking;
     boolean revoking;
@@ -48,6 +49,7 @@ public final class Owners {
 
     Dispute(long nowNanos) {
       beganNanos = nowNanos;
+      doubtedNanos = nowNanos;
       toldNanos = nowNanos - REMINDER_NANOS;
     }
   }
@@ -92,7 +94,9 @@ public final class Owners {
     if (owner == null) {
       return null;
     }
-    if (ifOwned != IfOwned.FAIL) {
+    if (ifOwned == IfOwned.FAIL) {
+      doubt(tenancy(record));
+    } else {
       press(tenancy(record), ifOwned == IfOwned.TAKE);
     }
     String cluster = ports.self().cluster();
@@ -105,14 +109,31 @@ public final class Owners {
             .build());
   }
 
-  private void press(Tenancy tenancy, boolean take) {
+  /**
+   * A late repeat of an activation can make a grant that its session knows nothing of. Most grants
+   * end within a second, so only one that is met again after that is asked about.
+   */
+  private void doubt(Tenancy tenancy) {
     long now = ports.scheduler().nowNanos();
+    Dispute dispute = dispute(tenancy, now);
+    if (now - dispute.doubtedNanos >= REMINDER_NANOS) {
+      dispute.doubtedNanos = now;
+      sessions.tellDoubted(tenancy);
+    }
+  }
+
+  private Dispute dispute(Tenancy tenancy, long now) {
     while (!disputes.isEmpty()
         && (disputes.size() > MAX_DISPUTES
             || now - disputes.firstEntry().getValue().beganNanos > DISPUTE_NANOS)) {
       disputes.pollFirstEntry();
     }
-    Dispute dispute = disputes.computeIfAbsent(tenancy, _ -> new Dispute(now));
+    return disputes.computeIfAbsent(tenancy, _ -> new Dispute(now));
+  }
+
+  private void press(Tenancy tenancy, boolean take) {
+    long now = ports.scheduler().nowNanos();
+    Dispute dispute = dispute(tenancy, now);
     if (now - dispute.toldNanos >= REMINDER_NANOS) {
       dispute.toldNanos = now;
       Predicate<Tenancy> connection = connections.get(tenancy.getSession());

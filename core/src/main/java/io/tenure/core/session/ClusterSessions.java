@@ -65,7 +65,7 @@ public final class ClusterSessions implements Sessions {
         Scope.CLUSTER,
         (from, notice) -> {
           if (leases != null) {
-            leases.want(notice.getTenancy());
+            leases.want(notice);
           }
         });
   }
@@ -88,6 +88,9 @@ public final class ClusterSessions implements Sessions {
     }
     if (count() >= SessionTable.MAX_SESSIONS) {
       return Async.refused(tooManySessions());
+    }
+    if (!group.maySave()) {
+      return Async.refused(isolated());
     }
     var open =
         SessionCommand.Open.newBuilder()
@@ -170,9 +173,18 @@ public final class ClusterSessions implements Sessions {
 
   @Override
   public void tellWanted(Tenancy tenancy) {
+    tell(SessionWanted.newBuilder().setTenancy(tenancy).build());
+  }
+
+  @Override
+  public void tellDoubted(Tenancy tenancy) {
+    tell(SessionWanted.newBuilder().setTenancy(tenancy).setOnlyIfStray(true).build());
+  }
+
+  private void tell(SessionWanted notice) {
     Address leader = controller.leader();
     if (leader != null) {
-      messenger.send(leader, SessionWanted.newBuilder().setTenancy(tenancy).build());
+      messenger.send(leader, notice);
     }
   }
 
@@ -226,16 +238,25 @@ public final class ClusterSessions implements Sessions {
               }
               requirePrincipal(session, renewal.getPrincipal());
               requireSeat(session);
+              if (!group.maySave()) {
+                throw isolated();
+              }
               term.heard(session);
-              return Async.of(
-                  lease(session)
-                      .addAllWanted(term.takeWanted(session))
-                      .addAllRevoked(table.revoked(session))
-                      .build());
+              Lease.Builder lease = lease(session).addAllRevoked(table.revoked(session));
+              for (SessionWanted notice : term.takeWanted(session)) {
+                if (notice.getOnlyIfStray()) {
+                  lease.addDoubted(notice.getTenancy());
+                } else {
+                  lease.addWanted(notice.getTenancy());
+                }
+              }
+              return Async.of(lease.build());
             });
   }
 
+  /** No lease outlasts the isolation limit, after which the cluster may be abandoned. */
   private Lease.Builder lease(long session) {
+    long ttlNanos = Math.min(settings.sessionTtl().toNanos(), group.savingLeftNanos());
     long standingNanos = group.standingLeftNanos(Ids.seatOf(session));
     return Lease.newBuilder()
         .setSession(session)
@@ -244,7 +265,7 @@ public final class ClusterSessions implements Sessions {
                 .filter(ObjectClass::getSurvivesCluster)
                 .map(ObjectClass::getName)
                 .toList())
-        .setTtlMs(Math.toIntExact(settings.sessionTtl().toMillis()))
+        .setTtlMs(Math.toIntExact(TimeUnit.NANOSECONDS.toMillis(ttlNanos)))
         .setStandingMs(Math.toIntExact(TimeUnit.NANOSECONDS.toMillis(standingNanos)));
   }
 
@@ -260,7 +281,8 @@ public final class ClusterSessions implements Sessions {
     Seat seat = seatOf(session);
     if (seat != null
         && seat.getRemovedVersion() != 0
-        && group.heldForNanos(seat.getRemovedVersion()) >= RETIREMENT_GRACE_NANOS) {
+        && (seat.getAbandonedVersion() != 0
+            || group.heldForNanos(seat.getRemovedVersion()) >= RETIREMENT_GRACE_NANOS)) {
       ports.probe().count("session_outlived_its_seat");
       throw new Refusal(
           ErrorCode.SESSION_EXPIRED,
@@ -286,6 +308,12 @@ public final class ClusterSessions implements Sessions {
     return new Refusal(
         ErrorCode.SESSION_EXPIRED,
         "session " + session + " has ended, or is not this cluster's; open a new one");
+  }
+
+  private static Refusal isolated() {
+    return new Refusal(
+        ErrorCode.UNAVAILABLE,
+        "this host gives no lease until its cluster is in touch with the others");
   }
 
   private static Refusal tooManySessions() {

@@ -7,6 +7,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.SessionCommand;
 import io.tenure.core.wire.SessionResult;
+import io.tenure.core.wire.SessionWanted;
 import io.tenure.protocol.wire.Tenancy;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -41,7 +42,7 @@ final class Leases {
   private final long outwaitNanos;
   private final Long2LongMap heardAt = new Long2LongOpenHashMap();
   private final LongSet expired = new LongOpenHashSet();
-  private final Long2ObjectMap<Set<Tenancy>> wanted = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Set<SessionWanted>> wanted = new Long2ObjectOpenHashMap<>();
   private int wantedCount;
   private @Nullable Mark revocations;
   private @Nullable Mark recovery;
@@ -74,18 +75,19 @@ final class Leases {
     heardAt.put(session, ports.scheduler().nowNanos());
   }
 
-  void want(Tenancy tenancy) {
+  void want(SessionWanted notice) {
+    Tenancy tenancy = notice.getTenancy();
     if (renewable(tenancy.getSession()) && wantedCount < MAX_WANTED) {
-      Set<Tenancy> notices =
+      Set<SessionWanted> notices =
           wanted.computeIfAbsent(tenancy.getSession(), (long id) -> new LinkedHashSet<>());
-      if (notices.size() < MAX_WANTED_PER_SESSION && notices.add(tenancy)) {
+      if (notices.size() < MAX_WANTED_PER_SESSION && notices.add(notice)) {
         wantedCount++;
       }
     }
   }
 
-  Set<Tenancy> takeWanted(long session) {
-    Set<Tenancy> notices = wanted.remove(session);
+  Set<SessionWanted> takeWanted(long session) {
+    Set<SessionWanted> notices = wanted.remove(session);
     if (notices == null) {
       return Set.of();
     }

@@ -33,6 +33,11 @@ public interface Sessions {
   /** Puts the notice in the owner's next renewal, if it can. */
   void tellWanted(Tenancy tenancy);
 
+  /**
+   * The same for a notice that asks the session to release the grant only if it is not using it.
+   */
+  void tellDoubted(Tenancy tenancy);
+
   /** Completes once the owner must have stopped acting on the grant: it was told, or outwaited. */
   Async<Done> revoke(Tenancy tenancy);
 }

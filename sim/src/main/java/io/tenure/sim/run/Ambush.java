@@ -1,6 +1,7 @@
 package io.tenure.sim.run;
 
 import io.tenure.core.Node;
+import io.tenure.core.wire.Errand;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
@@ -19,7 +20,7 @@ final class Ambush {
   private final SimGroup group;
   private final Dice dice;
   private final List<String> exposed;
-  private final Map<Class<?>, int[]> seen = new LinkedHashMap<>();
+  private final Map<Object, int[]> seen = new LinkedHashMap<>();
   private final ArrayDeque<Consumer<Machine<Node>>> waiting = new ArrayDeque<>();
 
   Ambush(SimGroup group, Dice dice, List<String> exposed) {
@@ -35,19 +36,25 @@ final class Ambush {
   }
 
   /** One of the types of message sent so far, the rare as likely as the common. */
-  Class<?> anyType() {
+  Object anyType() {
     return seen.isEmpty() ? Void.class : dice.pick(List.copyOf(seen.keySet()));
   }
 
+  /** Errands share one message, and differ as much as other messages do. */
+  static Object typeOf(SimNetwork.Flight flight) {
+    return flight.body() instanceof Errand errand ? errand.getKindCase() : flight.body().getClass();
+  }
+
   private void saw(SimNetwork.Flight flight) {
-    int count = ++seen.computeIfAbsent(flight.body().getClass(), first -> new int[1])[0];
+    int count = ++seen.computeIfAbsent(typeOf(flight), first -> new int[1])[0];
     if (waiting.isEmpty() || !dice.oneIn(count)) {
       return;
     }
     boolean sender = dice.oneIn(2);
-    Machine<Node> host = group.at((sender ? flight.from() : flight.to()).address());
-    // A clone is left alone, since only its own cure may stop or start it.
-    if (exposed.contains(host.cluster()) && group.hosts(host.cluster()).contains(host)) {
+    Machine<?> end = sender ? flight.from() : flight.to();
+    // A clone or a stranger is left alone, since only its own cure may stop or start it.
+    if (exposed.contains(end.cluster()) && group.hosts(end.cluster()).contains(end)) {
+      Machine<Node> host = group.at(end.address());
       Consumer<Machine<Node>> strike = waiting.remove();
       Runnable spring = () -> group.world().after(Duration.ZERO, () -> strike.accept(host));
       if (sender && dice.oneIn(2)) {

@@ -22,7 +22,7 @@ import java.util.Set;
  */
 final class CopyWatch {
   private static final int MARK = 0xF7A1B2C3;
-  private static final int STAMP_BYTES = 8;
+  static final int STAMP_BYTES = 8;
 
   private final SimGroup group;
 

@@ -1,6 +1,9 @@
 package io.tenure.sim.run;
 
 import io.tenure.core.Node;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.Seat;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
@@ -12,7 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Breaks machines, disks and the network at random, and mends each fault after a while. In each
@@ -29,6 +34,7 @@ final class Faults {
   private final List<Trouble> kinds;
   private final Map<String, Machine<Node>> forgetful = new HashMap<>();
   private final List<Runnable> cures = new ArrayList<>();
+  private @Nullable Stranger stranger;
   private boolean inOutage;
   private boolean healed;
 
@@ -49,6 +55,26 @@ final class Faults {
   }
 
   void start() {
+    if (plan.allows(Trouble.STRANGER)) {
+      stranger = new Stranger(group, dice, plan);
+    }
+    if (plan.allows(Trouble.SLOW_HANDOVER)) {
+      slowHandover();
+    }
+    scheduleNext();
+  }
+
+  /** Names are handed over only on demand, so that unfinished lists pile up. */
+  private void slowHandover() {
+    int spared = dice.between(0, plan.classes().size());
+    network.drop(
+        flight ->
+            flight.body() instanceof Errand errand
+                && errand.hasAdopt()
+                && errand.getTable() != spared);
+  }
+
+  private void scheduleNext() {
     if (!kinds.isEmpty()) {
       world.after(dice.millis(plan.faultGapMs() / 30.0, plan.faultGapMs()), this::next);
     }
@@ -69,7 +95,7 @@ final class Faults {
       } else {
         strike(victim(dice.pick(plan.exposed())));
       }
-      start();
+      scheduleNext();
     }
   }
 
@@ -81,15 +107,23 @@ final class Faults {
     world.count("fault_" + kind.name().toLowerCase(Locale.ROOT));
     Runnable cure = inflict(kind, host.cluster(), host);
     cures.add(cure);
-    // Some faults end within a round trip, and some outlast every lease.
-    boolean lasting = kind == Trouble.OUTAGE || dice.oneIn(4);
     world.after(
-        lasting ? dice.millis(8000, 80_000) : dice.millis(5, 8000),
+        duration(kind),
         () -> {
           if (cures.remove(cure)) {
             cure.run();
           }
         });
+  }
+
+  /** Some faults end within a round trip, and some outlast every lease. */
+  private Duration duration(Trouble kind) {
+    if (kind == Trouble.OUTAGE) {
+      return dice.millis(plan.allows(Trouble.ABANDON) ? 30_000 : 8000, 80_000);
+    }
+    return dice.oneIn(kind == Trouble.STRAGGLERS ? 2 : 4)
+        ? dice.millis(8000, 80_000)
+        : dice.millis(5, 8000);
   }
 
   private Runnable inflict(Trouble kind, String cluster, Machine<Node> host) {
@@ -110,7 +144,8 @@ final class Faults {
       case DUPLICATION -> spoil("duplication", network::duplication, 0.1);
       case REORDERING -> spoil("reordering", network::reordering, dice.pick(List.of(0.02, 0.3)));
       case TYPE_LOSS -> loseAll(ambush.anyType(), cluster);
-      case OUTAGE -> outage(cluster);
+      case STRAGGLERS -> straggle(ambush.anyType(), cluster);
+      case OUTAGE -> outage(anHeirOr(cluster));
       case HOST_CUT ->
           (dice.oneIn(2)
                   ? group.isolate(List.of(host))
@@ -129,11 +164,19 @@ final class Faults {
       case CORRUPTION, WIPE, ROLL_BACK, CLONE ->
           forget(kind, forgetful.getOrDefault(cluster, host));
       case ADDRESS_SWAP -> swapAddresses(host, victim(cluster));
+      case STRANGER -> Objects.requireNonNull(stranger).displace(host);
       case CLOCKS -> {
         host.stepWallClock(Duration.ofHours(dice.between(-9000, 9000)));
         yield () -> {};
       }
-      case DISASTER, GAME_SERVERS, MEMBERSHIP, CLASS_CHANGES, MAINTENANCE, ABANDON ->
+      case DISASTER,
+          GAME_SERVERS,
+          MEMBERSHIP,
+          CLASS_CHANGES,
+          MAINTENANCE,
+          ABANDON,
+          REBUILD,
+          SLOW_HANDOVER ->
           throw new IllegalArgumentException(kind + " is brought about elsewhere");
     };
   }
@@ -212,13 +255,37 @@ final class Faults {
     return () -> List.of(host, other).forEach(Machine::start);
   }
 
-  private Runnable loseAll(Class<?> type, String cluster) {
-    world.trace().note(cluster + " loses every " + type.getSimpleName());
+  /** Some of the messages of one type, and a few of the rest, arrive only when the fault ends. */
+  private Runnable straggle(Object type, String cluster) {
+    world.trace().note(cluster + " gets some messages late, most of all " + type);
+    return network.hold(
+            flight ->
+                flight.to().cluster().equals(cluster)
+                    && dice.oneIn(Ambush.typeOf(flight).equals(type) ? 2 : 100))
+        ::heal;
+  }
+
+  /** An heir that goes dark in its turn makes the longest chains of lists. */
+  private String anHeirOr(String cluster) {
+    Configuration latest = group.configurations().latest();
+    List<String> heirs =
+        latest.getSeatsList().stream()
+            .filter(seat -> seat.getRemovedVersion() != 0)
+            .map(seat -> latest.getSeats(seat.getHeir() - 1))
+            .filter(heir -> heir.getRemovedVersion() == 0)
+            .map(Seat::getCluster)
+            .filter(plan.exposed()::contains)
+            .toList();
+    return heirs.isEmpty() || dice.oneIn(3) ? cluster : dice.pick(heirs);
+  }
+
+  private Runnable loseAll(Object type, String cluster) {
+    world.trace().note(cluster + " loses every " + type);
     SimNetwork.Fault fault =
         network.drop(
-            flight -> type.isInstance(flight.body()) && flight.to().cluster().equals(cluster));
+            flight -> Ambush.typeOf(flight).equals(type) && flight.to().cluster().equals(cluster));
     return () -> {
-      world.trace().note(cluster + " gets " + type.getSimpleName() + " again");
+      world.trace().note(cluster + " gets " + type + " again");
       fault.heal();
     };
   }

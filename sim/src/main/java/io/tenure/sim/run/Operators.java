@@ -26,6 +26,7 @@ final class Operators {
   private final World world;
   private final Dice dice;
   private final Plan plan;
+  private final Rebuilder rebuilder;
   private boolean stopped;
 
   Operators(SimGroup group, Dice dice, Plan plan) {
@@ -33,6 +34,7 @@ final class Operators {
     this.world = group.world();
     this.dice = dice;
     this.plan = plan;
+    rebuilder = new Rebuilder(group, dice);
   }
 
   void start() {
@@ -89,6 +91,9 @@ final class Operators {
     if (plan.allows(Trouble.MAINTENANCE) && !stopped) {
       maintain(dice.pick(group.clusters()));
     }
+    if (plan.allows(Trouble.REBUILD)) {
+      rebuilder.rebuildOneIfSafe(() -> stopped);
+    }
   }
 
   private Async<ChangeOutcome> ask(Machine<Node> host, Change change) {
@@ -98,6 +103,7 @@ final class Operators {
     String name = "operator_" + change.getClass().getSimpleName().toLowerCase(Locale.ROOT);
     world.trace().note("an operator at " + host + " asks for " + change);
     Async<ChangeOutcome> outcome = group.inject(host, change);
+    rebuilder.asked(change, outcome);
     outcome.whenDone(
         accepted -> world.count(name),
         refusal -> {

@@ -2,6 +2,7 @@ package io.tenure.sim.run;
 
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.protocol.Limits;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.Set;
  * @param faultGapMs the longest time between two faults
  * @param names how many objects of each class are known by name
  * @param haste how many times faster than usual the players are
+ * @param largestState in bytes
  */
 record Plan(
     List<Site> sites,
@@ -30,6 +32,7 @@ record Plan(
     Duration span,
     int names,
     int haste,
+    int largestState,
     Duration diskLatency) {
 
   /** A class whose shape operators may change. */
@@ -43,6 +46,17 @@ record Plan(
   private static final Set<Trouble> BESIDE_DISASTER =
       EnumSet.of(Trouble.DUPLICATION, Trouble.CLOCKS, Trouble.GAME_SERVERS, Trouble.MEMBERSHIP);
 
+  /** What keeps clusters coming and going, with many lists unfinished. */
+  private static final Set<Trouble> TURNOVER =
+      EnumSet.of(Trouble.OUTAGE, Trouble.MEMBERSHIP, Trouble.ABANDON, Trouble.SLOW_HANDOVER);
+
+  /**
+   * These can tie a rebuilt host to the old cluster or another group, until its folder is emptied.
+   */
+  private static final Set<Trouble> NOT_BESIDE_REBUILD =
+      EnumSet.of(
+          Trouble.CORRUPTION, Trouble.WIPE, Trouble.ROLL_BACK, Trouble.CLONE, Trouble.STRANGER);
+
   record Site(String name, int hosts, int racks) {
     @Override
     public String toString() {
@@ -52,29 +66,32 @@ record Plan(
 
   static Plan roll(Dice dice, Set<Trouble> allowed) {
     boolean disaster = dice.oneIn(16) && allowed.contains(Trouble.DISASTER);
+    boolean turnover = !disaster && dice.oneIn(12) && allowed.containsAll(TURNOVER);
     var sites = new ArrayList<Site>();
-    for (String name : REGIONS.subList(0, dice.pick(List.of(1, 2, 3, 3, 3, 4, 4, 4, 5, 6)))) {
-      int hosts = dice.pick(List.of(3, 3, 4, 4, 5, 6));
+    int clusters = turnover ? dice.between(4, 6) : dice.pick(List.of(1, 2, 3, 3, 3, 4, 4, 4, 5, 6));
+    for (String name : REGIONS.subList(0, clusters)) {
+      int hosts = turnover ? 3 : dice.pick(List.of(3, 3, 4, 4, 5, 6));
       sites.add(new Site(name, hosts, dice.between(3, disaster ? 3 : hosts)));
     }
     List<String> all = sites.stream().map(Site::name).toList();
     List<String> joined =
         all.subList(0, Math.max(1, all.size() - dice.pick(List.of(0, 0, 1, 1, 2))));
-    var troubles = EnumSet.noneOf(Trouble.class);
-    int rarity = dice.pick(List.of(2, 3, 6));
-    for (Trouble trouble : Trouble.values()) {
-      if (dice.oneIn(trouble == Trouble.MEMBERSHIP ? 2 : rarity)) {
-        troubles.add(trouble);
-      }
+    Set<Trouble> troubles = someOf(allowed, dice, turnover ? 10 : dice.pick(List.of(2, 3, 6)));
+    if (turnover) {
+      troubles.addAll(TURNOVER);
     }
-    troubles.retainAll(allowed);
-    troubles.remove(Trouble.DISASTER);
+    if (troubles.contains(Trouble.MEMBERSHIP)
+        && allowed.contains(Trouble.REBUILD)
+        && dice.oneIn(5)) {
+      troubles.removeAll(NOT_BESIDE_REBUILD);
+      troubles.add(Trouble.REBUILD);
+    }
     if (disaster) {
       troubles.retainAll(BESIDE_DISASTER);
       troubles.add(Trouble.DISASTER);
     }
     List<String> exposed = all;
-    if (dice.oneIn(4) && all.size() > 1) {
+    if (dice.oneIn(4) && all.size() > 1 && !turnover) {
       exposed = List.of(dice.pick(all));
       troubles.removeAll(EnumSet.of(Trouble.LOSS, Trouble.DUPLICATION, Trouble.REORDERING));
     }
@@ -103,15 +120,35 @@ record Plan(
         troubles,
         exposed,
         dice.pick(List.of(3000, 8000, 20_000)),
-        Duration.ofSeconds(
-            dice.between(
-                30,
-                troubles.contains(Trouble.MEMBERSHIP) || troubles.contains(Trouble.OUTAGE)
-                    ? 100
-                    : 50)),
+        turnover ? Duration.ofSeconds(dice.between(100, 200)) : span(dice, troubles),
         dice.pick(List.of(1, 3, 8, 30)),
-        dice.oneIn(8) ? 8 : 1,
+        dice.oneIn(8) && !turnover ? 8 : 1,
+        dice.oneIn(40) ? Limits.STATE_BYTES : 9000,
         SimDisk.USUAL_LATENCY.multipliedBy(dice.pick(List.of(1, 1, 8, 40))));
+  }
+
+  private static Set<Trouble> someOf(Set<Trouble> allowed, Dice dice, int rarity) {
+    var troubles = EnumSet.noneOf(Trouble.class);
+    for (Trouble trouble : Trouble.values()) {
+      if (dice.oneIn(trouble == Trouble.MEMBERSHIP ? 2 : rarity)) {
+        troubles.add(trouble);
+      }
+    }
+    troubles.retainAll(allowed);
+    troubles.remove(Trouble.DISASTER);
+    troubles.remove(Trouble.REBUILD);
+    return troubles;
+  }
+
+  /** A few runs are long enough for the logs to be compacted again and again. */
+  private static Duration span(Dice dice, Set<Trouble> troubles) {
+    boolean slow = troubles.contains(Trouble.MEMBERSHIP) || troubles.contains(Trouble.OUTAGE);
+    return Duration.ofSeconds(
+        dice.oneIn(100) ? dice.between(300, 600) : dice.between(30, slow ? 100 : 50));
+  }
+
+  boolean hasLargeStates() {
+    return largestState == Limits.STATE_BYTES;
   }
 
   boolean allows(Trouble trouble) {

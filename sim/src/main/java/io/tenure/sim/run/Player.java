@@ -61,7 +61,12 @@ final class Player {
     if (dice.oneIn(8)) {
       client.session().whenDone(session -> haunt(holding, session), refusal -> {});
     }
-    use(holding, dice.between(0, 4), stubborn ? 8000 : 600 / load.haste());
+    // And a few hold on through many faults and changes, as a player who stays online does.
+    if (dice.oneIn(40)) {
+      use(holding, dice.between(10, 40), 8000);
+    } else {
+      use(holding, dice.between(0, 4), stubborn ? 8000 : 600 / load.haste());
+    }
   }
 
   private void use(Holding holding, int steps, int longestPauseMs) {
@@ -79,7 +84,7 @@ final class Player {
   }
 
   private Async<?> write(Holding holding) {
-    ByteString state = load.copies().stamp(dice.oneIn(20) ? dice.between(0, 9000) : 0);
+    ByteString state = load.copies().stamp(load.padding());
     return client
         .write(holding, state)
         .map(

@@ -54,7 +54,12 @@ public final class SeededRun {
   public Outcome run() {
     Outcome.Failure failure = failureOf(this::play);
     // A wrong answer is the graver failure, and often the cause of the other.
-    Outcome.Failure wrong = failureOf(() -> group.check(steadyClusters()));
+    Outcome.Failure wrong =
+        failureOf(
+            () -> {
+              group.check(steadyClusters());
+              new LossWatch(group).check();
+            });
     long fingerprint = world.fingerprint();
     for (Call call : group.history()) {
       fingerprint = fingerprint * 31 + call.epoch() + call.state() + call.endUs();
@@ -106,7 +111,7 @@ public final class SeededRun {
       group.addCluster(site.name(), site.hosts(), site.racks());
     }
     // On a small disk the store's segments are small too, so that a short run compacts them.
-    long capacity = dice.pick(List.of(16L, 32L, 1024L)) << 20;
+    long capacity = (plan.hasLargeStates() ? 1024 : dice.pick(List.of(16L, 32L, 1024L))) << 20;
     group
         .hosts()
         .forEach(

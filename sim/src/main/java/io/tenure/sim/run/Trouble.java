@@ -10,6 +10,7 @@ public enum Trouble {
   DUPLICATION,
   REORDERING,
   TYPE_LOSS,
+  STRAGGLERS,
   HOST_CUT,
   ONE_WAY_CUT,
   CLUSTER_CUT,
@@ -22,13 +23,16 @@ public enum Trouble {
   ROLL_BACK,
   CLONE,
   ADDRESS_SWAP,
+  STRANGER,
   DISASTER,
   CLOCKS,
   GAME_SERVERS,
   MEMBERSHIP,
   CLASS_CHANGES,
   MAINTENANCE,
-  ABANDON;
+  ABANDON,
+  REBUILD,
+  SLOW_HANDOVER;
 
   /** Whether it is something that breaks, and not an operator's doing. */
   boolean isFault() {

@@ -100,6 +100,15 @@ final class Workload {
     return copies;
   }
 
+  /** Mostly none, to keep runs cheap. Sizes are even on a log scale, and a few are the largest. */
+  int padding() {
+    if (!dice.oneIn(20)) {
+      return 0;
+    }
+    int most = plan.largestState() - CopyWatch.STAMP_BYTES;
+    return plan.hasLargeStates() ? most >> dice.between(0, 9) : dice.between(0, most);
+  }
+
   int haste() {
     return plan.haste();
   }

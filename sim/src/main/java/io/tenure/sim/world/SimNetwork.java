@@ -35,6 +35,8 @@ public final class SimNetwork {
 
   private record Cut(Set<Machine<?>> from, Set<Machine<?>> to) {}
 
+  private record Jam(Predicate<Flight> filter, List<Runnable> held) {}
+
   /** One direction between two machines. */
   static final class Link {
     private final long oneWayNanos;
@@ -52,6 +54,7 @@ public final class SimNetwork {
   private final Map<Class<?>, Integer> typeIds = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final List<Predicate<Flight>> filters = new ArrayList<>();
+  private final List<Jam> jams = new ArrayList<>();
   private Consumer<Flight> watcher = flight -> {};
   private double loss;
   private double duplication;
@@ -110,6 +113,13 @@ public final class SimNetwork {
     return () -> filters.remove(filter);
   }
 
+  /** Holds back each packet that the filter matches, and sends them all on when healed. */
+  public Fault hold(Predicate<Flight> filter) {
+    var jam = new Jam(filter, new ArrayList<>());
+    jams.add(jam);
+    return () -> release(jam);
+  }
+
   /** Shown every packet as it is sent. */
   public void watch(Consumer<Flight> listener) {
     watcher = listener;
@@ -120,6 +130,7 @@ public final class SimNetwork {
     world.trace().note("heal the network");
     cuts.clear();
     filters.clear();
+    List.copyOf(jams).forEach(this::release);
     loss = 0;
     duplication = 0;
     reordering = 0;
@@ -164,6 +175,12 @@ public final class SimNetwork {
     }
     Link link = link(from, to);
     Runnable arrival = () -> arrive(sender, to, address, packet);
+    for (Jam jam : jams) {
+      if (jam.filter().test(flight)) {
+        jam.held().add(() -> world.schedule(inOrder(link), null, arrival));
+        return;
+      }
+    }
     world.schedule(happens(reordering) ? detour(link) : inOrder(link), null, arrival);
     if (happens(duplication)) {
       world.schedule(detour(link), null, arrival);
@@ -180,6 +197,12 @@ public final class SimNetwork {
       caller.links.remove(gone);
     }
     gone.callers.clear();
+  }
+
+  private void release(Jam jam) {
+    if (jams.remove(jam)) {
+      jam.held().forEach(Runnable::run);
+    }
   }
 
   private void arrive(SimProcess sender, Machine<?> to, Address address, Packet packet) {

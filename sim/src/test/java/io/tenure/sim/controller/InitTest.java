@@ -42,6 +42,23 @@ class InitTest {
   }
 
   @Test
+  void aPowerCutAtAnyMomentOfItIsMendedByAskingAgain() {
+    for (int micros = 0; micros < 12_000; micros += 100) {
+      Rig rig = Rig.unformed(micros, 3, 3);
+      Machine<Host> founder = rig.hosts.getFirst();
+      rig.world.runFor(Duration.ofSeconds(1));
+      founder.get().controller().init(8);
+      rig.world.runFor(Duration.ofNanos(micros * 1000L));
+      rig.hosts.forEach(Machine::powerOff);
+      rig.hosts.forEach(Machine::start);
+      rig.world.runFor(Duration.ofSeconds(5));
+
+      founder.get().controller().init(8);
+      rig.settle();
+    }
+  }
+
+  @Test
   void racingOperatorsFormOneCluster() {
     for (int seed = 0; seed < 30; seed++) {
       Rig rig = Rig.unformed(seed, 5, 3);

@@ -118,6 +118,9 @@ class RepairTest {
       // It keeps trying, and each attempt must give back what it took.
       assertThat(target.get().layout().reservedBytes()).isLessThanOrEqualTo(promised);
     }
+    assertThat(rig.world.runWithin(ofSeconds(30), () -> target.get().layout().reservedBytes() == 0))
+        .as("the room is given back while the sources are still dead")
+        .isTrue();
 
     sources.forEach(Machine::start);
     rig.ask(layout -> layout.throttle(64 << 20));

@@ -16,6 +16,10 @@ import io.tenure.core.shard.Primary;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Write;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -116,6 +120,36 @@ final class Stage {
 
   void retire(String from, String leaving, String heir) {
     group.change(from, new Change.Retire(List.of(leaving), true, heir));
+  }
+
+  /** Outwaits the isolation limit of a cluster that is dark and has just been retired. */
+  void abandon(String from, String cluster) {
+    run(60);
+    group.change(from, new Change.Abandon(cluster));
+    run(1);
+  }
+
+  /** A call past the client library, which neither retries nor minds its lease. */
+  Response raw(String cluster, Request.Builder request) {
+    return await(client(cluster).raw(group.hosts(cluster).getFirst(), request));
+  }
+
+  Hold proof(String cluster, Holding holding) {
+    return Hold.newBuilder()
+        .setClassName(holding.className())
+        .setId(holding.id())
+        .setSession(await(client(cluster).session()))
+        .setEpoch(holding.epoch())
+        .build();
+  }
+
+  static Request.Builder write(Hold proof, long version, String state) {
+    return Request.newBuilder()
+        .setWrite(
+            Write.newBuilder()
+                .setHold(proof)
+                .setVersion(version)
+                .setState(ByteString.copyFromUtf8(state)));
   }
 
   SimNetwork.Fault drop(Errand.KindCase kind, BiPredicate<String, String> between) {

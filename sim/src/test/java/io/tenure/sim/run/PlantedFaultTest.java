@@ -14,6 +14,8 @@ import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.World;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Goes past what the design promises to survive, to show that the checks notice. */
@@ -56,13 +58,24 @@ class PlantedFaultTest {
         .hasMessageStartingWith("SAVED_MEANS_PLACED");
   }
 
+  /** The host is new and holds nothing, so no eviction can fail the run in place of the audit. */
   @Test
   void aFaultThatNeverHealsFailsTheRun() {
+    assertThat(failureAfter(run -> run.addHost("use", Map.of("rack", "r1")).start().pause()))
+        .isEqualTo("EVERY_HOST_ACTIVE");
+  }
+
+  @Test
+  void soDoActiveHostsThatSaveNothing() {
+    assertThat(
+            failureAfter(
+                run -> run.hosts("use").forEach(host -> host.disk().fillUntilFree(900 << 10))))
+        .isEqualTo("FULL_SERVICE");
+  }
+
+  private static String failureAfter(Consumer<SimGroup> fault) {
     var run = new SeededRun(1, EnumSet.noneOf(Trouble.class));
-    run.group()
-        .world()
-        .after(ofSeconds(20), () -> run.group().hosts("use").forEach(Machine::pause));
-    // If an owner there held something just then, its eviction is reported first.
-    assertThat(run.run().failure().kind()).isIn("EVERY_HOST_ACTIVE", "NO_EVICTION");
+    run.group().world().after(ofSeconds(20), () -> fault.accept(run.group()));
+    return run.run().failure().kind();
   }
 }

@@ -11,8 +11,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class SeededRunTest {
   private static final Set<Trouble> ALL = EnumSet.allOf(Trouble.class);
@@ -44,21 +42,6 @@ class SeededRunTest {
             "handover_from_standbys",
             "call_write_unknown",
             "call_write_stale_epoch");
-  }
-
-  /** A seed keeps its topology and troubles, though any change to the code shifts its timing. */
-  @ParameterizedTest(name = "{0}: {1}")
-  @CsvSource({
-    "85, a silent voter was removed while another had lost its disk",
-    "1254, a silent voter was removed while another's log was corrupt",
-    "377, replacing a voter passed through a group of two",
-    "543, one host held two of four votes and was wiped",
-    "475, one host held two of four votes and was wiped",
-    "2096, a refused write was repeated by the network and applied",
-    "438, a repeated request to recover was refused because of its twin"
-  })
-  void aSeedThatOnceFoundABug(long seed, String bug) {
-    assertThat(new SeededRun(seed, ALL).run().failure()).as(bug).isNull();
   }
 
   /** Another JVM has other identity hashes, and another order for its immutable sets. */

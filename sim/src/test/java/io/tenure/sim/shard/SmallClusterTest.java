@@ -3,8 +3,11 @@ package io.tenure.sim.shard;
 import static io.tenure.sim.shard.ShardCluster.SHARD;
 import static io.tenure.sim.shard.ShardCluster.members;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.core.rpc.Refusal;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,24 @@ class SmallClusterTest {
     }
     assertThat(cluster.world.probe("shard_peer_late")).isPositive();
     assertThat(cluster.world.probe("shard_host_blamed")).isZero();
+  }
+
+  /** Past the 2 s, the host is dropped so that reads go on. Saves are refused, never cheapened. */
+  @Test
+  void withNoSpareHostAStuckOneCostsSavesOnlyWhileItIsStuck() {
+    var cluster = new ShardCluster(3, 3);
+    cluster.place("h1", "h2", "h3");
+    cluster.save("k", "before");
+    String slow = cluster.host("h2").controller.leading() ? "h3" : "h2";
+    cluster.machine(slow).disk().latency(Duration.ofSeconds(20));
+    assertThatThrownBy(() -> cluster.world.await(cluster.startSave("other", "on two disks")))
+        .isInstanceOf(Refusal.class);
+    assertThat(cluster.read("k")).isEqualTo("before");
+
+    cluster.machine(slow).disk().latency(SimDisk.USUAL_LATENCY);
+    cluster.world.runFor(Duration.ofSeconds(45));
+    cluster.save("k", "after");
+    assertThat(members(cluster.state(SHARD))).hasSize(3);
   }
 
   @Test

@@ -83,6 +83,10 @@ public final class Consensus {
     }
   }
 
+  public boolean hasLog() {
+    return log.self() != null;
+  }
+
   /** Takes no further part in any earlier era. */
   public void fence(long era) {
     fence = era;

@@ -1,0 +1,84 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.wire.Errand;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AbandonTest {
+  private final Stage stage = Stage.of("a", "b", "c", "d", "e");
+
+  @AfterEach
+  void noPromiseIsBroken() {
+    stage.group.check();
+  }
+
+  @Test
+  void anOwnerThatIsCutOffStopsBeforeItsObjectStartsAgainElsewhere() {
+    Holding owner = stage.hold("a", "inventory", "p");
+    stage.darken("a");
+    stage.retire("b", "a", "b");
+    stage.run(30);
+    stage.await(stage.client("a").write(owner, "within the isolation limit"));
+    stage.abandon("b", "a");
+
+    stage.await(stage.client("c").activate("inventory", "p", Claim.FAIL.acceptingLoss()));
+    assertThat(owner.isOwned()).isFalse();
+  }
+
+  /** A controller that restarts gives every session its full lease again. */
+  @Test
+  void anOldOwnerGetsNothingFromAnAbandonedClusterThatComesBack() {
+    Hold proof = stage.proof("a", stage.hold("a", "inventory", "p"));
+    stage.group.hosts("a").forEach(Machine::powerOff);
+    var cut = stage.darken("a");
+    stage.retire("b", "a", "b");
+    stage.abandon("b", "a");
+    stage.await(stage.client("c").activate("inventory", "p", Claim.FAIL.acceptingLoss()));
+
+    stage.group.hosts("a").forEach(Machine::start);
+    stage.run(4);
+    assertThat(stage.raw("a", Request.newBuilder().setRead(proof)).hasFailure()).isTrue();
+    cut.heal();
+    stage.group.change("b", new Change.Add(List.of("a")));
+    stage.run(1);
+    assertThat(stage.raw("a", Stage.write(proof, 1, "late")).hasFailure()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAbandonedHeirLosesOnlyWhatItHadTaken(boolean protectedMeanwhile) {
+    stage.put("a", "inventory", "taken", "old");
+    stage.put("a", "inventory", "untouched", "safe");
+    var slow = stage.drop(Errand.KindCase.ADOPT, (from, to) -> from.equals("a"));
+    stage.retire("c", "a", "b");
+    stage.put("b", "inventory", "taken", "new");
+    stage.darken("b");
+    stage.retire("c", "b", "c");
+    if (protectedMeanwhile) {
+      var safer = new ClassSpec("inventory", 3, true, SimGroup.INVENTORY.rules());
+      stage.group.change("c", new Change.ApplyClasses(List.of(safer, SimGroup.ESCROW)));
+    }
+    stage.abandon("c", "b");
+    slow.heal();
+
+    assertThat(stage.get("d", "inventory", "untouched")).isEqualTo("safe");
+    assertThat(
+            stage.refusal(stage.client("d").activate("inventory", "taken", Claim.FAIL.orCreate())))
+        .isEqualTo(ErrorCode.LOST);
+    assertThat(stage.world.probe("handover_outdated_by_abandoned_list")).isPositive();
+  }
+}

@@ -1,0 +1,97 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.Head;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Mint;
+import io.tenure.protocol.wire.Request;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** What a host that was paused, or a slow connection, delivers long after it was sent. */
+class LateMessagesTest {
+  private final Stage stage = Stage.of("a", "b", "c");
+
+  @Test
+  void aGrantMadeByALateRepeatIsReleasedForAClaimantThatNeverWaits() {
+    stage.put("a", "inventory", "p", "sword");
+    long session = stage.await(stage.client("a").session());
+    stage.get("b", "inventory", "p");
+    var repeat =
+        Activate.newBuilder()
+            .setClassName("inventory")
+            .setId("p")
+            .setSession(session)
+            .setRequest(1);
+    assertThat(stage.raw("a", Request.newBuilder().setActivate(repeat)).hasGrant()).isTrue();
+
+    turnAwayTwice();
+
+    assertThat(stage.get("b", "inventory", "p")).isEqualTo("sword");
+    stage.group.check();
+  }
+
+  @Test
+  void aRealOwnerHearsNothingOfClaimantsThatNeverWait() {
+    Holding owner = stage.hold("a", "inventory", "p");
+    var wanted = new AtomicBoolean();
+    owner.onWanted(() -> wanted.set(true));
+
+    turnAwayTwice();
+
+    assertThat(wanted).isFalse();
+    stage.await(stage.client("a").write(owner, "still mine"));
+  }
+
+  @Test
+  void aLateRepeatOfAMintDoesNotBringItsForgottenObjectBack() {
+    stage.await(stage.client("a").delete(stage.await(stage.client("a").mint("inventory"))));
+    stage.run(40);
+    assertThat(stage.records("a")).isEmpty();
+
+    var repeat =
+        Mint.newBuilder()
+            .setClassName("inventory")
+            .setSession(stage.await(stage.client("a").session()))
+            .setRequest(1);
+    assertThat(stage.raw("a", Request.newBuilder().setMint(repeat)).getFailure().getCode())
+        .isEqualTo(ErrorCode.INVALID);
+  }
+
+  /** Held on its last hop, inside the standby's cluster or into it. */
+  @Test
+  void aLateCopyDoesNotBringAForgottenObjectBackAtAStandby() {
+    var late =
+        stage
+            .world
+            .network()
+            .hold(
+                flight ->
+                    flight.body() instanceof Errand errand
+                        && errand.getCopy().getHead().getKind() == Head.Kind.HELD
+                        && flight.to().cluster().equals("b"));
+    for (int trade = 0; trade < 8; trade++) {
+      stage.await(stage.client("a").delete(stage.await(stage.client("a").mint("escrow"))));
+    }
+    stage.run(32);
+    assertThat(stage.records("b")).isEmpty();
+
+    late.heal();
+    stage.run(1);
+    assertThat(stage.records("b")).isEmpty();
+  }
+
+  private void turnAwayTwice() {
+    for (int tries = 0; tries < 2; tries++) {
+      assertThat(stage.refusal(stage.client("b").activate("inventory", "p", Claim.FAIL)))
+          .isEqualTo(ErrorCode.OWNED);
+      stage.run(1);
+    }
+    stage.run(5);
+  }
+}

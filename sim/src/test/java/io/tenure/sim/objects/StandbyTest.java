@@ -1,0 +1,99 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Holding;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ShardsDrained;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
+import io.tenure.sim.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class StandbyTest {
+  private final Stage stage = Stage.of("a", "b", "c", "d", "e");
+  private final String first = stage.keepers("a", "escrow").get(1);
+  private final String second = stage.keepers("a", "escrow").get(2);
+
+  @AfterEach
+  void noPromiseIsBroken() {
+    stage.group.check();
+  }
+
+  @Test
+  void aRetiredHolderThatStillReachesItsStandbysIsRefusedOnceTheHeirHasReadThem() {
+    Hold proof = stage.proof("a", stage.hold("a", "escrow", "e"));
+    stage.drop(Errand.KindCase.RECALL, (from, to) -> true);
+    stage.drop(Errand.KindCase.ADOPT, (from, to) -> true);
+    stage.retire("b", "a", "b");
+    stage.run(23);
+    stage.hold("c", "escrow", "e");
+
+    assertThat(stage.raw("a", Request.newBuilder().setRead(proof)).hasFailure()).isTrue();
+    assertThat(stage.raw("a", Stage.write(proof, 1, "late")).hasFailure()).isTrue();
+  }
+
+  @Test
+  void aStandbyThatIsRetiredStillGivesUpTheWriteThatOnlyItHad() {
+    stage.put("a", "escrow", "e", "old");
+    stage.drop(Errand.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(second));
+    stage.put("a", "escrow", "e", "new");
+    stage.darken("a");
+    stage.group.change(second, new Change.Retire(List.of("a", first), true, second));
+
+    assertThat(stage.get(second, "escrow", "e")).isEqualTo("new");
+  }
+
+  @Test
+  void aStandbyIsNotSafeToSwitchOffUntilTheHolderHasCopiedItsRecordsElsewhere() {
+    stage.put("a", "escrow", "e", "offer");
+    var stuck = stage.drop(Errand.KindCase.COPY, (from, to) -> from.equals("a"));
+    stage.retire(second, first, second);
+    stage.run(60);
+    assertThat(safeToSwitchOff()).isEmpty();
+
+    stuck.heal();
+    stage.awaitHandover(second);
+    assertThat(safeToSwitchOff()).containsExactly(first);
+    stage.group.hosts(first).forEach(Machine::powerOff);
+    stage.darken("a");
+    stage.retire(second, "a", second);
+    assertThat(stage.get(second, "escrow", "e")).isEqualTo("offer");
+  }
+
+  /** Both lists have the object at one generation. */
+  @Test
+  void theLaterOfAHoldersListsWins() {
+    stage.put("a", "escrow", "e", "old");
+    stage.world.network().drop(flight -> flight.body() instanceof ShardsDrained);
+    stage.drop(Errand.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(first));
+    stage.retire(second, first, second);
+    stage.run(1);
+    stage.put("a", "escrow", "e", "new");
+    stage.darken("a");
+    stage.retire(second, "a", second);
+
+    assertThat(stage.get(second, "escrow", "e")).isEqualTo("new");
+  }
+
+  @Test
+  void aCopyThatReachedTooFewReplicasIsNotAcknowledgedWhenRepeated() {
+    Holding owner = stage.hold("a", "escrow", "e");
+    stage.drop(Errand.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(second));
+    stage.group.hosts(first).stream()
+        .filter(
+            host -> host.get().shards().primaries().isEmpty() || !host.get().controller().leading())
+        .findFirst()
+        .orElseThrow()
+        .powerOff();
+
+    assertThat(stage.refusal(stage.client("a").write(owner, "on two disks"))).isNotNull();
+  }
+
+  private List<String> safeToSwitchOff() {
+    return stage.await(stage.group.node(second).group().operator().status()).safeToSwitchOff();
+  }
+}
