@@ -86,7 +86,8 @@ public final class ObjectService implements Gateway {
 
     new Predecessor(atlas, records, owners).serve(courier);
     var looseEnds = new LooseEnds(ports, atlas, courier, sessions, records, arrivals);
-    var chores = new Chores(atlas, courier, sessions, records, directory, looseEnds);
+    var chores =
+        new Chores(ports.scheduler(), atlas, courier, sessions, records, directory, looseEnds);
     tally = new DrainTally(messenger, controller, atlas);
     drainer = new Drainer(ports, settings, atlas, shards, desks, chores, tally);
     housekeeper = new Housekeeper(ports.scheduler(), atlas, shards, desks, chores);

@@ -2,6 +2,7 @@ package io.tenure.core.handover;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Directory;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Courier;
 import io.tenure.core.record.Desk;
@@ -18,6 +19,7 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 
 /** What a sweep does with each record that it meets. */
@@ -28,8 +30,10 @@ public final class Chores {
   private final SeatRecords records;
   private final Directory directory;
   private final LooseEnds looseEnds;
+  private final Throttle throttle;
 
   public Chores(
+      Scheduler scheduler,
       Atlas atlas,
       Courier courier,
       Sessions sessions,
@@ -42,6 +46,7 @@ public final class Chores {
     this.records = records;
     this.directory = directory;
     this.looseEnds = looseEnds;
+    throttle = new Throttle(scheduler);
     courier.serve(
         Errand.KindCase.ADOPT,
         (desk, errand) ->
@@ -56,12 +61,13 @@ public final class Chores {
   /** Completes once the record, if a duty covers it, is safe in a later list. */
   Async<Done> passOn(Desk desk, ByteString bytes, List<Duty> duties) {
     Key key = Key.parse(bytes);
+    IntSupplier size = () -> desk.primary().body(bytes).size();
     // A chain's duties come newest first, and the newest covers the records of the others.
     for (Duty duty : duties) {
       if (covers(duty, key)) {
         return switch (duty.role()) {
-          case RECOMMIT -> recommit(desk, key, duty);
-          case BEQUEATH, STAND_IN -> bequeath(desk, key);
+          case RECOMMIT -> throttle.run(size, () -> recommit(desk, key, duty));
+          case BEQUEATH, STAND_IN -> throttle.run(size, () -> bequeath(desk, key));
           case REDECIDE -> redecide(desk, key);
         };
       }

@@ -43,6 +43,21 @@ class HandoverTest {
   }
 
   @Test
+  void largeRecordsAreHandedOverAFewAtATime() {
+    for (int i = 0; i < 24; i++) {
+      stage.put("a", "inventory", "p" + i, i + "x".repeat(1 << 20));
+    }
+    stage.retire("b", "a", "b");
+    stage.world.runUntil(() -> stage.world.probe("handover_inherited") > 0);
+    stage.world.runFor(Stage.ROUND_TRIP);
+    assertThat(stage.world.probe("handover_inherited"))
+        .isLessThanOrEqualTo(stage.group.hosts("a").size());
+
+    stage.awaitHandover("b");
+    assertThat(stage.world.probe("handover_inherited")).isEqualTo(24);
+  }
+
+  @Test
   void anOwnerInARetiringClusterIsAskedToLeaveAndSavesFirst() {
     Holding owner = stage.hold("a", "inventory", "p");
     owner.onWanted(
