@@ -11,6 +11,7 @@ import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -117,12 +119,9 @@ abstract class Conformance {
 
   @Test
   void repeatsACallUnchangedWhenItsAnswerIsLost() {
-    loseOneAnswer(Response::hasGrant);
-    create();
-    loseOneAnswer(Response::hasWritten);
-    assertThat(client.ask("write", id, "sword")).isEqualTo("ok 1");
-    var lost = loseOneAnswer(Response::hasGrant);
-    assertThat(client.ask("mint", "inventory")).isEqualTo("ok " + lost.get().getGrant().getId());
+    assertRepeatedUnchanged(Response::hasGrant, "activate inventory " + id + " fail create");
+    assertRepeatedUnchanged(Response::hasWritten, "write " + id + " sword");
+    assertRepeatedUnchanged(Response::hasGrant, "mint inventory");
   }
 
   @Test
@@ -289,16 +288,20 @@ abstract class Conformance {
     return client.ask("status", id);
   }
 
-  private AtomicReference<Response> loseOneAnswer(Predicate<Response> which) {
-    var lost = new AtomicReference<Response>();
+  private void assertRepeatedUnchanged(Predicate<Response> answers, String line) {
+    var attempts = new CopyOnWriteArrayList<Request>();
     tap.filter(
         call -> {
-          if (which.test(call.response()) && lost.compareAndSet(null, call.response())) {
-            throw new IOException("lost");
+          if (answers.test(call.response())) {
+            attempts.add(call.request().toBuilder().clearId().build());
+            if (attempts.size() == 1) {
+              throw new IOException("lost");
+            }
           }
           return call.response();
         });
-    return lost;
+    assertThat(client.ask(line)).startsWith("ok");
+    assertThat(attempts).hasSizeGreaterThan(1).containsOnly(attempts.getFirst());
   }
 
   private static Response refuse(Tap.Exchange call, ErrorCode code) {

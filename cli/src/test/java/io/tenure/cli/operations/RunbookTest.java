@@ -121,13 +121,20 @@ class RunbookTest {
     assertThat(operator.run("class list")).containsPattern("escrow +3 +cluster");
   }
 
-  private void lostRack() {
+  private void lostRack() throws IOException {
     lab.kill("use/h4");
     until(() -> assertThat(operator.run("status")).contains("h4 is down"));
     in("use").save("inventory", "una", "helm");
     assertThat(operator.refused("cluster recover")).contains("--lose h4");
     operator.run("cluster recover --lose h4");
     until(() -> assertThat(operator.run("status")).containsPattern("use .* 3/3 .* 12/12 conform"));
+
+    replace("use/h4");
+    until(() -> assertThat(operator.run("status")).containsPattern("use .* 4/4 .* 12/12 conform"));
+    operator.run("repair throttle 128MiB");
+    operator.run("drain r3 --wait");
+    assertThat(operator.run("safe-to-stop r3")).contains("holds nothing");
+    assertThat(in("use").load("inventory", "una")).isEqualTo("helm");
   }
 
   private void lostMajority() throws IOException {
@@ -138,12 +145,17 @@ class RunbookTest {
     until(() -> assertThat(survivor.refused("cluster recover")).contains("--rebuild --lose h1,h2"));
     survivor.run("cluster recover --rebuild --lose h1,h2");
     for (String id : lost) {
-      Path data = Path.of(lab.host(id).data());
-      Files.move(data, data.resolveSibling("lost"));
-      lab.start(id);
+      replace(id);
     }
     until(() -> assertThat(operator.run("status")).containsPattern("aus .* 3/3 .* 12/12 conform"));
     assertThat(in("aus").load("inventory", "abe")).isEqualTo("ring");
+  }
+
+  /** Starts a host again with an empty data folder. */
+  private void replace(String id) throws IOException {
+    Path data = Path.of(lab.host(id).data());
+    Files.move(data, data.resolveSibling("lost"));
+    lab.start(id);
   }
 
   private Players in(String cluster) {
