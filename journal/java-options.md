@@ -25,7 +25,7 @@ Squeezing G1 was the first guess, and wrong: it doubled the number of pauses and
 Serial is as good or better at this size, but it collects the old generation in one pause that grows
 with the live heap, and a pause of 500 ms gets a host replaced in its shards. That was reasoned, not
 measured. G1 stays, with a collection after a quiet minute to give a burst's memory back. ZGC and
-Shenandoah were not tried.
+Shenandoah were [tried later](speed-tail.md).
 
 ## Starting
 

@@ -1,0 +1,41 @@
+# Overload
+
+## The problem
+
+The only limits were 100,000 open calls and the size of the uncommitted tails. Both fall on any call,
+so a host spent itself on activations and then refused their writes. And the queue was out of sight,
+in socket buffers, where renewals wait in line with everything else.
+
+## Options
+
+| Signal | |
+|---|---|
+| How late a link to a backup is | A dead peer looks the same. Activations that would have waited out a failover would be refused |
+| The least commit time of late, as in CoDel | Ignores a dead peer, but cannot see calls that are still in a socket |
+| **Read everything, and queue it in the core** | The wait can be seen, and the order chosen |
+
+Only the last was built. `gateway.Intake` starts 256 calls at a time, owners first, and refuses an
+activation that has waited 250 ms. When the queue is at the disks instead, activations are refused
+once a third of the host's allowance of uncommitted changes is used. It sets no timer until a slice
+is spent, so at low load it costs a counter.
+
+## Result
+
+Three hosts on a quiet 32-core virtual machine, which sustained about 27,000 activations a second of
+the standard workload before the change. Offered 75,000 a second for 10 s, one run each. The second
+run also has the changes of [the slowest requests](speed-tail.md).
+
+| | Before | After |
+|---|---|---|
+| Granted a second, over all 10 s | 20,600 | 25,400 |
+| The same, without the first two seconds | 3,000 to 19,000 | 18,000 to 30,000 |
+| Objects lost by their owners, as a write's outcome stayed unknown | 9,921 | 0 |
+| Writes and releases that failed | 14,164 | 0 |
+| Activations that failed as `UNAVAILABLE` or `UNKNOWN` | 65,206 | 0 |
+
+Seconds count by when a call was due. The first second admits too many (46,000), because a hold's
+writes come up to 2 s after its activation, and the second pays for it (15,000).
+
+On a machine whose processors and disk were oversubscribed more than twice by other work, with
+collection pauses of up to 300 ms, sessions did end under load. What held their renewals up was not
+found.
