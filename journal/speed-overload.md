@@ -36,6 +36,9 @@ run also has the changes of [the slowest requests](speed-tail.md).
 Seconds count by when a call was due. The first second admits too many (46,000), because a hold's
 writes come up to 2 s after its activation, and the second pays for it (15,000).
 
+The queues are bounded in practice too: with a 512 MiB heap and three times more offered than served,
+one host's live heap was 79 MB.
+
 On a machine whose processors and disk were oversubscribed more than twice by other work, with
 collection pauses of up to 300 ms, sessions did end under load. What held their renewals up was not
 found.

@@ -66,6 +66,10 @@ improved, and a gain at p99 is not proved. **The goal is missed tenfold.**
 Flushing the links between hosts before the clients' connections, in each turn, should have saved
 every commit two short waits. Side by side on a busy machine the medians were 13.95 and 14.02 ms.
 
+Once, after an overload on a busy machine, G1 shrank the heap to 190 MiB and then marked without a
+break, pausing five times a second. A fixed marking threshold was the guess at a cure, but the state
+did not come back with or without it, so the options stayed.
+
 ## What is left
 
 - Moving clients' sockets to a second thread is the next thing to try. It reverses [one
