@@ -38,6 +38,11 @@ public interface Guard {
     return Optional.empty();
   }
 
+  /** Whether the connection was opened under a certificate that this host has since replaced. */
+  default boolean superseded(Channel connection) {
+    return false;
+  }
+
   /** Comes before any other handler is added. */
   void accepted(Channel connection);
 

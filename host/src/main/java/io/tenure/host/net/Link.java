@@ -92,9 +92,13 @@ final class Link extends Framed {
 
   /**
    * An idle link says goodbye and lets the other side close it, so that nothing in flight is lost
-   * and neither side takes the close for a failure.
+   * and neither side takes the close for a failure. So does one opened under a replaced
+   * certificate, which the other side would otherwise cut when that expires.
    */
-  void sweep() {
+  void sweep(Guard guard) {
+    if (channel != null && guard.superseded(channel)) {
+      idleSweeps = Math.max(idleSweeps, IDLE_SWEEPS - 1);
+    }
     idleSweeps++;
     if (idleSweeps == IDLE_SWEEPS) {
       part();

@@ -140,7 +140,7 @@ public final class TcpNetwork implements Network {
   }
 
   void sweep() {
-    List.copyOf(connected).forEach(Link::sweep);
+    List.copyOf(connected).forEach(link -> link.sweep(guard));
   }
 
   private Link route(Address to) {

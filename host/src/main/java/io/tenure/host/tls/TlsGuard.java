@@ -48,6 +48,8 @@ public final class TlsGuard implements Guard {
   };
   private static final AttributeKey<Holder> HOLDER = AttributeKey.valueOf("holder");
 
+  private static final AttributeKey<X509Certificate> SHOWN = AttributeKey.valueOf("shown");
+
   private record Holder(Identity identity, X509Certificate certificate) {}
 
   private final CertificateFile file;
@@ -71,6 +73,11 @@ public final class TlsGuard implements Guard {
   @Override
   public Optional<Instant> expiry() {
     return Optional.of(Credentials.expiry(file.current().certificate()));
+  }
+
+  @Override
+  public boolean superseded(Channel connection) {
+    return !file.current().certificate().equals(connection.attr(SHOWN).get());
   }
 
   @Override
@@ -160,7 +167,9 @@ public final class TlsGuard implements Guard {
   }
 
   private SslHandler handler(Channel connection, boolean dialling) {
-    SSLEngine engine = file.current().context().createSSLEngine();
+    Credentials own = file.current();
+    connection.attr(SHOWN).set(own.certificate());
+    SSLEngine engine = own.context().createSSLEngine();
     engine.setUseClientMode(dialling);
     engine.setWantClientAuth(!dialling);
     engine.setEnabledProtocols(PROTOCOLS);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.netty.channel.Channel;
+import io.netty.util.concurrent.Future;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
@@ -13,6 +15,7 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.LinkHello;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.tls.Identity;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
@@ -26,6 +29,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,6 +47,35 @@ class TcpNetworkTest {
   private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
   private final List<End> ends = new ArrayList<>();
 
+  private final BlockingQueue<Channel> dialled = new LinkedBlockingQueue<>();
+  private volatile boolean renewed;
+
+  private final class Renewable implements Guard {
+    @Override
+    public boolean encrypts() {
+      return false;
+    }
+
+    @Override
+    public boolean superseded(Channel connection) {
+      return renewed;
+    }
+
+    @Override
+    public void accepted(Channel connection) {}
+
+    @Override
+    public Future<?> dialled(Channel connection) {
+      dialled.add(connection);
+      return Guard.NONE.dialled(connection);
+    }
+
+    @Override
+    public String admit(Channel connection, Set<Identity.Kind> allowed) {
+      return "";
+    }
+  }
+
   private final class End implements Network.Receiver {
     final Loop loop = new Loop(bugs::add);
     final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
@@ -53,7 +86,7 @@ class TcpNetworkTest {
     End(String address) throws IOException {
       var listener = new Listener(loop, new Address(address), counted::add, MAX_CALLERS);
       self = new Peer("use", "h" + ends.size(), ends.size(), listener.address());
-      network = new TcpNetwork(loop, self, Guard.NONE, counted::add);
+      network = new TcpNetwork(loop, self, new Renewable(), counted::add);
       ends.add(this);
       run(
           () -> {
@@ -214,6 +247,21 @@ class TcpNetworkTest {
       assertThat(answer.getId()).isEqualTo(7);
       assertThat(answer.getFailure().getMessage()).contains("does not know the call", "14");
     }
+  }
+
+  @Test
+  void aLinkUnderAReplacedCertificateIsDialledAgainAndNobodySeesAFailure() throws Exception {
+    var a = new End();
+    var b = new End();
+    a.send(b, packet(1));
+    assertThat(b.events.take()).isEqualTo(new Got(a.self, packet(1)));
+    renewed = true;
+    a.run(a.network::sweep);
+    dialled.take().closeFuture().await();
+    a.send(b, packet(2));
+    assertThat(b.events.take()).isEqualTo(new Got(a.self, packet(2)));
+    assertThat(dialled).hasSize(1);
+    assertThat(a.events).isEmpty();
   }
 
   @Test
