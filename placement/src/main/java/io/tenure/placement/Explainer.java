@@ -26,9 +26,14 @@ public final class Explainer {
     }
     List<Site> before = sites.stream().map(site -> site.withShards(site.shards() - 1)).toList();
     List<Rule> guilty = new ArrayList<>(policy.rules().stream().filter(Rule::strict).toList());
+    Placer whole = Placer.over(new Policy(replicas, List.copyOf(guilty)), before);
+    if (whole.place(List.of()) == null && whole.gaveUp()) {
+      return "the strict rules are too tangled for the search to find a layout or rule one out; drop some, or make them 'prefer'";
+    }
     for (Rule rule : List.copyOf(guilty)) {
       List<Rule> others = guilty.stream().filter(other -> other != rule).toList();
-      if (Placer.over(new Policy(replicas, others), before).place(List.of()) == null) {
+      Placer without = Placer.over(new Policy(replicas, others), before);
+      if (without.place(List.of()) == null && !without.gaveUp()) {
         guilty.remove(rule);
       }
     }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses hosts for the shards of one class. Among the layouts that meet the strict rules it takes
  * the one with the fewest breaches of {@code prefer} rules, then the least copying, then the
- * nearest miss on numbers, then the lightest hosts. It finds one whenever one exists.
+ * nearest miss on numbers, then the lightest hosts. It finds one whenever one exists, unless it
+ * {@link #gaveUp}.
  *
  * <p>Its only state is the hosts and their loads, which the caller keeps current with {@link
  * #move}.
@@ -86,6 +87,11 @@ public final class Placer {
   /** How much searching it has done, in steps of some microseconds; the same on every run. */
   public long effort() {
     return solver.effort();
+  }
+
+  /** Whether the strict rules proved too tangled to settle. Later searches are then brief. */
+  public boolean gaveUp() {
+    return solver.gaveUp();
   }
 
   /** Whether {@link #place} would keep these hosts, and they bend no rule. Needs no search. */

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Under any one shared rule, taking the cheapest hosts first is exact. That gives a bound for
  * each rule, and usually the answer too: when one rule's layout suits the rest, nothing is cheaper.
  *
- * <p>The search for a first layout is never given up. The search for a better one is: soon if only
- * balance is at stake, which the {@link Balancer} mends anyway, and otherwise only when many rules
- * are so tangled that the proof could take hours.
+ * <p>Only the caller's limit ends the search for a first layout. That for a better one is given up:
+ * soon if only balance is at stake, which the {@link Balancer} mends anyway, and otherwise only
+ * when many rules are so tangled that the proof could take hours.
  */
 final class Search {
   /** Hosts and what they cost together. */

@@ -21,11 +21,20 @@ import org.jspecify.annotations.Nullable;
 final class Solver {
   private static final int BRIEF_STEPS = 60;
 
+  /** Steps times hosts. Rules can pose puzzles that take years, and the caller leads a cluster. */
+  private static final long MOST_WORK = 4_000_000;
+
   private final List<Rule> shared;
   private long effort;
+  private boolean gaveUp;
 
   Solver(List<Rule> shared) {
     this.shared = shared;
+  }
+
+  /** Whether a search has ended with neither a layout nor a proof that there is none. */
+  boolean gaveUp() {
+    return gaveUp;
   }
 
   long effort() {
@@ -43,7 +52,7 @@ final class Solver {
     effort++;
     if (search.open(cheapestFirst)) {
       var pool = new ArrayList<>(cheapestFirst);
-      if (!run(search, pool, BRIEF_STEPS) && search.open(pool)) {
+      if (!run(search, pool, BRIEF_STEPS) && search.open(pool) && !gaveUp) {
         addRulesAsNeeded(search, pool, size);
       }
     }
@@ -67,11 +76,14 @@ final class Solver {
       part.expectNoLessThan(floor);
       List<Candidate> seen = pool.stream().map(host -> host.seenBy(heeded)).toList();
       effort += pool.size() / 16;
+      boolean finished = true;
       if (part.open(seen)) {
-        run(part, Shortlist.of(seen, heeded.size(), size), Long.MAX_VALUE);
+        List<Candidate> shortlist = Shortlist.of(seen, heeded.size(), size);
+        finished = run(part, shortlist, MOST_WORK / shortlist.size());
       }
       Found found = part.best();
       if (found == null) {
+        gaveUp = !finished;
         return;
       }
       List<Candidate> layout = found.hosts().stream().map(h -> byName.get(h.site.name())).toList();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.placement.Placer.Access;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -34,6 +35,35 @@ class PlacerTest {
     assertThat(
             layouts.stream().filter(hosts -> hosts.contains("h0")).flatMap(List::stream).distinct())
         .hasSizeGreaterThan(40);
+  }
+
+  /**
+   * Each of eight rooms is a plane of 49 points, any two of which share a line, so nine replicas do
+   * not fit. No one rule shows that, and trying every way would take 50 to the eighth steps.
+   */
+  @Test
+  void aPuzzleIsGivenUpAndSaidToBe() {
+    var sites = new ArrayList<Site>();
+    for (int host = 0; host < 8 * 49; host++) {
+      int x = host % 7;
+      int y = host / 7 % 7;
+      var tags = new HashMap<String, String>();
+      for (int slope = 0; slope < 8; slope++) {
+        tags.put("t" + slope, host / 49 + "-" + (slope == 7 ? x : (y + slope * x) % 7));
+      }
+      sites.add(Site.of("h" + host, tags));
+    }
+    Policy policy =
+        Policy.parse(9, IntStream.range(0, 8).mapToObj(t -> "at most 1 per t" + t).toList());
+    Placer placer = Placer.over(policy, sites);
+
+    assertThat(placer.place(List.of())).isNull();
+
+    long first = placer.effort();
+    assertThat(placer.place(List.of())).isNull();
+
+    assertThat(placer.effort() - first).isLessThan(100);
+    assertThat(Explainer.unmet(policy, placer.open())).contains("too tangled");
   }
 
   @Test

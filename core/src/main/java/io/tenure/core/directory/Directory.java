@@ -51,7 +51,7 @@ public final class Directory {
    * @param proposal the seat to make the first home of a new name, or 0 to create nothing
    */
   public Async<DirectoryEntry> resolve(String name, int proposal) {
-    return resolve(name, proposal, 1);
+    return resolve(name, proposal, 1, 0);
   }
 
   /** What the nearest copy has, which may be old or nothing. */
@@ -64,10 +64,15 @@ public final class Directory {
     slot(name).tell(DirectoryEntry.newBuilder().setHintSeat(seat).setHintGeneration(generation));
   }
 
+  private Async<DirectoryEntry> resolve(String name, int proposal, int attempt, long promised) {
+    return Async.attempt(
+        () -> duel(name, proposal, attempt, new Proposer(ports, slot(name), proposal, promised)));
+  }
+
   /** Rivals that tried again in step would outbid each other for ever, so each waits at random. */
-  private Async<DirectoryEntry> resolve(String name, int proposal, int attempt) {
+  private Async<DirectoryEntry> duel(String name, int proposal, int attempt, Proposer proposer) {
     long began = ports.scheduler().nowNanos();
-    return Async.attempt(() -> new Proposer(ports, slot(name), proposal).resolve())
+    return Async.attempt(proposer::resolve)
         .recover(
             refusal -> {
               if (refusal.code() != ErrorCode.CONFLICT || attempt == MAX_DUELS) {
@@ -79,7 +84,9 @@ public final class Directory {
                   .scheduler()
                   .after(
                       ports.random().nextLong(tookNanos << attempt),
-                      () -> resolve(name, proposal, attempt + 1).forwardTo(again));
+                      () ->
+                          resolve(name, proposal, attempt + 1, proposer.promised())
+                              .forwardTo(again));
               return again;
             });
   }

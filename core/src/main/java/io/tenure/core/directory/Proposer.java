@@ -21,10 +21,19 @@ final class Proposer {
   /** Gathers the best hint and the highest promise of all answers. */
   private final DirectoryEntry.Builder heard = DirectoryEntry.newBuilder();
 
-  Proposer(Ports ports, Slot slot, int proposal) {
+  /**
+   * @param promised the highest ballot that an earlier try heard of. With members dark, the first
+   *     round fails before any answer could tell this one
+   */
+  Proposer(Ports ports, Slot slot, int proposal, long promised) {
     this.ports = ports;
     this.slot = slot;
     this.proposal = proposal;
+    heard.setPromised(promised);
+  }
+
+  long promised() {
+    return heard.getPromised();
   }
 
   /**

@@ -53,7 +53,7 @@ final class Link {
 
   /**
    * @param address null for a host that has left the roster, and will be replaced
-   * @param lastBatch above the id of any batch of an earlier link to the process
+   * @param lastBatch far from the id of any batch that the peer may yet answer
    */
   Link(
       ShardMember peer,

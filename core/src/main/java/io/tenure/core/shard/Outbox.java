@@ -31,7 +31,7 @@ final class Outbox {
   private final Map<PeerKey, Link> links = new LinkedHashMap<>();
   private final List<Link> ready = new ArrayList<>();
   private final List<Leader> unsynced = new ArrayList<>();
-  private long linksMade;
+
   private boolean flushDue;
   private boolean ticking;
 
@@ -49,12 +49,11 @@ final class Outbox {
         new PeerKey(member.getHost(), member.getIncarnation()),
         process -> {
           Roster.Host host = roster.host(process.host());
-          // Each link numbers its batches apart, so a late answer to an earlier link proves
-          // nothing.
+          // A late answer to an earlier link, or to an earlier process here, must prove nothing.
           return new Link(
               member,
               host == null ? null : host.peer().address(),
-              linksMade++ << 40,
+              ports.random().nextLong(1L << 62),
               messenger,
               this::ready);
         });

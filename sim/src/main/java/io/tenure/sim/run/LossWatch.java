@@ -34,8 +34,9 @@ final class LossWatch {
   private void check(Call claim, List<Call> calls) {
     Call last =
         calls.stream()
-            .filter(call -> call.ok(Call.Op.ACTIVATE) && call.startUs() < claim.endUs())
-            .filter(call -> !claim.ok() || call.epoch() < claim.epoch())
+            .filter(call -> call.ok(Call.Op.ACTIVATE))
+            .filter(
+                call -> claim.ok() ? call.epoch() < claim.epoch() : call.endUs() < claim.startUs())
             .max(Comparator.comparingLong(Call::epoch))
             .orElse(null);
     if (last == null || (claim.ok() && claim.era() == last.era())) {

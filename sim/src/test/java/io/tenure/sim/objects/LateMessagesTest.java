@@ -2,15 +2,23 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.StringValue;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.Head;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** What a host that was paused, or a slow connection, delivers long after it was sent. */
@@ -84,6 +92,30 @@ class LateMessagesTest {
     late.heal();
     stage.run(1);
     assertThat(stage.records("b")).isEmpty();
+  }
+
+  @Test
+  void aRequestThatWasRefusedIsNotCarriedOutWhenItsPacketIsRepeated() {
+    var world = new World(1);
+    var served = new AtomicInteger();
+    Machine<Messenger> server = world.machine("a", "server", Messenger::new).start();
+    server
+        .get()
+        .serve(
+            StringValue.class,
+            Messenger.Scope.GROUP,
+            (from, request) -> {
+              served.incrementAndGet();
+              return Async.<StringValue>refused(
+                  new Refusal(ErrorCode.UNAVAILABLE, "nothing was done"));
+            });
+    Messenger caller = world.machine("a", "caller", Messenger::new).start().get();
+    world.network().duplication(1);
+
+    caller.call(server.address(), StringValue.of("write"), StringValue.class, 1_000_000_000);
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(served).hasValue(1);
   }
 
   private void turnAwayTwice() {

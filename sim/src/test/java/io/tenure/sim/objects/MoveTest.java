@@ -6,9 +6,13 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
 import io.tenure.sim.group.SimClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -61,6 +65,33 @@ class MoveTest {
           .hasSize(1);
     }
     assertThat(stage.world.probe("directory_classic_ballot")).isPositive();
+  }
+
+  /** A ballot is lost to a rival's; retrying in step, as two sweeps do, must not go on for ever. */
+  @Test
+  void rivalsForOneDirectoryEntryAllGetAnAnswerWithoutAskingAgain() {
+    stage.darken("d", "e");
+    for (int round = 0; round < 20; round++) {
+      var claim =
+          Activate.newBuilder()
+              .setClassName("inventory")
+              .setId("p" + round)
+              .setCreate(true)
+              .setRequest(round + 1);
+      var answers = new ArrayList<Async<Response>>();
+      for (String cluster : List.of("a", "b")) {
+        claim.setSession(stage.await(stage.client(cluster).session()));
+        answers.add(
+            stage
+                .client(cluster)
+                .raw(
+                    stage.group.hosts(cluster).getFirst(),
+                    Request.newBuilder().setActivate(claim)));
+      }
+      assertThat(stage.await(Async.all(answers)))
+          .allMatch(
+              answer -> answer.hasGrant() || answer.getFailure().getCode() == ErrorCode.OWNED);
+    }
   }
 
   @Test

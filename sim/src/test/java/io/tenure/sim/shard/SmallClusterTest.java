@@ -2,13 +2,18 @@ package io.tenure.sim.shard;
 
 import static io.tenure.sim.shard.ShardCluster.SHARD;
 import static io.tenure.sim.shard.ShardCluster.members;
+import static io.tenure.sim.shard.ShardCluster.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SmallClusterTest {
@@ -62,6 +67,32 @@ class SmallClusterTest {
     cluster.world.runFor(Duration.ofSeconds(45));
     cluster.save("k", "after");
     assertThat(members(cluster.state(SHARD))).hasSize(3);
+  }
+
+  @Test
+  void aLateAnswerToAnEarlierProcessProvesNothingToTheNext() {
+    var cluster = new ShardCluster(3, 3);
+    String primary = cluster.host("h2").controller.leading() ? "h3" : "h2";
+    var late = cluster.world.network().hold(flight -> flight.body() instanceof ShardBatchAck);
+    cluster.place(List.of(placement(SHARD, 2, List.of(primary, "h1"))));
+    cluster.world.runFor(Duration.ofMillis(50));
+
+    var unheard = new ArrayList<ShardBatch>();
+    cluster
+        .world
+        .network()
+        .drop(
+            flight ->
+                flight.body() instanceof ShardBatch batch
+                    && (!flight.from().name().equals(primary) || unheard.add(batch)));
+    cluster.machine(primary).restart();
+    cluster.world.runUntil(() -> !unheard.isEmpty());
+    late.heal();
+    cluster.world.runFor(Duration.ofMillis(100));
+
+    assertThat(cluster.state(SHARD).hasOpen())
+        .as("a term that the backup never heard of")
+        .isFalse();
   }
 
   @Test
