@@ -18,6 +18,7 @@ from .roamer import Market, Roamer
 from .service import HANDOVER, RECOVERY, Service
 
 ROAMERS = 4  # In each cluster.
+REBOOT = 11  # Seconds: past a lease, so that a quick return cannot hide a cluster that stopped.
 
 
 class Scenario:
@@ -87,6 +88,7 @@ class Scenario:
                 demand_alive(self._record, [host])
                 self._record.note(f"restart {host}")
                 self._lab.kill([host])
+                time.sleep(REBOOT)
                 self._lab.start(host)
                 demand(f"{host} is back", partial(self._service.inactive, host), now() + RECOVERY)
 

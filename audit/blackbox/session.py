@@ -93,10 +93,10 @@ class Session:
     def _keep_alive(self) -> None:
         rest = 1.0
         while not self._silent.wait(rest):
-            call, _ = self._send(Call("renew", 0, 0), f"/v1/sessions/{self._id}/renew", {}, 2)
+            call, answer = self._send(Call("renew", 0, 0), f"/v1/sessions/{self._id}/renew", {}, 2)
             rest = 1.0 if call.ok else 0.2
             self.wanted = call.wanted
-            for key, epoch in call.wanted:
+            for key, epoch in call.wanted + _grants(answer.body.get("doubted", [])):
                 # A grant whose answer was lost. A new mint's id is not among the keys yet.
                 if key not in self.keys and key.split("/")[0] not in self.keys:
                     stray = ("release", Holding(key, epoch, 0))
