@@ -129,6 +129,24 @@ class RestartTest {
   }
 
   @Test
+  void aVoterKeepsItsVoteWhileItAsksAgain() {
+    Rig rig = Rig.formed(4, 3, 3);
+    Machine<Host> leader = rig.leader();
+    Machine<Host> behind = rig.followers().getFirst();
+    behind.kill();
+    rig.write(leader, "while it was down");
+    rig.world.network().drop(f -> f.to().equals(behind) && f.body() instanceof RaftEnvelope);
+    behind.start();
+    rig.world.runUntil(() -> rig.world.probe("controller_voter_rejoined") > 0);
+
+    leader.powerOff();
+    rig.world.runUntil(() -> rig.world.probe("controller_floor_out_of_reach") > 0);
+    rig.world.network().heal();
+
+    assertThat(rig.world.runWithin(Duration.ofSeconds(5), () -> !rig.leaders().isEmpty())).isTrue();
+  }
+
+  @Test
   void votersAskAgainWhenTheBestLogIsGone() {
     Rig rig = Rig.formed(4, 3, 3);
     Machine<Host> leader = rig.leader();

@@ -297,17 +297,24 @@ public final class Consensus {
   private void rejoin(Voter self) {
     stop();
     runs.begin(ports.self(), self);
-    var attempt =
-        new Rejoining(
-            ports.self().address(), self, log, runs, () -> neighbours.othersIn(everything()));
-    rejoining = attempt;
+    Rejoining attempt = beginAsking(self);
     // A host and its clone would otherwise take the place from each other at every round trip.
     long backOff = Math.clamp(rejoins++ - 1L, 0, MAX_BACK_OFF_ROUNDS) * ASK_EVERY_NANOS;
     log.afterSync(
         () -> ports.scheduler().after(ports.random().nextLong(backOff + 1), () -> ask(attempt)));
   }
 
+  private Rejoining beginAsking(Voter self) {
+    rejoining =
+        new Rejoining(
+            ports.self().address(), self, log, runs, () -> neighbours.othersIn(everything()));
+    return rejoining;
+  }
+
   private void ask(Rejoining attempt) {
+    if (attempt.equals(rejoining) && member != null && member.leader() != null) {
+      rejoining = null;
+    }
     if (!attempt.equals(rejoining)) {
       return;
     }
@@ -362,26 +369,28 @@ public final class Consensus {
   }
 
   private void resume(Rejoining attempt) {
-    LOG.info("{} votes again, from term {}", ports.self(), attempt.term());
+    stop();
+    int term = Math.max(attempt.term(), log.ballot().getTerm());
+    LOG.info("{} votes again, from term {}", ports.self(), term);
     ports.probe().count("controller_voter_rejoined");
     // It may have voted in that term and forgotten, so the vote counts as spent.
-    log.vote(attempt.term(), attempt.self());
+    log.vote(term, attempt.self());
     watchFloor(attempt, vote(attempt.self(), attempt.floor()));
   }
 
   /**
    * The best log reported may have had a tail that was never committed, and its host may be gone
-   * since. Then no candidate can reach the floor, and only asking again finds a lower one.
+   * since. Then no candidate can reach the floor, and only asking again finds a lower one. The
+   * voter has forgotten nothing since it last asked, so it goes on voting meanwhile.
    */
   private void watchFloor(Rejoining attempt, RaftMember resumed) {
     Runnable check =
         () -> {
           if (resumed.equals(member) && Marks.before(log.last(), attempt.floor())) {
-            if (resumed.leader() == null) {
+            watchFloor(attempt, resumed);
+            if (resumed.leader() == null && rejoining == null) {
               ports.probe().count("controller_floor_out_of_reach");
-              rejoin(attempt.self());
-            } else {
-              watchFloor(attempt, resumed);
+              ask(beginAsking(attempt.self()));
             }
           }
         };
