@@ -108,12 +108,16 @@ class Session:
         self._ended = True
         await self._try(wire.Request(close_session=wire.SessionRef(session=self.id)), None)
 
-    def note_wanted(self, tenancy: wire.Tenancy) -> None:
+    def note_doubted(self, tenancy: wire.Tenancy) -> Slot:
         name = tenancy.class_name, tenancy.id
         slot = self.slots.get(name)
         if slot is None:  # Granted to an activation that we gave up.
             slot = self.slots[name] = Slot(wire.Grant(epoch=tenancy.epoch))
             self.let_go(name, slot)
+        return slot
+
+    def note_wanted(self, tenancy: wire.Tenancy) -> None:
+        slot = self.note_doubted(tenancy)
         slot.wanted_epoch = max(slot.wanted_epoch, tenancy.epoch)
         if slot.grant and slot.grant.epoch == tenancy.epoch:
             slot.wanted.set()
@@ -156,6 +160,8 @@ class Session:
         self._extend(lease, sent_at)
         for tenancy in lease.wanted:
             self.note_wanted(tenancy)
+        for tenancy in lease.doubted:
+            self.note_doubted(tenancy)
 
     def _extend(self, lease: wire.Lease, sent_at: float) -> None:
         self._ttl, standing = lease.ttl_ms / 1000, lease.standing_ms / 1000

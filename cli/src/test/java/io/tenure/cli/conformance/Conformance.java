@@ -149,6 +149,14 @@ abstract class Conformance {
   }
 
   @Test
+  void releasesADoubtedGrantThatItDoesNotHold() {
+    tap.filter(
+        call -> call.response().hasGrant() ? refuse(call, ErrorCode.NOT_FOUND) : call.response());
+    assertThat(activate("fail create")).isEqualTo("error NOT_FOUND");
+    until(() -> assertThat(rival.activateAsync("inventory", id)).succeedsWithin(TTL));
+  }
+
+  @Test
   void hearsThatAnObjectIsWantedAndWaitsItsOwnTurn() {
     create();
     var next = rival.activateAsync("inventory", id, Claim.WAIT);
