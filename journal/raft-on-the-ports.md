@@ -14,7 +14,7 @@ The controller must replay in the simulator and share the host's one thread. Mic
 
 Messages, applied entries and completed calls go through one queue, and each waits for the flushes asked before it. Seen from outside, that is a blocking store. Only the last option was built. With the holding taken out, 7 of the controller's tests failed.
 
-The same queue answers a second problem. The library catches every exception in its tasks and logs it, so a bug in a ledger would have been skipped over. Ledgers now run after the task, where an exception stops the host.
+The same queue answers a second problem. The library catches every exception in its tasks and logs it, so a bug in a ledger would have been skipped over. Ledgers now run after the task, where an exception stops the host. At first that was [not quite so](library-assumptions.md).
 
 One consequence is that a snapshot is asked for while entries are still held. So an image is a state plus a tail of entries, and may be later than the index it is filed under. Recovery turned out to need just that too.
 

@@ -120,14 +120,18 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
     unflushed.add(connection);
   }
 
+  /** One failed callback must not cost every other object its lease, so the loop goes on. */
+  void report(RuntimeException bug) {
+    thread.getUncaughtExceptionHandler().uncaughtException(thread, bug);
+  }
+
   private void run() {
     try (selector) {
       while (!closed || !tasks.isEmpty()) {
         try {
           turn();
         } catch (RuntimeException bug) {
-          // One failed callback must not cost every other object its lease.
-          thread.getUncaughtExceptionHandler().uncaughtException(thread, bug);
+          report(bug);
         }
       }
       selector.keys().forEach(key -> connectionOf(key).close());

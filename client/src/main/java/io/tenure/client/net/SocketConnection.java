@@ -182,7 +182,13 @@ final class SocketConnection implements Connection {
       }
       int start = in.position() + Integer.BYTES;
       in.position(start + size);
-      listener.received(Response.parser().parseFrom(in.array(), start, size));
+      Response response = Response.parser().parseFrom(in.array(), start, size);
+      try {
+        listener.received(response);
+      } catch (RuntimeException bug) {
+        // Leaving here would lose the place in the buffer, and with it every later answer.
+        loop.report(bug);
+      }
     }
     if (needed > in.capacity()) {
       in = ByteBuffer.allocate(needed).put(in);

@@ -24,7 +24,7 @@ import org.slf4j.event.Level;
 final class HostLease {
   private static final Logger LOG = LoggerFactory.getLogger(HostLease.class);
   private static final long FIRST_RETRY_NANOS = MILLISECONDS.toNanos(100);
-  private static final int RENEWALS_PER_LEASE = 4;
+  static final int RENEWALS_PER_LEASE = 4;
 
   private final Parts parts;
   private final Acceptor acceptor;
@@ -128,7 +128,9 @@ final class HostLease {
     }
     logChange();
     if (version == parts.held().version() && (active() || seat() == null)) {
-      schedule(leaseNanos / RENEWALS_PER_LEASE, FIRST_RETRY_NANOS * 2);
+      long period = leaseNanos / RENEWALS_PER_LEASE;
+      // Bounded, since a leader may have been started with a longer lease.
+      schedule(Math.max(period / 4, period - reply.getSoonerNanos()), FIRST_RETRY_NANOS * 2);
     }
   }
 

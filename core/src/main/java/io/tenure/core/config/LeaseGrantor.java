@@ -20,6 +20,9 @@ import java.util.Map;
  * roster, since a process that the roster has replaced may still be running.
  */
 final class LeaseGrantor {
+  /** More would hold up the leader's own calls while it answers them. */
+  private static final int HOSTS_ASKING_TOGETHER = 32;
+
   private record Given(long version, long atNanos) {}
 
   private final Parts parts;
@@ -101,7 +104,22 @@ final class LeaseGrantor {
     return reply
         .setSeat(standing.seat())
         .setStandingLeftNanos(standing.leftNanos(standing.seat(), now))
+        .setSoonerNanos(soonerNanos(from, now))
         .build();
+  }
+
+  /**
+   * Each renewal needs a round of Raft, but those that come together share one. So a host that is
+   * past its slot is drawn back to it. None is ever told to ask later, which would shorten its
+   * slack.
+   */
+  private long soonerNanos(Peer host, long now) {
+    long period = parts.settings().hostLease().toNanos() / HostLease.RENEWALS_PER_LEASE;
+    int slots = Math.ceilDiv(given.size(), HOSTS_ASKING_TOGETHER);
+    long slot = Math.floorMod(host.name().hashCode(), slots) * (period / slots);
+    long late = Math.floorMod(now - leadingSinceNanos - slot, period);
+    // Otherwise it is a little early, and asking again at once would double its rate.
+    return late < period * 3 / 4 ? late : 0;
   }
 
   private long outwaitNanos() {

@@ -5,6 +5,7 @@ import io.tenure.core.controller.raft.Consensus;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
@@ -26,8 +27,12 @@ import org.slf4j.LoggerFactory;
 /** The leader's side of the heartbeat: admits hosts, turns away impostors, marks the dead down. */
 final class HostWatch {
   private static final Logger LOG = LoggerFactory.getLogger(HostWatch.class);
-  private static final long SWEEP_NANOS = Duration.ofMillis(200).toNanos();
-  private static final long OWN_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long OWN_PAUSE_NANOS =
+      LeaderLink.BEAT_NANOS + Duration.ofMillis(300).toNanos();
+
+  /** So that a silent rack's hosts are marked down together, in few sweeps. */
+  private static final long LEAST_GAP_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final long QUERY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** What this leader has seen of the incarnation on the roster. */
@@ -50,6 +55,7 @@ final class HostWatch {
   private final Function<RosterCommand, Async<RosterResult>> commit;
   private final Map<String, Watched> watched = new HashMap<>();
   private long sweptNanos;
+  private Scheduler.Timer earlySweep = () -> {};
 
   HostWatch(
       Ports ports,
@@ -76,18 +82,18 @@ final class HostWatch {
     messenger.on(HostBeat.class, Scope.GROUP, this::beat);
     messenger.onDisconnect(this::vacated);
     consensus.onLeadership(this::leadershipChanged);
+    link.onBeat(this::sweep);
   }
 
   private void leadershipChanged() {
     watched.clear();
-    int term = consensus.leadingTerm();
-    if (term != 0) {
+    if (consensus.leadingTerm() != 0) {
       for (Roster.Host host : roster.hosts()) {
         // The last leader's silence is why there is a new one, so it counts.
         watch(host.peer().name()).heardNanos -= link.silenceOfLastLeader(host.peer().name());
       }
       sweptNanos = ports.scheduler().nowNanos();
-      ports.scheduler().after(SWEEP_NANOS, () -> sweep(term));
+      ports.scheduler().soon(this::sweep);
     }
   }
 
@@ -240,26 +246,34 @@ final class HostWatch {
     }
   }
 
-  private void sweep(int term) {
-    if (consensus.leadingTerm() != term) {
+  /** Runs at each of this host's own beats, and between them when a host's time runs out. */
+  private void sweep() {
+    earlySweep.cancel();
+    if (consensus.leadingTerm() == 0) {
       return;
     }
     long now = ports.scheduler().nowNanos();
     // Beats that arrived while this process stood still have not been read yet.
     long pause = now - sweptNanos > OWN_PAUSE_NANOS ? now - sweptNanos : 0;
     sweptNanos = now;
+    long soonest = LeaderLink.BEAT_NANOS;
     for (Roster.Host host : roster.hosts()) {
       Watched seen = watch(host.peer().name());
       seen.heardNanos += Math.min(pause, now - seen.heardNanos);
-      if (seen.gone || now - seen.heardNanos > LeaderLink.SILENCE_NANOS) {
+      long left = LeaderLink.SILENCE_NANOS - (now - seen.heardNanos);
+      if (seen.gone || left <= 0) {
         markDown(host, "its heartbeats have stopped");
+      } else {
+        soonest = Math.min(soonest, left);
       }
+    }
+    if (soonest < LeaderLink.BEAT_NANOS) {
+      earlySweep = ports.scheduler().after(Math.max(soonest, LEAST_GAP_NANOS), this::sweep);
     }
     if (pause != 0) {
       ports.probe().count("controller_leader_paused");
     }
     voters.review();
-    ports.scheduler().after(SWEEP_NANOS, () -> sweep(term));
   }
 
   private void markDown(Roster.Host host, String reason) {

@@ -37,6 +37,7 @@ final class LeaderLink {
   private final LogFollower follower;
   private final HostBeat constant;
   private final List<Runnable> listeners = new ArrayList<>();
+  private final List<Runnable> onBeat = new ArrayList<>();
   private final Set<Address> triedThisBeat = new LinkedHashSet<>();
   private @Nullable Address leader;
   private int term;
@@ -92,6 +93,11 @@ final class LeaderLink {
     listeners.add(listener);
   }
 
+  /** For work that may as well share the beat's timer, since waking is most of an idle cost. */
+  void onBeat(Runnable task) {
+    onBeat.add(task);
+  }
+
   /** Leaves the present leader, whose era is over. */
   void drop() {
     if (leader != null) {
@@ -129,6 +135,7 @@ final class LeaderLink {
     } else {
       contacts.some().forEach(this::tryOnce);
     }
+    onBeat.forEach(Runnable::run);
   }
 
   private void tryOnce(Address candidate) {

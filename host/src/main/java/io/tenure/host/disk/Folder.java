@@ -75,6 +75,7 @@ final class Folder implements AutoCloseable {
       }
     }
     sync(files());
+    sync(root);
     return sizes;
   }
 

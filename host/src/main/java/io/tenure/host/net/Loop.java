@@ -34,6 +34,9 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   /** TCP doubles its wait at each retry, so after a long partition a new connection is quicker. */
   private static final int UNACKNOWLEDGED_MS = 10_000;
 
+  private static final long GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final long originNanos = System.nanoTime();
   private final boolean epoll = Epoll.isAvailable();
   private final EventLoopGroup group;
   private final EventLoop thread;
@@ -67,6 +70,19 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   public Timer after(long delayNanos, Runnable task) {
     Future<?> scheduled = thread.schedule(() -> guard(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> scheduled.cancel(false);
+  }
+
+  /** On a common grid, since most of what an idle host spends is on waking. */
+  @Override
+  public void every(long periodNanos, Runnable task) {
+    long grid = periodNanos % GRID_NANOS == 0 ? GRID_NANOS : 1;
+    long due = nowNanos() - originNanos + periodNanos;
+    after(
+        periodNanos + grid / 2 - Math.floorMod(due + grid / 2, grid),
+        () -> {
+          task.run();
+          every(periodNanos, task);
+        });
   }
 
   @Override

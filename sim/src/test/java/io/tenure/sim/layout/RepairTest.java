@@ -83,6 +83,17 @@ class RepairTest {
   }
 
   @Test
+  void objectsAreServedWhileRepairIsPaused() {
+    Rig rig = Rig.of(4, 4, 32, BY_RACK).populate(128, 20_000).settle();
+    rig.ask(layout -> layout.pause(true));
+    rig.host("h4").kill();
+    rig.world.runFor(ofSeconds(90));
+    assertThat(rig.status().replicasToCopy()).isGreaterThanOrEqualTo(20);
+    rig.assertNothingLost();
+  }
+
+  /** Nothing is activated until the end, as a grant carries its record to a new replica. */
+  @Test
   void repairIsPausedAndThrottledLive() {
     Rig rig = Rig.of(4, 4, 32, BY_RACK).populate(128, 20_000).settle();
     rig.ask(layout -> layout.pause(true));
@@ -90,7 +101,6 @@ class RepairTest {
     rig.world.runFor(ofSeconds(90));
     int backlog = rig.status().replicasToCopy();
     assertThat(backlog).isGreaterThanOrEqualTo(20);
-    rig.assertNothingLost();
 
     rig.ask(layout -> layout.throttle(4 << 10));
     rig.ask(layout -> layout.pause(false));
@@ -100,6 +110,7 @@ class RepairTest {
     rig.ask(layout -> layout.throttle(64 << 20));
     rig.world.runFor(ofSeconds(3));
     assertThat(rig.status().replicasToCopy()).isZero();
+    rig.assertNothingLost();
   }
 
   /** Ceph 22255. */

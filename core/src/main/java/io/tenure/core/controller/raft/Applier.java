@@ -25,13 +25,15 @@ final class Applier implements StateMachine {
 
   private final RaftLoop loop;
   private final VoterLog log;
+  private final LogStore store;
   private final Machine machine;
   private final IntConsumer onNewTerm;
   private final Queue<ControlEntry> held = new ArrayDeque<>();
 
-  Applier(RaftLoop loop, VoterLog log, Machine machine, IntConsumer onNewTerm) {
+  Applier(RaftLoop loop, VoterLog log, LogStore store, Machine machine, IntConsumer onNewTerm) {
     this.loop = loop;
     this.log = log;
+    this.store = store;
     this.machine = machine;
     this.onNewTerm = onNewTerm;
   }
@@ -75,6 +77,8 @@ final class Applier implements StateMachine {
   /** The image may be later than the index; whoever installs it skips the entries in between. */
   @Override
   public void takeSnapshot(long index, Consumer<Object> chunks) {
+    // Part of a leader's snapshot of this index may have arrived, and its bytes are not the same.
+    store.deleteSnapshotChunks(index, 0);
     try {
       // The last snapshot may itself still be waiting to be installed.
       ControlImage image = machine.image();

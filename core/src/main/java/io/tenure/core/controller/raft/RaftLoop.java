@@ -45,6 +45,18 @@ final class RaftLoop implements RaftNodeExecutor {
     originNanos -= nanos;
   }
 
+  /**
+   * Every call into the library goes through here. It catches whatever {@link #execute} throws, so
+   * the queues must never be run from inside it.
+   */
+  void enter(Runnable call) {
+    if (running) {
+      call.run();
+    } else {
+      execute(call);
+    }
+  }
+
   void emit(Runnable effect) {
     effects.add(effect);
     run();

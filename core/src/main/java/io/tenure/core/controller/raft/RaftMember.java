@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,18 +102,20 @@ final class RaftMember {
                 .setRandom(new Random(ports.random().nextLong()))
                 .setStore(store)
                 .setTransport(new Outbox())
-                .setStateMachine(new Applier(loop, log, machine, this::termApplied))
+                .setStateMachine(new Applier(loop, log, store, machine, this::termApplied))
                 .setRaftNodeReportListener(report -> loop.emit(() -> reported(report)))
                 .build();
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure to start is reported as fatal.
   void start() {
-    var _ = node.start();
+    loop.enter(node::start);
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored")
   void stop() {
     stopped = true;
-    var _ = node.terminate();
+    loop.enter(node::terminate);
     checkLeadership();
   }
 
@@ -134,16 +137,16 @@ final class RaftMember {
   }
 
   Async<List<ByteString>> replicate(ControlBatch batch) {
-    return outcome(node.<Async<List<ByteString>>>replicate(batch)).then(results -> results);
+    return outcome(() -> node.<Async<List<ByteString>>>replicate(batch)).then(results -> results);
   }
 
   Async<Done> changeVoters(List<Voter> voters) {
-    return outcome(node.replicate(RaftCodec.change(voters))).map(members -> Done.DONE);
+    return outcome(() -> node.replicate(RaftCodec.change(voters))).map(members -> Done.DONE);
   }
 
   Async<Done> confirmLeadership() {
     return outcome(
-        node.query(Done.DONE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
+        () -> node.query(Done.DONE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
   }
 
   /** Counts from the first time that it is asked, for a voter that has never answered. */
@@ -170,7 +173,7 @@ final class RaftMember {
     }
     RaftMessage message = RaftCodec.decode(envelope);
     if (message != null && !belowFloor(envelope.toBuilder())) {
-      node.handle(message);
+      loop.enter(() -> node.handle(message));
     }
   }
 
@@ -220,10 +223,15 @@ final class RaftMember {
     return below;
   }
 
-  private <T> Async<T> outcome(CompletableFuture<Ordered<T>> future) {
+  private <T> Async<T> outcome(Supplier<CompletableFuture<Ordered<T>>> call) {
     var result = new Async<T>();
     open.add(result);
     result.always(() -> open.remove(result));
+    loop.enter(() -> forward(call.get(), result));
+    return result;
+  }
+
+  private <T> void forward(CompletableFuture<Ordered<T>> future, Async<T> result) {
     var _ =
         future.whenComplete(
             (ordered, failure) -> {
@@ -233,7 +241,6 @@ final class RaftMember {
                 loop.emit(() -> result.refuse(deposed()));
               }
             });
-    return result;
   }
 
   private Refusal deposed() {

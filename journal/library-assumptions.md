@@ -1,0 +1,61 @@
+# What we assume of libraries and the system
+
+The simulator replaces the network and the disk, and runs MicroRaft only down the paths that its
+faults reach. So the code was read again, apart from its writing, beside what it relies on.
+
+Sources: MicroRaft 0.9; Netty's transport at 4.2.21, and its executor at 4.2.18, as the later source
+could not be had. The rows on the JDK, protobuf, the rest of Netty and Linux rest on their documented
+behaviour, not on a reading of their source. No real power cut or failing disk was tried.
+
+## What did not hold
+
+| We assumed | In fact | What we did |
+|---|---|---|
+| A bug in a ledger stops the host, as ledgers run after the library's task | They still ran inside `executor.execute`, which `handle`, `replicate` and `query` wrap in `catch (Throwable)`. `handle` logs only at debug level. The exception vanished and the loop stayed marked as running, so the voter never acted again. A leader went on calling itself leader and committed nothing | Every call into the library is made from inside the loop. Both cases of `LedgerBugTest` failed before |
+| Chunks filed under one index are of one snapshot | A voter that has part of a leader's snapshot can reach that index from the log, under the next leader. The library then takes its own without deleting the part. Our images of one index differ, so chunks of both could be saved as a checkpoint. It takes an image over 1 MiB | Taking a snapshot drops the part first (`SnapshotChunksTest`). Starting afresh at chunk 0 was the first idea, and wrong: the library asks for missing chunks in rotation |
+| The client's loop can go on after a callback throws | The exception left the connection's buffer half read. Later answers were not delivered, or were framed wrongly | Each answer's callback is guarded (`ThrowingListenerTest`) |
+| A folder that exists has a durable name | A host killed between making `files` and syncing its parent never synced it later | Every start syncs it. No test can show this |
+
+The first also blinded the tests: a check that failed inside a follower's ledger could be swallowed.
+
+## MicroRaft: what holds
+
+| We assume | The source |
+|---|---|
+| Terms, votes and entries are flushed before the message that depends on them is sent | Yes, so holding each message behind earlier flushes is enough. A leader sends entries before flushing them, but counts its copy only after `flush()`, and we hold the commit's effects too |
+| An even group commits on half | Yes, from four voters up, when no change is open. With our padding every quorum is a majority of the real voters |
+| One change of voters at a time, and none before the leader has committed in its term | Checked in `canReplicateNewOperation`, which also covers our direct use of `replicate` |
+| A linearizable query proves leadership after it was asked | Each round has a new number, answers of other terms are dropped, and a round needs a commit in the present term |
+| The clock decides only timeouts | Only `LEADER_LEASE` queries trust it, and we make none. So running it fast or skipping it is safe |
+| Installing a snapshot drops a conflicting tail | In the same task as the last chunk, so before our next write |
+| A store's exception is fatal | It is reported as `FATAL_FAILURE`, which stops the host |
+
+Two things remain. An exception in the library's own handlers is logged as an error and passed over.
+And a voter that installs a snapshot clears its ring once for each index skipped, so a new voter's
+first step grows with the log's age; we did not time that.
+
+## The disk
+
+| We assume | Finding |
+|---|---|
+| `fdatasync` covers a file's growth, but not its name | Holds. New files and renames sync the directory; deletions need not |
+| Reads and writes may be short | Both loop |
+| An interrupt closes a channel | Nothing interrupts the core or disk threads |
+| After a failed sync, another may succeed and lie | The file's lane stops for good, and the host exits. Linux may still serve the lost pages to the next process. The controller rewrites its checkpoint after each start; the store seals that segment, so a later hole is damage and the replica is copied again |
+| A recycled file's old bytes are not frames | Each use has a new salt, and each frame's tag includes its offset |
+| Rewriting a sector leaves its unchanged bytes alone, even in a power cut | Assumed, as SQLite does by default: a batch shares its first sector with the one before. Now stated in the manual |
+| Damage shows as a bad checksum | Not always: a read error stops the host, at each start. That is safe, and now stated |
+| The lock keeps a folder to one host | Between processes. Within one, a refused second attempt closes its descriptor, which on Linux frees the first's lock. Only tests do that |
+
+## Sockets
+
+| We assume | Finding |
+|---|---|
+| A parsed message does not alias the socket's buffer | Protobuf copies unless aliasing is turned on, and it never is. HTTP bodies are copied before they are wrapped |
+| Netty frees what is written to a closed channel, and calls its listener | Holds, and the outbox's accounting rests on it |
+| Netty logs a task's exception and goes on | Yes. Timers, tasks, deliveries and HTTP calls are all guarded |
+| A timer set for now waits for a poll of the sockets; a cancelled one never runs | `runAllTasks` fetches due timers once, at its start, and each checks for cancellation as it runs |
+| A dead peer's connection ends | By `TCP_USER_TIMEOUT`, the idle sweep, or the next process's hello. The protocols have their own timeouts |
+| A broken connection means a dead process | No: a failed look-up or a timeout is reported alike. It marks a host down early, which costs time; terms and leases fence it |
+| TLS checks whom it reached | The client checks the address, and only hosts' certificates may serve. Hosts check each other's role but not the name, as the manual says |
+| `System.nanoTime` runs through a pause | Through `SIGSTOP` and collections, yes. On Linux it stops while the machine is suspended, and may while a virtual machine is frozen. An owner can then believe in an ended lease, though its writes are refused. Now stated with the promises |
