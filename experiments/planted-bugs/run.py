@@ -51,7 +51,7 @@ def plant(edits: list[dict[str, str]], folder: Path) -> bool:
             return False
         copy.write_text(edit["new"].join(parts))
     javac = [JDK / "bin/javac", "-proc:none", "-cp", JAR, "-d", folder, *folder.glob("*.java")]
-    return subprocess.run(javac, check=False).returncode == 0
+    return subprocess.run(list(map(str, javac)), check=False).returncode == 0
 
 
 def fails(test: str, first: Path) -> bool:

@@ -22,7 +22,7 @@ final class Solver {
   private static final int BRIEF_STEPS = 60;
 
   /** Steps times hosts. Rules can pose puzzles that take years, and the caller leads a cluster. */
-  private static final long MOST_WORK = 4_000_000;
+  private static final long MOST_WORK = 2_000_000;
 
   private final List<Rule> shared;
   private long effort;

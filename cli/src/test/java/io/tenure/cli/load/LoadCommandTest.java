@@ -11,6 +11,8 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +25,17 @@ class LoadCommandTest {
       classes:
         inventory: {replicas: 1, survive: rack}
         escrow: {replicas: 1, survive: rack}
+      """;
+
+  private static final String REPLICATED =
+      """
+      clusters: {use: {hosts: 4, racks: 4}}
+      joined: [use]
+      shards: 4
+      java-options: [-XX:TieredStopAtLevel=1]
+      classes:
+        inventory: {replicas: 3, survive: rack, rules: [at most 1 per rack]}
+        escrow: {replicas: 3, survive: rack, rules: [at most 1 per rack]}
       """;
 
   private static final String WORKLOAD =
@@ -52,6 +65,38 @@ class LoadCommandTest {
           .containsKeys("local", "roaming", "first-ever", "minted", "write");
     }
     assertThat(run("check", history)).contains("every promise held");
+  }
+
+  @Test
+  void aHistoryRecordedWhileHostsAreKilledAndPausedPasses(@TempDir Path folder) throws IOException {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), REPLICATED);
+    Path workload = Files.writeString(folder.resolve("load.yaml"), WORKLOAD.replace("2s", "15s"));
+    Path history = folder.resolve("history.jsonl");
+    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
+      String host = lab.host("use/h1").http();
+      var load =
+          CompletableFuture.runAsync(
+              () -> run("load", workload, "--host", host, "--threads=2", "--history", history));
+      awaitMoreCalls(history, load);
+      lab.kill("use/h2");
+      awaitMoreCalls(history, load);
+      lab.start("use/h2");
+      awaitMoreCalls(history, load);
+      lab.pause("use/h3");
+      awaitMoreCalls(history, load);
+      lab.resume("use/h3");
+      load.join();
+    }
+    assertThat(run("check", history)).contains("every promise held");
+  }
+
+  /** Some hundreds more, which shows that the last fault came under load and did not end it. */
+  private static void awaitMoreCalls(Path history, CompletableFuture<?> load) {
+    long wanted = history.toFile().length() + 100_000;
+    while (history.toFile().length() < wanted && !load.isDone()) {
+      LockSupport.parkNanos(20_000_000);
+    }
+    assertThat(load).isNotDone();
   }
 
   private static String run(Object... words) {

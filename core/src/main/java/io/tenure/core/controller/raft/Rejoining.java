@@ -102,10 +102,15 @@ final class Rejoining {
     return voters.contains(self) && answered >= needed;
   }
 
-  /** An answer lapses when its sender restarts. */
+  /**
+   * An answer lapses when its sender restarts. This host's own, sent to an address it took, is
+   * none.
+   */
   private boolean hasAnswered(Voter voter) {
     VoterAnswer answer = answers.get(voter.name());
-    return answer != null && !runs.outdates(answer.getRunsList(), voter.name());
+    return answer != null
+        && !voter.name().equals(self.name())
+        && !runs.outdates(answer.getRunsList(), voter.name());
   }
 
   ControlMark floor() {
