@@ -25,10 +25,6 @@ public final class HistoryWriter implements Closeable {
     return originUs + nanoTime / 1000;
   }
 
-  public long nowMicros() {
-    return micros(System.nanoTime());
-  }
-
   /** A pending call reaches the system at once, as its point is to outlast this process. */
   public void record(Call call) {
     String line = HistoryFormat.line(call) + "\n";

@@ -21,10 +21,6 @@ public final class Output {
   @Option(names = "--json", description = "Print JSON.")
   boolean json;
 
-  public boolean json() {
-    return json;
-  }
-
   /** The command's result, on standard output. */
   public void print(Object value, Supplier<String> text) {
     PrintWriter out = command.commandLine().getOut();

@@ -22,7 +22,6 @@ public final class Node {
   private final ClusterController controller;
   private final GroupMember group;
   private final ClusterSessions sessions;
-  private final LogStore store;
   private final Replication shards;
   private final Layout layout;
   private final ObjectService gateway;
@@ -40,8 +39,7 @@ public final class Node {
     Roster roster = controller.roster();
     group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
-    store = new LogStore(ports);
-    shards = new Replication(ports, messenger, controller, roster, store);
+    shards = new Replication(ports, messenger, controller, roster, new LogStore(ports));
     layout =
         new Layout(
             ports, messenger, controller, roster, group, shards, shards.map(), shards.health());
@@ -86,10 +84,6 @@ public final class Node {
 
   public ClusterSessions sessions() {
     return sessions;
-  }
-
-  public LogStore store() {
-    return store;
   }
 
   public Replication shards() {

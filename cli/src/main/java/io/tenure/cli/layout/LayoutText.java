@@ -4,7 +4,6 @@ import io.tenure.cli.Output;
 import io.tenure.core.layout.DrainProgress;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.layout.LayoutStatus.RepairPace;
-import io.tenure.core.layout.ShardExplanation;
 import io.tenure.placement.Quantity;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,21 +47,6 @@ public final class LayoutText {
               s -> text.append("  %s %s: %s\n".formatted(s.className(), s.shard(), s.reason())));
     }
     return text.toString();
-  }
-
-  public static String explanation(ShardExplanation shard) {
-    var rows = new ArrayList<List<?>>();
-    for (ShardExplanation.Replica replica : shard.replicas()) {
-      String state = replica.state() + (replica.primary() ? ", primary" : "");
-      rows.add(List.of(replica.host(), state, replica.why()));
-    }
-    shard.others().stream()
-        .limit(MAX_LINES)
-        .forEach(o -> rows.add(List.of(o.host(), "-", o.why())));
-    int more = shard.others().size() - MAX_LINES;
-    return Output.table(rows)
-        + (more > 0 ? "and " + more + " more hosts, which --json lists\n" : "")
-        + (shard.unmet() == null ? "" : "writes are refused for " + shard.unmet() + "\n");
   }
 
   static String drain(DrainProgress drain) {

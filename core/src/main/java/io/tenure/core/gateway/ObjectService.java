@@ -10,9 +10,9 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.directory.Acceptor;
 import io.tenure.core.directory.Directory;
+import io.tenure.core.handover.BulkHandover;
 import io.tenure.core.handover.Chores;
-import io.tenure.core.handover.DrainTally;
-import io.tenure.core.handover.Drainer;
+import io.tenure.core.handover.HandoverTally;
 import io.tenure.core.handover.Heir;
 import io.tenure.core.handover.Housekeeper;
 import io.tenure.core.handover.LooseEnds;
@@ -47,8 +47,8 @@ public final class ObjectService implements Gateway {
   private final Inspector inspector;
   private final Pages pages;
   private final Restorer restorer;
-  private final DrainTally tally;
-  private final Drainer drainer;
+  private final HandoverTally tally;
+  private final BulkHandover bulkHandover;
   private final Housekeeper housekeeper;
 
   public ObjectService(
@@ -88,8 +88,8 @@ public final class ObjectService implements Gateway {
     var looseEnds = new LooseEnds(ports, atlas, courier, sessions, records, arrivals);
     var chores =
         new Chores(ports.scheduler(), atlas, courier, sessions, records, directory, looseEnds);
-    tally = new DrainTally(messenger, controller, atlas);
-    drainer = new Drainer(ports, settings, atlas, shards, desks, chores, tally);
+    tally = new HandoverTally(messenger, controller, atlas);
+    bulkHandover = new BulkHandover(ports, settings, atlas, shards, desks, chores, tally);
     housekeeper = new Housekeeper(ports.scheduler(), atlas, shards, desks, chores);
 
     inspector = new Inspector(atlas, directory, survey);
@@ -108,7 +108,7 @@ public final class ObjectService implements Gateway {
   }
 
   public void start() {
-    drainer.start();
+    bulkHandover.start();
     housekeeper.start();
   }
 
@@ -130,7 +130,7 @@ public final class ObjectService implements Gateway {
   }
 
   /** This cluster's part in the handovers under way. Known to the controller's leader only. */
-  public List<DrainTally.Progress> handoverProgress() {
+  public List<HandoverTally.Progress> handoverProgress() {
     return tally.progress();
   }
 }

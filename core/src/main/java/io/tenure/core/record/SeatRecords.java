@@ -34,7 +34,7 @@ public final class SeatRecords {
 
   /**
    * For the seat's present holder. The record is the true one: inherited if need be, and committed
-   * on a majority of its list.
+   * at home and on a standby, if its list has any.
    *
    * @param ifOwned what to do about an owner that a retired holder still has
    */

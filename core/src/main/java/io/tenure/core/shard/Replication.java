@@ -74,12 +74,6 @@ public final class Replication implements Shards {
     return suspicions;
   }
 
-  /** About how much disk this host's copy of the shard needs; 0 if it has none. */
-  public long bytesHeld(ShardId shard) {
-    Replica replica = replicas.find(shard.packed());
-    return replica == null ? 0 : replica.disk().bytes();
-  }
-
   /** How many replicas are on this host's disk, former ones included. */
   public int replicasHeld() {
     return replicas.all().size();

@@ -1,2 +1,4 @@
-/** The HTTP API: a router, and the routes that turn JSON into calls on the core's facades. */
+/**
+ * The HTTP server: connections, access by role, and a router. The routes are in {@code host.api}.
+ */
 package io.tenure.host.http;

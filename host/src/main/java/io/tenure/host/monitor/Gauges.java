@@ -4,7 +4,7 @@ import io.tenure.core.Node;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.GroupStatus;
 import io.tenure.core.controller.ClusterController;
-import io.tenure.core.handover.DrainTally;
+import io.tenure.core.handover.HandoverTally;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.port.Disk;
 import io.tenure.core.rpc.Async;
@@ -97,7 +97,7 @@ final class Gauges {
         node.gateway().handoverProgress().stream().mapToInt(Gauges::shardsLeft).sum());
   }
 
-  private static int shardsLeft(DrainTally.Progress progress) {
+  private static int shardsLeft(HandoverTally.Progress progress) {
     return progress.shards() - progress.shardsDone();
   }
 

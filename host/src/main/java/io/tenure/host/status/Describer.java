@@ -3,7 +3,7 @@ package io.tenure.host.status;
 import com.google.protobuf.ByteString;
 import io.tenure.core.Node;
 import io.tenure.core.controller.ClusterController;
-import io.tenure.core.handover.DrainTally.Progress;
+import io.tenure.core.handover.HandoverTally.Progress;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;

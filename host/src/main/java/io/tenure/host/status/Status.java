@@ -2,7 +2,7 @@ package io.tenure.host.status;
 
 import io.tenure.core.config.GroupStatus;
 import io.tenure.core.controller.ClusterController;
-import io.tenure.core.handover.DrainTally.Progress;
+import io.tenure.core.handover.HandoverTally.Progress;
 import io.tenure.core.layout.LayoutStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,2 +1,2 @@
-/** Mutual TLS on a host's sockets, and the authority that makes the certificates for it. */
+/** Mutual TLS on a host's sockets, and taking up a renewed certificate. */
 package io.tenure.host.tls;

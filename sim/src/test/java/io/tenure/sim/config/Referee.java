@@ -21,7 +21,6 @@ final class Referee {
   private final World world;
   private final Supplier<List<Machine<Rig.Host>>> running;
   private final Map<Long, TreeMap<Long, Decision>> groups = new HashMap<>();
-  private boolean watching = true;
 
   Referee(World world, Supplier<List<Machine<Rig.Host>>> running) {
     this.world = world;
@@ -29,18 +28,8 @@ final class Referee {
     watch();
   }
 
-  /** For runs so large that looking at every host so often would be most of the work. */
-  void stopWatching() {
-    watching = false;
-  }
-
   long latest(long group) {
     return groups.containsKey(group) ? groups.get(group).lastKey() : -1;
-  }
-
-  /** When some host first had the version. */
-  long decidedAtNanos(Configuration configuration) {
-    return groups.get(configuration.getGroup()).get(configuration.getVersion()).atNanos();
   }
 
   /** One value for each version, and no step back. */
@@ -76,9 +65,7 @@ final class Referee {
       }
       requireNoStandingLongAfterRemoval(host, member);
     }
-    if (watching) {
-      world.after(Duration.ofMillis(20), this::watch);
-    }
+    world.after(Duration.ofMillis(20), this::watch);
   }
 
   private void requireNoStandingLongAfterRemoval(Machine<Rig.Host> host, GroupMember member) {

@@ -17,7 +17,7 @@ import java.util.Map;
  * Counts drained shards on the controller's leader, and announces a list once all are. Hosts repeat
  * their reports, so a new leader needs nothing from the last.
  */
-public final class DrainTally {
+public final class HandoverTally {
   private final Messenger messenger;
   private final Controller controller;
   private final Atlas atlas;
@@ -38,7 +38,7 @@ public final class DrainTally {
     boolean announced;
   }
 
-  public DrainTally(Messenger messenger, Controller controller, Atlas atlas) {
+  public HandoverTally(Messenger messenger, Controller controller, Atlas atlas) {
     this.messenger = messenger;
     this.controller = controller;
     this.atlas = atlas;

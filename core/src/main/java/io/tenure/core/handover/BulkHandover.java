@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The bulk of a handover: for each {@link Duty}, sweeps the shards that this host serves, and
  * reports those that are through. Progress is kept in memory only; a new primary sweeps again.
  */
-public final class Drainer {
+public final class BulkHandover {
   private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int SHARDS_AT_ONCE = 8;
 
@@ -35,20 +35,20 @@ public final class Drainer {
   private final Shards shards;
   private final Desks desks;
   private final Chores chores;
-  private final DrainTally tally;
+  private final HandoverTally tally;
   private final Map<Primary, Sweep> sweeps = new LinkedHashMap<>();
   private final ArrayDeque<Sweep> queue = new ArrayDeque<>();
   private List<Duty> duties = List.of();
   private int running;
 
-  public Drainer(
+  public BulkHandover(
       Ports ports,
       Settings settings,
       Atlas atlas,
       Shards shards,
       Desks desks,
       Chores chores,
-      DrainTally tally) {
+      HandoverTally tally) {
     this.ports = ports;
     this.settings = settings;
     this.atlas = atlas;
