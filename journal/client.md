@@ -4,7 +4,9 @@
 
 The lease arithmetic and the repeats are where a client breaks promises, so the simulator has to run the real code. The logic is therefore a single-threaded state machine on four methods, and sockets are a shell round it.
 
-For the shell, two blocking threads per host would have been shorter and would have made TLS free. But a client talks to every primary, so a cluster of 200 hosts would cost each game server 400 threads. Netty would have added several megabytes of dependencies, and version clashes, to every game. Chosen: one selector thread and an `SSLEngine`. All requests made in one turn of the loop leave in one write.
+For the shell, two blocking threads per host would have been shorter and would have made TLS free. But a client talks to every primary, so a cluster of 200 hosts would cost each game server 400 threads. Netty would have added several megabytes of dependencies, and version clashes, to every game. Chosen: one selector thread and an `SSLEngine`. All requests made in one turn of the loop leave in one write. Against a stub host on loopback, one client made about 300,000 calls a second (activate, write 1 KiB, release; 512 at a time).
+
+The load generator runs many of these state machines on one loop. Against a stub host on a busy 32-core machine, one thread drove 85,000 cycles a second, and kept up with 30,000 activations a second of the standard workload at a lag of 19 ms (p99).
 
 ## Noticing a silent host
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The starting design never removed a tombstone or a pointer, and left that open. At full scale about
+The first design never removed a tombstone or a pointer, and left that open. At full scale about
 20,000 escrows are minted and deleted each second: 1.7 billion records a day, each on three replicas
 in three clusters.
 
@@ -21,7 +21,7 @@ away a late repeat of the mint. Each needs another guard before it can go.
 
 ## The rule
 
-**Moves are pulled.** The design had the old holder resend the state until acknowledged, and the
+**Moves are pulled.** At first the design had the old holder resend the state until acknowledged, and the
 receiver install whatever outranks its record. With no record, any late resend would win. Now state
 travels only as the answer to the receiver's own call, and the receiver keeps a tombstone while it
 has such a call open. The old holder only sends a reminder to collect.

@@ -33,8 +33,9 @@ and `prefer exactly 1` on one tag, beside an innocent rule that made every host 
 
 We took the third although it is slower on the benchmark (that run was on a busier machine), because
 the placer runs on the controller's leader, where the worst case matters most. For the same reason the
-planner counts the placer's steps, and plans in slices. The search for a first layout is still
-unbounded; the problem is NP-hard, which is why replicas and rules are limited.
+planner counts the placer's steps, and plans in slices. The problem is NP-hard, which is why
+replicas and rules are limited. The search for a first layout was unbounded at first; it now gives up
+on strict rules that form a puzzle, and says so.
 
 ## How we know
 

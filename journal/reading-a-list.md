@@ -2,7 +2,7 @@
 
 ## The problem
 
-The starting design had an heir read a majority of each earlier list, and had every read leave a
+The first design had an heir read a majority of each earlier list, and had every read leave a
 durable seal on that one name at each member. Writing out the bulk sweep showed two costs. Each
 name, even one that a member never had, would leave a seal record there. And a sweep cannot finish a
 list by sealing names, since it cannot know the names that are yet to come.

@@ -31,6 +31,10 @@ replaces must stay readable until the commit. A cleverer layout might avoid that
 the bound on any such layout, and it is not a usable store. RocksDB's memory leaves out the memtables,
 up to 256 MiB under load.
 
+All reads were from a warm page cache. Of the log's 2.9 µs, 2.3 were on the core thread, and a step of a
+sweep took 0.53 ms at p99 and 11 ms at most. With four million records of 200 B in 1,024 replicas it
+took 3.0 µs a change, 1.7 s to restart, 62 bytes of memory a record, and 3.8 GiB of disk for 1.6.
+
 ## The choice
 
 The log. Even RocksDB's bound is nearly twice the budget. The log also runs on the `Disk` port, so the

@@ -12,6 +12,15 @@ the JVM, on a thread started for the scrape, so that loading it holds up no call
 to 9 MiB to a host and no CPU that could be told from noise. The library's own counters were not
 measured.
 
+An idle, empty cluster of four with three tables of 1,024 shards, in its first five minutes, read from
+`/proc` over 60 to 90 s for each row. One run, on a busy 32-core AMD EPYC; a scrape was 23 kB.
+
+| | The leader | Each other host |
+|---|---|---|
+| Nobody asks | 2.0% of a core, 182 MiB | 0.7 to 1.2%, 141 to 149 MiB |
+| Scraped every 15 s | 2.0%, 184 MiB | 0.7 to 1.2%, 150 to 157 MiB |
+| The console's requests, every 2 s | 2.8%, 196 MiB | 2.5% on the host that is asked, else 0.5 to 1.0%; 153 to 158 MiB |
+
 ## The group's load
 
 | Option, at 3,000 hosts | Cost |
