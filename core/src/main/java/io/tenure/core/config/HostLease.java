@@ -79,10 +79,10 @@ final class HostLease {
 
   /** Others would outwait this host by the wrong lease, so it must not go on as a member. */
   private void requireSameTerms() {
-    LeaseTerms own = Terms.of(parts.settings());
+    LeaseTerms own = LeaseSettings.of(parts.settings());
     LeaseTerms groups = parts.held().get().getLeases();
     if (seat != null && !own.equals(groups)) {
-      throw new Refusal(ErrorCode.INVALID, Terms.mismatch("this host", own, groups));
+      throw new Refusal(ErrorCode.INVALID, LeaseSettings.mismatch("this host", own, groups));
     }
   }
 

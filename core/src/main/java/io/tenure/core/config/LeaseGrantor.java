@@ -125,7 +125,7 @@ final class LeaseGrantor {
   private long outwaitNanos() {
     return Settings.outwaitNanos(
         acceptor.configuration().hasLeases()
-            ? Terms.hostLease(acceptor.configuration())
+            ? LeaseSettings.hostLease(acceptor.configuration())
             : parts.settings().hostLease());
   }
 }

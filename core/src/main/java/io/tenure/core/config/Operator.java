@@ -103,7 +103,7 @@ public final class Operator {
     Configuration base =
         current.getVersion() > 0
             ? current
-            : current.toBuilder().setLeases(Terms.of(parts.settings())).build();
+            : current.toBuilder().setLeases(LeaseSettings.of(parts.settings())).build();
     var entry =
         PastChange.newBuilder()
             .setId(parts.ports().random().nextLong())
@@ -161,7 +161,7 @@ public final class Operator {
           && !reply.getLeases().equals(next.getLeases())) {
         throw new Refusal(
             ErrorCode.INVALID,
-            Terms.mismatch(seat.getCluster(), reply.getLeases(), next.getLeases()));
+            LeaseSettings.mismatch(seat.getCluster(), reply.getLeases(), next.getLeases()));
       }
     }
   }
@@ -190,7 +190,8 @@ public final class Operator {
                 return waited;
               }
               long left =
-                  Settings.outwaitNanos(Terms.standing(base)) - survey.heldForNanos(version);
+                  Settings.outwaitNanos(LeaseSettings.standing(base))
+                      - survey.heldForNanos(version);
               throw new Refusal(
                   ErrorCode.CHANGE_PENDING,
                   ("configuration %d has not yet reached every active host; waiting for %s. That"

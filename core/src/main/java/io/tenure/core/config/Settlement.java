@@ -54,7 +54,7 @@ final class Settlement {
     parts
         .scheduler()
         .after(
-            Settings.outwaitNanos(Terms.standing(waitedFor)),
+            Settings.outwaitNanos(LeaseSettings.standing(waitedFor)),
             () -> {
               if (parts.held().version() == waitedFor.getVersion() && unsettled()) {
                 parts.count("configuration_settled_by_waiting");

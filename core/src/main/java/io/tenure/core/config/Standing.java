@@ -59,7 +59,7 @@ final class Standing {
       return;
     }
     askedVersion = configuration.getVersion();
-    long end = parts.nowNanos() + Terms.standing(configuration).toNanos();
+    long end = parts.nowNanos() + LeaseSettings.standing(configuration).toNanos();
     List<Async<StandingReply>> grants =
         Seats.joined(configuration).stream().map(seat -> ask(seat, askedVersion)).toList();
     Async.first((grants.size() + 1) / 2, grants)

@@ -107,7 +107,7 @@ final class StatusReport {
     if (answers
         && configuration.hasLeases()
         && !reply.getLeases().equals(configuration.getLeases())) {
-      notes.add(Terms.mismatch("its leader", reply.getLeases(), configuration.getLeases()));
+      notes.add(LeaseSettings.mismatch("its leader", reply.getLeases(), configuration.getLeases()));
     }
     OptionalLong micros = survey.knowledge().cards().measured(asker, id);
     return new GroupStatus.Cluster(

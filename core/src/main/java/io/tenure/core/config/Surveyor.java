@@ -109,7 +109,7 @@ final class Surveyor {
         SurveyReply.newBuilder()
             .setVersion(version)
             .setNews(news)
-            .setLeases(Terms.of(parts.settings()))
+            .setLeases(LeaseSettings.of(parts.settings()))
             .setHosts(hosts.size())
             .setHostsUpToDate(
                 (int) hosts.stream().filter(host -> grantor.upToDate(host.peer(), version)).count())

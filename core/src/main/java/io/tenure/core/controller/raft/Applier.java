@@ -25,12 +25,13 @@ final class Applier implements StateMachine {
 
   private final RaftLoop loop;
   private final VoterLog log;
-  private final LogStore store;
+  private final BlockingStore store;
   private final Machine machine;
   private final IntConsumer onNewTerm;
   private final Queue<ControlEntry> held = new ArrayDeque<>();
 
-  Applier(RaftLoop loop, VoterLog log, LogStore store, Machine machine, IntConsumer onNewTerm) {
+  Applier(
+      RaftLoop loop, VoterLog log, BlockingStore store, Machine machine, IntConsumer onNewTerm) {
     this.loop = loop;
     this.log = log;
     this.store = store;

@@ -90,7 +90,7 @@ final class RaftMember {
     this.onLeadership = onLeadership;
     quietUntilNanos = ports.scheduler().nowNanos();
     loop = new RaftLoop(ports, log);
-    var store = new LogStore(log);
+    var store = new BlockingStore(log);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()

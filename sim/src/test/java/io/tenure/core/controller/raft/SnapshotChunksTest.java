@@ -39,7 +39,7 @@ final class SnapshotChunksTest {
   void aVotersOwnSnapshotIsNotMixedWithPartOfALeaders() {
     Ports ports = new World(1).machine("use", "h1", given -> given).start().get();
     var log = new VoterLog(ports, 1);
-    var store = new LogStore(log);
+    var store = new BlockingStore(log);
     var image = ControlImage.newBuilder().setMark(MARK).build();
     var applier = new Applier(new RaftLoop(ports, log), log, store, new Still(image), _ -> {});
 

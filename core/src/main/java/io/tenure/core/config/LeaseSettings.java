@@ -6,8 +6,8 @@ import io.tenure.core.wire.LeaseTerms;
 import java.time.Duration;
 
 /** The lease settings that all hosts of joined clusters share. They are fixed at founding. */
-final class Terms {
-  private Terms() {}
+final class LeaseSettings {
+  private LeaseSettings() {}
 
   static LeaseTerms of(Settings settings) {
     return LeaseTerms.newBuilder()

@@ -18,13 +18,13 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a {@link VoterLog} to MicroRaft as the blocking store that it expects. */
-final class LogStore implements RaftStore {
+final class BlockingStore implements RaftStore {
   private final VoterLog log;
 
   /** By the index of their snapshot: one may be taken while a later one is arriving. */
   private final TreeMap<Long, TreeMap<Integer, SnapshotChunk>> chunks = new TreeMap<>();
 
-  LogStore(VoterLog log) {
+  BlockingStore(VoterLog log) {
     this.log = log;
   }
 
