@@ -42,3 +42,18 @@ one host's live heap was 79 MB.
 On a machine whose processors and disk were oversubscribed more than twice by other work, with
 collection pauses of up to 300 ms, sessions did end under load. What held their renewals up was not
 found.
+
+## Large states
+
+160 owners that each wrote 4 MiB as fast as they could brought four hosts with 512 MiB heaps down: 2
+activations a second, sessions ended, and three hosts out of memory. A heap of 4 GiB only stopped the
+crashes. Three causes fed each other:
+
+| Cause | Change |
+|---|---|
+| A batch unanswered for 200 ms was sent again, and again at 400, though it was only large | The wait grows with its size |
+| A host took on 64 MiB of large writes, more than its backups could sync before they seemed late | 16 MiB, and as much for grants |
+| A client's renewals queued in the socket behind its writes | It keeps 4 MiB of large writes unanswered for each host, and holds the rest back |
+
+With all three, and the small heaps: 41 cycles a second, nothing refused and no host replaced (one
+run each, on a busy machine). They were not measured apart.

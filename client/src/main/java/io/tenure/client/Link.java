@@ -5,10 +5,12 @@ import io.tenure.client.port.Connection;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,14 @@ final class Link implements Connection.Listener {
   private static final int MAX_DOUBLINGS = 3;
   private static final long PING_TIMEOUT_NANOS = 30_000_000_000L;
 
+  /** Large writes wait here rather than in the socket, where renewals would queue behind them. */
+  private static final int LARGE_BYTES = 64 << 10;
+
+  private static final int UPLOAD_WINDOW_BYTES = 4 << 20;
+
+  private record Held(
+      Request.Builder call, long expiry, long timeoutNanos, Consumer<Response> answer) {}
+
   private record Attempt(long expiry, int bytes, Consumer<Response> answer) {}
 
   private final ClientPorts ports;
@@ -31,7 +41,9 @@ final class Link implements Connection.Listener {
   private final Consumer<Response> notices;
   private final Runnable onQuiet;
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private final Queue<Held> held = new ArrayDeque<>();
   private @Nullable Connection connection;
+  private int uploadingBytes;
   private long lastId;
   private boolean ticking;
   private int silentTicks;
@@ -60,21 +72,56 @@ final class Link implements Connection.Listener {
   }
 
   boolean idle() {
-    return attempts.isEmpty();
+    return attempts.isEmpty() && held.isEmpty();
   }
 
   /** The answer comes exactly once; it is {@code UNKNOWN} if the host gives none. */
   void send(Request.Builder call, long timeoutNanos, Consumer<Response> answer) {
+    long expiry = ports.nowNanos() + timeoutNanos;
+    if (call.getWrite().getState().size() < LARGE_BYTES) {
+      transmit(call, expiry, answer);
+    } else {
+      held.add(new Held(call, expiry, timeoutNanos, answer));
+      upload();
+    }
+  }
+
+  private void upload() {
+    while (!held.isEmpty() && uploadingBytes < UPLOAD_WINDOW_BYTES) {
+      Held next = held.remove();
+      if (ports.nowNanos() - next.expiry() >= 0) {
+        next.answer().accept(tooMuchWaits());
+        continue;
+      }
+      int bytes = next.call().getWrite().getState().size();
+      uploadingBytes += bytes;
+      // Its time starts afresh, so that waiting here does not turn into an unknown outcome.
+      transmit(
+          next.call(),
+          ports.nowNanos() + next.timeoutNanos(),
+          response -> {
+            uploadingBytes -= bytes;
+            ports.after(0, this::upload);
+            next.answer().accept(response);
+          });
+    }
+  }
+
+  private Response tooMuchWaits() {
+    return Failures.response(ErrorCode.OVERLOADED, "too much waits to go to " + address);
+  }
+
+  private void transmit(Request.Builder call, long expiry, Consumer<Response> answer) {
     if (connection == null) {
       connection = ports.connect(address, this);
     }
     Request request = call.setId(++lastId).build();
     if (!connection.send(request)) {
-      answer.accept(Failures.response(ErrorCode.OVERLOADED, "too much waits to go to " + address));
+      answer.accept(tooMuchWaits());
       return;
     }
     int bytes = request.getWrite().getState().size();
-    attempts.put(request.getId(), new Attempt(ports.nowNanos() + timeoutNanos, bytes, answer));
+    attempts.put(request.getId(), new Attempt(expiry, bytes, answer));
     keepTicking();
   }
 
@@ -118,6 +165,13 @@ final class Link implements Connection.Listener {
     nextProbe = ports.nowNanos() + (TICK_NANOS << strikes);
     var orphans = new ArrayList<>(attempts.values());
     attempts.clear();
+    var unsent = new ArrayList<>(held);
+    held.clear();
+    unsent.forEach(
+        write ->
+            write
+                .answer()
+                .accept(Failures.response(ErrorCode.UNAVAILABLE, address + ": " + reason)));
     fail(orphans, reached ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE, reason);
   }
 

@@ -33,7 +33,7 @@ final class Dispatcher implements Gateway {
   private final RouteTable routes;
   private final ObjectCalls objectCalls;
   private final Intake intake;
-  private final ByteBudget writing = new ByteBudget(64, "states being written");
+  private final ByteBudget writing = new ByteBudget(16, "states being written");
   private int openCalls;
 
   /** A client behind another host hears that an object is wanted when it renews its session. */

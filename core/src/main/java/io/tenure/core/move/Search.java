@@ -114,6 +114,8 @@ final class Search {
     if (lead.seat() == seat) {
       return visitHome(lead.generation() == 0, null).then(visit -> goOn(visit, lead));
     }
+    // A move is never undone, so an object sent to a shard that cannot save it would be trapped.
+    desk.primary().requireRules();
     var fetch =
         Fetch.newBuilder()
             .setForSeat(seat)

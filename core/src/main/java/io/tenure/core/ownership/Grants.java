@@ -27,7 +27,7 @@ public final class Grants {
   private final Sessions sessions;
   private final SeatRecords records;
   private final Owners owners;
-  private final ByteBudget granting = new ByteBudget(32, "states being granted");
+  private final ByteBudget granting = new ByteBudget(16, "states being granted");
 
   public Grants(Atlas atlas, Sessions sessions, SeatRecords records, Owners owners) {
     this.atlas = atlas;

@@ -27,6 +27,7 @@ final class Link {
   private static final int LATE_TICKS = 5;
 
   private static final int STUCK_TICKS = 20;
+  private static final int BYTES_PER_TICK = 256 << 10;
 
   private static final class Flight {
     final ShardBatch batch;
@@ -128,8 +129,9 @@ final class Link {
   void tick(PeerComplaint.Builder complaint) {
     flights.removeIf(flight -> flight.runs.stream().allMatch(run -> run.backup().retired()));
     for (Flight flight : flights) {
-      int ticks = ++flight.ticks;
-      if (ticks == 2 || ticks == 4 || ticks % 8 == 0) {
+      // A large batch is more likely slow than lost, and repeating it would slow it further.
+      int ticks = ++flight.ticks - flight.batch.getSerializedSize() / BYTES_PER_TICK;
+      if (ticks == 2 || ticks == 4 || (ticks > 0 && ticks % 8 == 0)) {
         transmit(flight);
       }
     }

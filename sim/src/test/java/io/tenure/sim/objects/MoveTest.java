@@ -118,6 +118,17 @@ class MoveTest {
   }
 
   @Test
+  void aClusterThatCannotSaveAnObjectDoesNotPullItIn() {
+    stage.put("a", "inventory", "p", "sword");
+    stage.group.host("b/h3").kill();
+    stage.run(5);
+
+    assertThat(stage.refusal(stage.client("b").activate("inventory", "p", Claim.FAIL)))
+        .isEqualTo(ErrorCode.RULES_UNMET);
+    assertThat(stage.get("c", "inventory", "p")).isEqualTo("sword");
+  }
+
+  @Test
   void aDarkClusterHoldsUpOnlyWhatLivesThere() {
     stage.put("a", "inventory", "stays", "1");
     stage.put("b", "inventory", "left", "2");
