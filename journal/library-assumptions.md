@@ -31,6 +31,8 @@ The first also blinded the tests: a check that failed inside a follower's ledger
 | A store's exception is fatal | It is reported as `FATAL_FAILURE`, which stops the host |
 
 Two things remain. An exception in the library's own handlers is logged as an error and passed over.
+We made such lines visible for the controller's tests, with 300 seeds of faults, and for the seeded
+run. There was no exception, and 13 complaints about answers that the leader then ignored.
 And a voter that installs a snapshot clears its ring once for each index skipped, so a new voter's
 first step grows with the log's age; we did not time that.
 

@@ -29,6 +29,6 @@ One consequence is that a snapshot is asked for while entries are still held. So
 
 Waiting for the timeout gives 1.30 s at the median (simulated, 100 seeds). A killed process resets its connections, so voters take that as the timeout having passed, and stand 40 ms apart: 46 ms, and 0.16 to 0.32 s on real processes. A voter that is wrong about it loses its pre-vote and disturbs nothing.
 
-The price of the short heartbeat is idle work. In a four-host cluster a minute after starting, a leader used 2.5% of a core, a voter 1.2% and any other host 0.55%. Halving the rate would leave two heartbeats in a timeout, so we kept it.
+The price of the short heartbeat is idle work. In a four-host cluster a minute after starting, a leader used 2.5% of a core, a voter 1.2% and any other host 0.55%. Halving the rate would leave two heartbeats in a timeout, so we kept it, and [saved elsewhere](idle-hosts.md).
 
 This, and stepping down, need the library's implementation class. `RaftMember` is the only file that holds the node, and must be read again when the version changes.
