@@ -16,7 +16,6 @@ import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
-import io.tenure.protocol.wire.IfOwned;
 import org.jspecify.annotations.Nullable;
 
 /** Creates an object with a given state and no owner. A name that was ever used is left alone. */
@@ -33,12 +32,7 @@ public final class Restorer {
         Errand.KindCase.RESTORE,
         (desk, errand) ->
             records
-                .current(
-                    desk,
-                    errand.getSubject(),
-                    errand.getId(),
-                    IfOwned.FAIL,
-                    record -> create(record, errand.getRestore()))
+                .current(desk, errand, record -> create(record, errand.getRestore()))
                 .map(outcome -> ErrandAnswer.newBuilder().setRestored(outcome).build()));
   }
 

@@ -49,13 +49,7 @@ public final class Chores {
     throttle = new Throttle(scheduler);
     courier.serve(
         Errand.KindCase.ADOPT,
-        (desk, errand) ->
-            records.current(
-                desk,
-                errand.getSubject(),
-                errand.getId(),
-                IfOwned.FAIL,
-                inherited -> Async.of(Courier.DONE)));
+        (desk, errand) -> records.current(desk, errand, inherited -> Async.of(Courier.DONE)));
   }
 
   /** Completes once the record, if a duty covers it, is safe in a later list. */

@@ -137,9 +137,7 @@ public final class LooseEnds {
   private Async<ErrandAnswer> forget(Desk desk, Errand errand) {
     return records.current(
         desk,
-        errand.getSubject(),
-        errand.getId(),
-        IfOwned.FAIL,
+        errand,
         record -> {
           Head head = record.head();
           var tombstone =

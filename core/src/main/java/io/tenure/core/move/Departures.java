@@ -166,9 +166,7 @@ public final class Departures {
   private Async<ErrandAnswer> received(Desk desk, Errand errand) {
     return records.current(
         desk,
-        errand.getSubject(),
-        errand.getId(),
-        IfOwned.FAIL,
+        errand,
         record -> {
           Head head = record.head();
           if (head.getCarrying() == Head.Kind.NONE || head.getGeneration() > errand.getReceived()) {

@@ -14,7 +14,6 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Head;
-import io.tenure.protocol.wire.IfOwned;
 
 /**
  * A name that is missing from an abandoned seat. The object may have moved out in time and be alive
@@ -74,9 +73,7 @@ public final class Salvage {
   private Async<ErrandAnswer> markLost(Desk desk, Errand errand, Lead lead, long version) {
     return records.current(
         desk,
-        errand.getSubject(),
-        errand.getId(),
-        IfOwned.FAIL,
+        errand,
         record -> {
           if (atlas.version() != version) {
             throw Refusals.superseded();

@@ -14,7 +14,6 @@ import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.HostNote;
 import io.tenure.core.wire.Peek;
-import io.tenure.protocol.wire.IfOwned;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -69,12 +68,7 @@ public final class Survey {
     courier.serve(
         Errand.KindCase.PEEK,
         (desk, errand) ->
-            records.current(
-                desk,
-                errand.getSubject(),
-                errand.getId(),
-                IfOwned.FAIL,
-                record -> answer(record, errand.getPeek())));
+            records.current(desk, errand, record -> answer(record, errand.getPeek())));
   }
 
   public Async<Sightings> ask(int table, String id, Peek peek) {

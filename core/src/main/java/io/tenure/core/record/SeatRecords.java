@@ -3,6 +3,7 @@ package io.tenure.core.record;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.protocol.wire.IfOwned;
@@ -60,6 +61,11 @@ public final class SeatRecords {
                 return work.apply(record);
               });
         });
+  }
+
+  /** The true record of the name that an errand is about, waiting for no owner. */
+  public <T> Async<T> current(Desk desk, Errand errand, Function<SeatRecord, Async<T>> work) {
+    return current(desk, errand.getSubject(), errand.getId(), IfOwned.FAIL, work);
   }
 
   /** For an owner's calls. Objects are granted only by a seat's first holder, retired or not. */

@@ -1,0 +1,69 @@
+# Journal
+
+One entry for each key decision: the problem, the options, the numbers, and what failed. An entry's
+figures are those of the code and the machine on which the decision was made; the current ones are in
+[Performance](../docs/performance.md) and [Scale](../docs/scale.md). Losers that were built are in
+[experiments](../experiments/README.md).
+
+A "model" is a small simulation of one layer, made for the first design before there was any code. The
+models are not in this repository.
+
+## Across clusters
+
+| Entry | Decision |
+|---|---|
+| [deciding-a-configuration](deciding-a-configuration.md) | The clusters vote on each version, and grant only under a lease from the others |
+| [forwarding-on-receipt](forwarding-on-receipt.md) | News is passed on at once, to a few fixed peers |
+| [settling-by-leases](settling-by-leases.md) | A version is settled by the leases given, not by the roster |
+| [voting-after-recovery](voting-after-recovery.md) | A recovered controller learns its forgotten vote from the other clusters |
+| [losing-a-cluster](losing-a-cluster.md) | Each class chooses whether it outlives its cluster, and only an operator gives data up |
+| [reading-a-list](reading-a-list.md) | An heir reads the old holder alone, or else all its standbys |
+| [forgetting-minted-ids](forgetting-minted-ids.md) | A deleted minted id leaves nothing behind, and that rests on no clock |
+| [minted-ids-name-the-group](minted-ids-name-the-group.md) | Minted ids name their group, so that a backup can be restored into another |
+
+## Inside a cluster
+
+| Entry | Decision |
+|---|---|
+| [raft-on-the-ports](raft-on-the-ports.md) | MicroRaft runs on the host's one thread, and in the simulator |
+| [following-the-controller](following-the-controller.md) | The leader pushes its log to every host |
+| [voters-that-forget](voters-that-forget.md) | A restarted voter trusts nothing on its disk until it has asked the others |
+| [sessions](sessions.md) | Renewals stay out of the log, and a lapse is final |
+| [replacing-a-member](replacing-a-member.md) | A shard writes to all members, and a substitute counts at once |
+| [blaming-a-host](blaming-a-host.md) | The leader tries an accused host itself before replacing it |
+| [forgetting-tombstones](forgetting-tombstones.md) | A shard forgets tombstones below a horizon |
+| [placer](placer.md) | Every rule is a cap on groups of hosts, and the search is complete |
+| [repair-and-balance](repair-and-balance.md) | A substitute at once, a copy in a minute; a drain is a wish |
+| [stale-disk-readings](stale-disk-readings.md) | The target of a copy has the last word on its disk |
+
+## One host
+
+| Entry | Decision |
+|---|---|
+| [store](store.md) | One log with an index in memory, raced against RocksDB |
+| [store-damage](store-damage.md) | A replica that may have lost a frame is dropped, not rolled back |
+| [one-thread](one-thread.md) | One thread runs the sockets and the core |
+| [speed-overload](speed-overload.md) | Calls queue in the core, and activations are shed first |
+| [speed-tail](speed-tail.md) | Where the slowest requests lose their time |
+| [speed-unsynced-grants](speed-unsynced-grants.md) | Grants and releases still wait for a sync |
+| [java-options](java-options.md) | The collector, and an ahead-of-time cache |
+| [idle-hosts](idle-hosts.md) | An idle host's cost follows how often it wakes |
+| [watching-cheaply](watching-cheaply.md) | Monitoring gathers nothing until someone asks |
+| [certificates](certificates.md) | One file for each holder, and refusals after the handshake |
+
+## Clients
+
+| Entry | Decision |
+|---|---|
+| [client](client.md) | One state machine; a write whose outcome is unknown loses the object |
+| [conformance](conformance.md) | One suite for every language, behind a proxy that edits answers |
+| [trades](trades.md) | Pledge in the inventory, decide in the escrow |
+
+## Checking
+
+| Entry | Decision |
+|---|---|
+| [simulator](simulator.md) | Faults come as ambushes, and planted bugs show what a sweep can find |
+| [checker](checker.md) | Epochs and versions state the order, so a history needs no search |
+| [lab-faults](lab-faults.md) | A lab delays and cuts inside each host's network port |
+| [library-assumptions](library-assumptions.md) | What the code assumes of libraries and the system, and what did not hold |
