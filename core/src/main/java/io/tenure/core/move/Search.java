@@ -36,6 +36,7 @@ final class Search {
   private final int seat;
   private final long beganNanos;
   private Lead hint = Lead.firstHome(0);
+  private long furthest;
   private int hops;
   private boolean surveyed;
   private boolean contended;
@@ -111,6 +112,7 @@ final class Search {
     if (++hops > MAX_HOPS) {
       throw Refusals.unavailable("the object keeps moving between clusters");
     }
+    furthest = Math.max(furthest, lead.generation());
     if (lead.seat() == seat) {
       return visitHome(lead.generation() == 0, null).then(visit -> goOn(visit, lead));
     }
@@ -134,7 +136,7 @@ final class Search {
     Parcel parcel = Parcel.in(answer, asked.seat(), seat);
     if (parcel == null) {
       int carrier = answer.getCarrier() != 0 ? answer.getCarrier() : next.carrier();
-      return follow(new Lead(next.seat(), next.generation(), carrier).orLater(hint));
+      return follow(orHint(new Lead(next.seat(), next.generation(), carrier)));
     }
     return visitHome(false, parcel)
         .then(visit -> goOn(visit, next))
@@ -146,11 +148,16 @@ final class Search {
       return Async.of(visit.grant());
     }
     if (visit.head().getGeneration() >= lead.generation()) {
-      return follow(Lead.from(seat, visit.head()).orLater(hint));
+      return follow(orHint(Lead.from(seat, visit.head())));
     }
     return lead.carrier() != 0
         ? follow(new Lead(lead.carrier(), lead.generation(), 0))
         : desk.refuse(Departures.nothingArrived(parts.atlas(), claim.getId()));
+  }
+
+  /** An abandoned seat may send the search back to an earlier one, so a hint is taken only once. */
+  private Lead orHint(Lead lead) {
+    return hint.generation() > furthest ? lead.orLater(hint) : lead;
   }
 
   /** A seat on the way cannot be reached, but the object may have left it since. */

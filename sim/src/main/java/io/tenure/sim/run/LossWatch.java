@@ -2,10 +2,13 @@ package io.tenure.sim.run;
 
 import io.tenure.check.Call;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.group.BrokenInvariant;
 import io.tenure.sim.group.SimGroup;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -14,12 +17,35 @@ import java.util.List;
  * cannot show that, since it says nothing of heirs.
  */
 final class LossWatch {
+  /** Longer than any claim of the workload waits for an owner. */
+  private static final long WAIT_US = 20_000_000;
+
+  /**
+   * A request to move an object. Its claimant may have died, and so be missing from the history.
+   */
+  private record Request(int table, String id, int forSeat, long sentUs) {}
+
+  private final SimGroup group;
   private final List<Call> history;
-  private final Configuration configuration;
+  private final List<Request> requests = new ArrayList<>();
 
   LossWatch(SimGroup group) {
+    this.group = group;
     history = group.history();
-    configuration = group.configurations().latest();
+    group
+        .world()
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof Errand errand && errand.getFetch().hasClaim()) {
+                requests.add(
+                    new Request(
+                        errand.getTable(),
+                        errand.getId(),
+                        errand.getFetch().getForSeat(),
+                        group.world().nowNanos() / 1000));
+              }
+            });
   }
 
   void check() {
@@ -49,20 +75,33 @@ final class LossWatch {
                 call ->
                     switch (call.op()) {
                       case ACTIVATE ->
-                          reachesAbandoned(call)
-                              && (call.equals(last) || !call.ok() || call.endUs() > last.startUs());
+                          reachesAbandoned(Ids.seatOf(call.session()))
+                              && (!call.ok() || call.endUs() > last.startUs());
                       case DELETE -> call.minted() && call.mayHaveHappened();
                       case WRITE, READ, RELEASE, HELD -> false;
                     });
-    if (!explained) {
+    if (!explained && !askedAwayAfter(last)) {
       throw new BrokenInvariant(
           "ONLY_THE_ABANDONED_ARE_LOST", claim + " though the object was last at " + last);
     }
   }
 
-  /** Whether the caller's seat, or one in its line of heirs, was abandoned. */
-  private boolean reachesAbandoned(Call call) {
-    Seat seat = configuration.getSeats(Ids.seatOf(call.session()) - 1);
+  private boolean askedAwayAfter(Call grant) {
+    List<ObjectClass> classes = group.configurations().latest().getClassesList();
+    return requests.stream()
+        .anyMatch(
+            request ->
+                request.sentUs() > grant.startUs() - WAIT_US
+                    && grant
+                        .object()
+                        .equals(classes.get(request.table() - 1).getName() + "/" + request.id())
+                    && reachesAbandoned(request.forSeat()));
+  }
+
+  /** Whether the seat, or one in its line of heirs, was abandoned. */
+  private boolean reachesAbandoned(int id) {
+    Configuration configuration = group.configurations().latest();
+    Seat seat = configuration.getSeats(id - 1);
     while (seat.getAbandonedVersion() == 0 && seat.getRemovedVersion() != 0) {
       seat = configuration.getSeats(seat.getHeir() - 1);
     }

@@ -32,6 +32,7 @@ public final class SeededRun {
   private final Plan plan;
   private final World world;
   private final SimGroup group;
+  private final LossWatch losses;
 
   /**
    * Prepares a run.
@@ -45,6 +46,7 @@ public final class SeededRun {
     world = new World(seed);
     world.limitEvents(MAX_EVENTS);
     group = new SimGroup(world, plan.settings());
+    losses = new LossWatch(group);
   }
 
   public SimGroup group() {
@@ -58,7 +60,7 @@ public final class SeededRun {
         failureOf(
             () -> {
               group.check(steadyClusters());
-              new LossWatch(group).check();
+              losses.check();
             });
     long fingerprint = world.fingerprint();
     for (Call call : group.history()) {

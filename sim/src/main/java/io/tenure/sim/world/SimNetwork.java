@@ -122,7 +122,7 @@ public final class SimNetwork {
 
   /** Shown every packet as it is sent. */
   public void watch(Consumer<Flight> listener) {
-    watcher = listener;
+    watcher = watcher.andThen(listener);
   }
 
   /** Ends every cut, filter, loss, duplication and reordering. */

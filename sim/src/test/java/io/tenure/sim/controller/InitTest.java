@@ -59,6 +59,23 @@ class InitTest {
   }
 
   @Test
+  void aFounderWithASlowDiskThatDiesAsItAddsTheSecondVoterCarriesOn() {
+    for (int millis = 0; millis < 200; millis += 10) {
+      Rig rig = Rig.unformed(millis, 3, 3);
+      Machine<Host> founder = rig.hosts.getFirst();
+      founder.disk().latency(Duration.ofMillis(100));
+      founder.get().controller().init(8);
+      rig.world.runUntil(
+          () ->
+              rig.without(List.of(founder)).stream()
+                  .anyMatch(host -> host.disk().list().contains("controller.raft")));
+      rig.world.runFor(Duration.ofMillis(millis));
+      founder.restart();
+      rig.settle();
+    }
+  }
+
+  @Test
   void racingOperatorsFormOneCluster() {
     for (int seed = 0; seed < 30; seed++) {
       Rig rig = Rig.unformed(seed, 5, 3);

@@ -168,6 +168,32 @@ class RestartTest {
     assertThat(rig.agreed.values()).containsExactly("committed");
   }
 
+  @Test
+  void aPauseInMidSyncDoesNotPutOffAskingAgain() {
+    Rig rig = Rig.formed(4, 3, 3);
+    Machine<Host> leader = rig.leader();
+    Machine<Host> paused = rig.followers().getFirst();
+    Machine<Host> behind = rig.followers().getLast();
+    behind.kill();
+    rig.write(leader, "committed");
+    paused.kill();
+    leader.get().write("never committed");
+    rig.world.runFor(Duration.ofMillis(10));
+    paused.start();
+    rig.world.runFor(Duration.ofMillis(500));
+    leader.kill();
+    leader.disk().wipe();
+    leader.start();
+
+    paused.disk().onNextWrite(() -> rig.world.after(Duration.ZERO, paused::pause));
+    behind.start();
+    rig.world.runFor(Duration.ofSeconds(12));
+    paused.resume();
+    rig.settle();
+
+    assertThat(rig.agreed.values()).containsExactly("committed");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"controller.identity", "controller.raft", "controller.log"})
   void aVoterWithACorruptFileRegainsItsPlace(String file) {

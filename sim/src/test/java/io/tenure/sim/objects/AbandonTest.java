@@ -42,7 +42,8 @@ class AbandonTest {
   /** A controller that restarts gives every session its full lease again. */
   @Test
   void anOldOwnerGetsNothingFromAnAbandonedClusterThatComesBack() {
-    Hold proof = stage.proof("a", stage.hold("a", "inventory", "p"));
+    Hold proof = stage.holdPastTheLibrary("a", "inventory", "p");
+    stage.killClient("a");
     stage.group.hosts("a").forEach(Machine::powerOff);
     var cut = stage.darken("a");
     stage.retire("b", "a", "b");
@@ -56,6 +57,20 @@ class AbandonTest {
     stage.group.change("b", new Change.Add(List.of("a")));
     stage.run(1);
     assertThat(stage.raw("a", Stage.write(proof, 1, "late")).hasFailure()).isTrue();
+  }
+
+  @Test
+  void aHintAtAnAbandonedSeatDoesNotKeepAClaimantFromLearningOfTheLoss() {
+    stage.put("d", "inventory", "p", "sword");
+    List.of("e", "a", "b").forEach(cluster -> stage.get(cluster, "inventory", "p"));
+    stage.run(1);
+    stage.darken("a", "b");
+    stage.group.change("c", new Change.Retire(List.of("a", "b"), true, "c"));
+    stage.abandon("c", "a");
+    stage.abandon("c", "b");
+
+    assertThat(stage.refusal(stage.client("d").activate("inventory", "p", Claim.FAIL)))
+        .isEqualTo(ErrorCode.LOST);
   }
 
   @ParameterizedTest

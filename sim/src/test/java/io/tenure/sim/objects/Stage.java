@@ -15,6 +15,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Primary;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ListChain;
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
@@ -134,13 +135,28 @@ final class Stage {
     return await(client(cluster).raw(group.hosts(cluster).getFirst(), request));
   }
 
-  Hold proof(String cluster, Holding holding) {
+  /** A grant that the client library knows nothing of, and so never lets go. */
+  Hold holdPastTheLibrary(String cluster, String className, String id) {
+    long session = await(client(cluster).session());
+    var claim =
+        Activate.newBuilder()
+            .setClassName(className)
+            .setId(id)
+            .setSession(session)
+            .setRequest(1_000)
+            .setCreate(true);
+    long epoch = raw(cluster, Request.newBuilder().setActivate(claim)).getGrant().getEpoch();
     return Hold.newBuilder()
-        .setClassName(holding.className())
-        .setId(holding.id())
-        .setSession(await(client(cluster).session()))
-        .setEpoch(holding.epoch())
+        .setClassName(className)
+        .setId(id)
+        .setSession(session)
+        .setEpoch(epoch)
         .build();
+  }
+
+  /** Its session is left open, and another game server takes its place. */
+  void killClient(String cluster) {
+    clients.remove(cluster).machine().kill();
   }
 
   static Request.Builder write(Hold proof, long version, String state) {

@@ -6,12 +6,16 @@ import io.tenure.client.Holding;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ShardsDrained;
+import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.sim.world.Machine;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandbyTest {
   private final Stage stage = Stage.of("a", "b", "c", "d", "e");
@@ -25,7 +29,7 @@ class StandbyTest {
 
   @Test
   void aRetiredHolderThatStillReachesItsStandbysIsRefusedOnceTheHeirHasReadThem() {
-    Hold proof = stage.proof("a", stage.hold("a", "escrow", "e"));
+    Hold proof = stage.holdPastTheLibrary("a", "escrow", "e");
     stage.drop(Errand.KindCase.RECALL, (from, to) -> true);
     stage.drop(Errand.KindCase.ADOPT, (from, to) -> true);
     stage.retire("b", "a", "b");
@@ -79,18 +83,27 @@ class StandbyTest {
     assertThat(stage.get(second, "escrow", "e")).isEqualTo("new");
   }
 
-  @Test
-  void aCopyThatReachedTooFewReplicasIsNotAcknowledgedWhenRepeated() {
-    Holding owner = stage.hold("a", "escrow", "e");
+  /** The refusal is lost, so the holder sends the very same copy through another contact. */
+  @ParameterizedTest
+  @ValueSource(strings = {"h1", "h2", "h3"})
+  void aCopyThatReachedTooFewReplicasIsNotAcknowledgedWhenRepeated(String down) {
+    List<Holding> held =
+        IntStream.range(0, 8).mapToObj(n -> stage.hold("a", "escrow", "e" + n)).toList();
     stage.drop(Errand.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(second));
-    stage.group.hosts(first).stream()
-        .filter(
-            host -> host.get().shards().primaries().isEmpty() || !host.get().controller().leading())
-        .findFirst()
-        .orElseThrow()
-        .powerOff();
+    stage
+        .world
+        .network()
+        .drop(
+            flight ->
+                flight.body() instanceof Failure
+                    && flight.from().cluster().equals(first)
+                    && flight.to().cluster().equals("a"));
+    stage.group.host(first + "/" + down).powerOff();
 
-    assertThat(stage.refusal(stage.client("a").write(owner, "on two disks"))).isNotNull();
+    held.stream()
+        .map(owner -> stage.client("a").write(owner, "on two disks"))
+        .toList()
+        .forEach(stage::refusal);
   }
 
   private List<String> safeToSwitchOff() {

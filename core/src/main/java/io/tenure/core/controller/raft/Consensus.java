@@ -252,7 +252,14 @@ public final class Consensus {
   }
 
   private void send(Voter to, RaftEnvelope.Builder envelope) {
-    messenger.send(runs.addressOf(to), envelope.setEra(log.era()).addAllRuns(runs.all()).build());
+    RaftEnvelope message = envelope.setEra(log.era()).addAllRuns(runs.all()).build();
+    if (log.voters().getVotersCount() > 2) {
+      messenger.send(runs.addressOf(to), message);
+      return;
+    }
+    // A sole voter that crashed having sent more than it had synced would pass for a restored disk.
+    log.flush();
+    log.afterSync(() -> messenger.send(runs.addressOf(to), message));
   }
 
   /** Stops a voter that a recovery left behind, before it and its like run a second controller. */
@@ -375,7 +382,7 @@ public final class Consensus {
     ports.probe().count("controller_voter_rejoined");
     // It may have voted in that term and forgotten, so the vote counts as spent.
     log.vote(term, attempt.self());
-    watchFloor(attempt, vote(attempt.self(), attempt.floor()));
+    watchFloor(attempt, vote(attempt.self(), attempt.floor()), 0);
   }
 
   /**
@@ -383,17 +390,20 @@ public final class Consensus {
    * since. Then no candidate can reach the floor, and only asking again finds a lower one. The
    * voter has forgotten nothing since it last asked, so it goes on voting meanwhile.
    */
-  private void watchFloor(Rejoining attempt, RaftMember resumed) {
+  private void watchFloor(Rejoining attempt, RaftMember resumed, long waitedNanos) {
     Runnable check =
         () -> {
           if (resumed.equals(member) && Marks.before(log.last(), attempt.floor())) {
-            watchFloor(attempt, resumed);
-            if (resumed.leader() == null && rejoining == null) {
+            // The disk's speed is read afresh each time, as one sync that met a pause says nothing
+            // of it.
+            boolean due = waitedNanos + FLOOR_PATIENCE_NANOS / 2 >= 10 * log.lastSyncNanos();
+            watchFloor(attempt, resumed, due ? 0 : waitedNanos + FLOOR_PATIENCE_NANOS);
+            if (due && resumed.leader() == null && rejoining == null) {
               ports.probe().count("controller_floor_out_of_reach");
               ask(beginAsking(attempt.self()));
             }
           }
         };
-    ports.scheduler().after(FLOOR_PATIENCE_NANOS + 10 * log.lastSyncNanos(), check);
+    ports.scheduler().after(FLOOR_PATIENCE_NANOS, check);
   }
 }
