@@ -63,7 +63,7 @@ public final class Layout {
         new Gatekeeper(ports, messenger, controller, roster, tables, orders, shards::hasRoom);
     map.onChange(_ -> gatekeeper.checkRoom());
     previews = new Previews(cluster, messenger, controller, group, this::terrain);
-    new Planner(ports, controller, roster, group, map, tables, orders, surveyor).watch(health);
+    new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health).watch();
   }
 
   /** For the shard layer to consult. */

@@ -59,6 +59,7 @@ final class Planner {
   private final Tables tables;
   private final Orders orders;
   private final Surveyor surveyor;
+  private final HostHealth health;
   private final Map<String, Long> lostAtNanos = new HashMap<>();
   // By table: those that need a pass over their shards, and where a sliced pass goes on.
   private final Set<Integer> due = new HashSet<>();
@@ -79,7 +80,8 @@ final class Planner {
       ShardMap map,
       Tables tables,
       Orders orders,
-      Surveyor surveyor) {
+      Surveyor surveyor,
+      HostHealth health) {
     this.ports = ports;
     this.controller = controller;
     this.roster = roster;
@@ -88,10 +90,11 @@ final class Planner {
     this.tables = tables;
     this.orders = orders;
     this.surveyor = surveyor;
+    this.health = health;
   }
 
   /** Starts listening for whatever may call for a new plan. */
-  void watch(HostHealth health) {
+  void watch() {
     controller.onLeadership(this::leadershipChanged);
     roster.onChange(this::planSoon);
     health.onChange(this::planSoon);
@@ -159,7 +162,8 @@ final class Planner {
   }
 
   private void planAfter(long delayNanos) {
-    if (!busy && controller.leading() && !turns.isEmpty()) {
+    // Knowing half of a lost rack, it would pick substitutes from the other half.
+    if (!busy && controller.leading() && !turns.isEmpty() && !health.callingRoll()) {
       busy = true;
       ports.scheduler().after(delayNanos, () -> plan().whenDone(_ -> finished(), _ -> failed()));
     }

@@ -11,6 +11,9 @@ public interface HostHealth {
 
   @Nullable String whyUnusable(String host);
 
-  /** Called when {@link #usable} may have changed for some host. */
+  /** Whether a new leader is still trying the hosts, and so may know only part of a loss. */
+  boolean callingRoll();
+
+  /** Called when {@link #usable} may have changed for some host, and when a roll call ends. */
   void onChange(Runnable listener);
 }

@@ -43,6 +43,7 @@ final class Suspicions implements HostHealth {
   private final Congestion congestion = new Congestion();
   private final Disputes disputes = new Disputes();
   private final List<Runnable> listeners = new ArrayList<>();
+  private int yetToAnswer;
 
   Suspicions(
       Ports ports, Messenger messenger, Controller controller, Roster roster, MapLedger map) {
@@ -70,6 +71,11 @@ final class Suspicions implements HostHealth {
   }
 
   @Override
+  public boolean callingRoll() {
+    return yetToAnswer > 0;
+  }
+
+  @Override
   public void onChange(Runnable listener) {
     listeners.add(listener);
   }
@@ -77,7 +83,15 @@ final class Suspicions implements HostHealth {
   /** Whatever took the last leader may have taken others, and the complaints went to it. */
   private void takeOffice() {
     if (controller.leading()) {
-      roster.hosts().stream().filter(Roster.Host::up).forEach(host -> checkReset(host.peer()));
+      List<Roster.Host> up = roster.hosts().stream().filter(Roster.Host::up).toList();
+      yetToAnswer += up.size();
+      up.forEach(host -> checkReset(host.peer()).always(this::tried));
+    }
+  }
+
+  private void tried() {
+    if (--yetToAnswer == 0) {
+      announce();
     }
   }
 
@@ -108,7 +122,7 @@ final class Suspicions implements HostHealth {
     }
   }
 
-  private void checkReset(Peer accused) {
+  private Async<Finding> checkReset(Peer accused) {
     Async<Finding> finding = prober.probe(accused);
     finding.always(
         () -> {
@@ -116,6 +130,7 @@ final class Suspicions implements HostHealth {
             blame(accused, "its process is gone");
           }
         });
+    return finding;
   }
 
   private void checkLate(Peer reporter, Peer accused, boolean stuck) {

@@ -4,6 +4,8 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.DiskReport;
 import io.tenure.core.wire.ShardState;
@@ -26,7 +28,10 @@ final class TermIssuer implements Succession.Hosts {
   private static final Logger LOG = LoggerFactory.getLogger(TermIssuer.class);
 
   /** Going on short-handed fails the writes under way, so the planner gets this long first. */
-  private static final long SUBSTITUTE_WAIT_NANOS = Duration.ofMillis(300).toNanos();
+  private static final int SUBSTITUTE_WAIT_TICKS = 10;
+
+  /** The wait is counted in ticks, or the planner's own work on this thread would use it up. */
+  private static final long TICK_NANOS = Duration.ofMillis(30).toNanos();
 
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -38,7 +43,7 @@ final class TermIssuer implements Succession.Hosts {
   private final Canvass canvass;
   private final Backlog<ShardId> backlog;
   private final Set<ShardId> committing = new HashSet<>();
-  private final Map<String, Long> unusableSince = new HashMap<>();
+  private final Map<String, Async<Done>> substituteWaits = new HashMap<>();
 
   TermIssuer(
       Ports ports,
@@ -69,7 +74,7 @@ final class TermIssuer implements Succession.Hosts {
 
   private void reviewAll() {
     if (controller.leading()) {
-      unusableSince.keySet().removeIf(health::usable);
+      substituteWaits.keySet().removeIf(health::usable);
       map.states().forEach(state -> backlog.add(ShardId.of(state.getPlacement())));
     }
   }
@@ -150,17 +155,29 @@ final class TermIssuer implements Succession.Hosts {
   }
 
   private boolean awaitsSubstitute(ShardState state) {
-    long now = ports.scheduler().nowNanos();
     boolean waiting = false;
     for (String host : state.getPlacement().getHostsList()) {
       if (!health.usable(host)) {
-        if (unusableSince.putIfAbsent(host, now) == null) {
-          ports.scheduler().after(SUBSTITUTE_WAIT_NANOS, this::reviewAll);
-        }
-        waiting |= now - unusableSince.getOrDefault(host, now) < SUBSTITUTE_WAIT_NANOS;
+        waiting |= !substituteWaits.computeIfAbsent(host, _ -> startWait()).isDone();
       }
     }
     return waiting;
+  }
+
+  private Async<Done> startWait() {
+    var wait = new Async<Done>();
+    wait.always(this::reviewAll);
+    countDown(wait, SUBSTITUTE_WAIT_TICKS);
+    return wait;
+  }
+
+  private void countDown(Async<Done> wait, int ticks) {
+    if (ticks == 0) {
+      wait.complete(Done.DONE);
+    } else {
+      int left = health.callingRoll() ? ticks : ticks - 1;
+      ports.scheduler().after(TICK_NANOS, () -> countDown(wait, left));
+    }
   }
 
   private void commit(List<TermIssue> issues) {
