@@ -44,3 +44,36 @@ below, a second run gave 0.78 s and 1.35 s.
   or stuck (2 s), and a cluster with no spare host heeds only the second.
 - Each finished copy was reported to the controller at once, so a repair cost a commit or two per shard.
   Those reports now gather for 200 ms.
+
+## Losing the leader's rack, on real processes
+
+The simulator met the goals of 1 s and 2 s. Real hosts under load took 1.8 s after a kill and 4.1 s after
+a freeze, because there a term costs CPU, and the logs showed far more terms than shards.
+
+- The new leader planned on the first death that it saw. The best substitute for a host is its rack-mate,
+  which was dead too, so those shards were placed twice. It now tries every host first, which takes a
+  refused connection after a kill and 400 ms after a freeze. Nobody is blamed sooner than before.
+- The 300 ms wait for a substitute ran on the clock, on the thread that the planner was using. It ran out
+  between the planner's turns, and shards got a short-handed term before their real one. It is now ten ticks.
+
+Eight hosts, 2,304 shards to mend, 4,000 activations a second. The machine had two to three times as much
+work as cores, so the counts can be compared and the times cannot.
+
+| Fault | Terms in the first response, before | After | Slowest write, before | After |
+|---|---|---|---|---|
+| Killed | 3,895 | 2,304 in each of three runs | 3.5 s | 3.1 s; 4.4 s and 2.7 s while profiled |
+| Frozen | Over 8,000, with the leader blaming itself | 2,304, and more once it had blamed itself | 7.6 s | 9.7 s |
+
+What is left, in the last run after a kill:
+
+| Until | Step |
+|---|---|
+| 0.12 s | The election; 1.0 to 1.1 s after a freeze |
+| 0.40 s | Both hosts are found gone |
+| 0.76 s | The planner's first turn: 298 ms, against 32 ms for the second. A new leader has never run that code |
+| 1.27 s | Two more turns, and the issue of terms |
+| 2.0 s | Terms open. Each report takes up to a few hundred ms to commit, and the planner, still following up, has a third of the leader's thread |
+| 2.7 s | The slowest write. Not traced; the client's back-off is up to 0.5 s by then |
+
+Not tried: warming the planner on voters, holding its follow-ups while terms open, and sparing a new leader
+from blame for the lateness that its own work causes. That blame came in both runs with a frozen rack.
