@@ -47,6 +47,8 @@ models are not in this repository.
 | [speed-tail](speed-tail.md) | Where the slowest requests lose their time |
 | [speed-unsynced-grants](speed-unsynced-grants.md) | Grants and releases still wait for a sync |
 | [java-options](java-options.md) | The collector, and an ahead-of-time cache |
+| [busy-or-slow](busy-or-slow.md) | Widespread lateness is load, and replaces no host |
+| [growing-the-group](growing-the-group.md) | What broke on the way to 3,000 hosts |
 | [idle-hosts](idle-hosts.md) | An idle host's cost follows how often it wakes |
 | [watching-cheaply](watching-cheaply.md) | Monitoring gathers nothing until someone asks |
 | [certificates](certificates.md) | One file for each holder, and refusals after the handshake |

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 TENURE = os.environ.get("TENURE", str(Path(__file__).resolve().parents[2] / "bin/tenure"))
 CLUSTERS = "use usc usw bra uks deu swe uae ind sgp jpn kor aus zaf can".split()  # noqa: SIM905
 SHARES = [0.845**place for place in range(len(CLUSTERS))]
-RACK_SHARES = [30.0, 27.0, 23.0, 20.0]
+RACKS = 60
 
 
 class Event(NamedTuple):
@@ -43,7 +43,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--servers", nargs="+", required=True, help="the machines that run hosts")
     add("--drivers", nargs="+", required=True, help="the machines that offer load")
-    add("--hosts", type=int, required=True, help="42 gives 14 clusters of three, and no spare")
+    add("--hosts", type=int, required=True, help="under 300: up to 15 clusters of three")
     add("--objects", type=int, required=True)
     add("--shrink", type=int, default=1, help="makes states this many times smaller, up to 12")
     add("--threads", type=int, default=4, help="on each driver; default 4")
@@ -59,12 +59,13 @@ def apportion(total: int, shares: list[float], least: int) -> list[int]:
 
 
 def clusters(hosts: int) -> dict[str, Any]:
-    if hosts < len(RACK_SHARES) * len(CLUSTERS):
+    """Large clusters get more racks, so that no rack is too much for one machine."""
+    if hosts < 5 * RACKS:
         return {name: {"hosts": 3} for name in CLUSTERS[: hosts // 3]}
-    sizes = apportion(hosts, SHARES, len(RACK_SHARES))
+    sizes = zip(CLUSTERS, apportion(hosts, SHARES, 3), apportion(RACKS, SHARES, 3), strict=True)
     return {
-        name: {"hosts": size, "rack-sizes": apportion(size, RACK_SHARES, 1)}
-        for name, size in zip(CLUSTERS, sizes, strict=True)
+        name: {"hosts": size, "rack-sizes": apportion(size, [0.96**i for i in range(racks)], 1)}
+        for name, size, racks in sizes
     }
 
 

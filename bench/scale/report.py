@@ -22,6 +22,7 @@ def show(out: Path, name: str, plot: Path | None) -> int:
     print(json.dumps({key: everyone["total"][key] for key in ("waits", "incidents")}))
     _phases(run, everyone["series"], others["series"])
     _changes(run, [log for logs in _gather(out, f"{name}.logs") for log in logs])
+    _slowest_writes(out, name, run)
     if plot:
         from scale.plot import draw  # Only this needs matplotlib.
 
@@ -89,6 +90,24 @@ def _changes(run: Any, logs: list[Any]) -> None:
     print(f"hosts replaced: {len(replaced) - len(during)} before, {len(during)} at {during[:40]}")
     stopped = [log["id"] for log in logs if not log["running"]]
     print(f"{len(stopped)} of {len(logs)} hosts have stopped: {stopped[:10]}")
+
+
+def _slowest_writes(out: Path, name: str, run: Any) -> None:
+    """Among the sampled inventories' writes that began within 5 s of a rack's loss."""
+    losses = [run["from"] + event["second"] for event in run["events"] if "/" in event["what"]]
+    for loss in losses:
+        took = []
+        for history in out.glob(f"*/{name}.jsonl.gz"):
+            with gzip.open(history) as lines:
+                took += [
+                    ((int(call["endUs"]) - int(call["startUs"])) / 1e6, call["outcome"])
+                    for call in map(json.loads, lines)
+                    if call.get("op") == "write"
+                    and call["outcome"] != "PENDING"
+                    and call["object"].startswith("inventory/")
+                    and abs(int(call["startUs"]) / 1e6 - loss) < 5
+                ]
+        print(f"slowest of {len(took)} writes at {loss - run['from']} s: {sorted(took)[-3:]}")
 
 
 def _check(out: Path) -> int:

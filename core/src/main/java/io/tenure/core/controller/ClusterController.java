@@ -96,7 +96,7 @@ public final class ClusterController implements Controller {
             RosterResult.getDefaultInstance(),
             RosterSnapshot.getDefaultInstance());
     ledgers.onApplied(roster::announce);
-    var _ = new LogPublisher(ports, messenger, identity, consensus, ledgers, roster);
+    var publisher = new LogPublisher(ports, messenger, identity, consensus, ledgers, roster);
     var _ =
         new HostWatch(
             ports,
@@ -105,7 +105,7 @@ public final class ClusterController implements Controller {
             identity,
             contacts,
             consensus,
-            ledgers,
+            publisher,
             roster,
             link,
             changeRoster);

@@ -35,9 +35,13 @@ final class HostWatch {
 
   private static final long QUERY_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A host that was marked down for being busy is also slow to answer. */
+  private static final long LONGEST_QUERY_NANOS = Duration.ofSeconds(4).toNanos();
+
   /** What this leader has seen of the incarnation on the roster. */
   private static final class Watched {
     long heardNanos;
+    long patienceNanos = QUERY_NANOS;
     boolean gone;
     boolean changing;
   }
@@ -48,7 +52,7 @@ final class HostWatch {
   private final Identity identity;
   private final Contacts contacts;
   private final Consensus consensus;
-  private final Ledgers ledgers;
+  private final LogPublisher publisher;
   private final RosterLedger roster;
   private final LeaderLink link;
   private final VoterKeeper voters;
@@ -64,7 +68,7 @@ final class HostWatch {
       Identity identity,
       Contacts contacts,
       Consensus consensus,
-      Ledgers ledgers,
+      LogPublisher publisher,
       RosterLedger roster,
       LeaderLink link,
       Function<RosterCommand, Async<RosterResult>> commit) {
@@ -74,7 +78,7 @@ final class HostWatch {
     this.identity = identity;
     this.contacts = contacts;
     this.consensus = consensus;
-    this.ledgers = ledgers;
+    this.publisher = publisher;
     this.roster = roster;
     this.link = link;
     this.commit = commit;
@@ -134,7 +138,7 @@ final class HostWatch {
             .setClusterId(identity.clusterId())
             .setEra(identity.era())
             .setTerm(consensus.leadingTerm())
-            .setIndex(ledgers.index());
+            .setIndex(publisher.pushed());
     // A host is admitted only once its disk says which cluster and era it is of.
     if (beat.getEra() == identity.era()) {
       heard(from, beat);
@@ -162,7 +166,7 @@ final class HostWatch {
     Roster.Host first = roster.host(from.name());
     if (first != null && stillThere(first.peer(), from)) {
       // If nothing listens there, this brings the refused connection that says so.
-      query(first.peer().address());
+      query(first.peer().address(), QUERY_NANOS);
       return "%s is already running at %s; stop that, or give this host its own name and folder"
           .formatted(first.peer(), first.peer().address());
     }
@@ -200,9 +204,12 @@ final class HostWatch {
   private void admit(Peer from, HostBeat beat, Watched seen) {
     int term = consensus.leadingTerm();
     seen.changing = true;
-    query(from.address())
+    long patienceNanos = seen.patienceNanos;
+    seen.patienceNanos = Math.min(2 * patienceNanos, LONGEST_QUERY_NANOS);
+    query(from.address(), patienceNanos)
         .then(
             report -> {
+              seen.patienceNanos = QUERY_NANOS;
               if (report.getIncarnation() != from.incarnation()
                   || consensus.leadingTerm() != term) {
                 return Async.of(RosterResult.getDefaultInstance());
@@ -221,9 +228,9 @@ final class HostWatch {
         .always(() -> seen.changing = false);
   }
 
-  private Async<HostReport> query(Address address) {
+  private Async<HostReport> query(Address address, long patienceNanos) {
     Async<HostReport> answer =
-        messenger.call(address, HostQuery.getDefaultInstance(), HostReport.class, QUERY_NANOS);
+        messenger.call(address, HostQuery.getDefaultInstance(), HostReport.class, patienceNanos);
     answer.whenDone(report -> vacated(address, report.getIncarnation()), refusal -> {});
     return answer;
   }

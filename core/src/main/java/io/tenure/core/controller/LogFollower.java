@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 final class LogFollower {
   private static final long FETCH_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A busy leader's answers come late, and asking again at once would only keep it busy. */
+  private static final long LONGEST_FETCH_NANOS = Duration.ofSeconds(4).toNanos();
+
   private final Ports ports;
   private final Messenger messenger;
   private final Identity identity;
   private final Ledgers ledgers;
   private long latest;
+  private long patienceNanos = FETCH_NANOS;
   private @Nullable Address fetchingFrom;
   private long image;
   private ByteString imageSoFar = ByteString.EMPTY;
@@ -57,9 +61,10 @@ final class LogFollower {
             .setImage(image)
             .setOffset(imageSoFar.size());
     messenger
-        .call(leader, request.build(), ControlFetched.class, FETCH_NANOS)
+        .call(leader, request.build(), ControlFetched.class, patienceNanos)
         .whenDone(
             fetched -> {
+              patienceNanos = FETCH_NANOS;
               if (finish(leader) && identity.era() == era) {
                 fetched(leader, fetched);
                 // Without progress, the next heartbeat's answer starts another try.
@@ -68,7 +73,10 @@ final class LogFollower {
                 }
               }
             },
-            refusal -> finish(leader));
+            refusal -> {
+              patienceNanos = Math.min(2 * patienceNanos, LONGEST_FETCH_NANOS);
+              finish(leader);
+            });
   }
 
   private boolean finish(Address leader) {

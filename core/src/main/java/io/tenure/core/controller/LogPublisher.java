@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The leader's side of following: pushes each commit to every host, and serves those behind. */
 final class LogPublisher {
   /** The rest after a push, for each host that it went to. Commits gather meanwhile. */
-  private static final long PACE_NANOS = 20_000;
+  private static final long PACE_NANOS = 200_000;
 
   private static final int CHUNK_BYTES = 1 << 20;
 
@@ -49,6 +49,13 @@ final class LogPublisher {
     messenger.serve(ControlFetch.class, Scope.CLUSTER, this::serve);
     ledgers.onApplied(this::schedule);
     consensus.onLeadership(this::leadershipChanged);
+  }
+
+  /**
+   * What every host should have by now. Told of more, each would fetch what the next push brings.
+   */
+  long pushed() {
+    return pushed;
   }
 
   private void leadershipChanged() {

@@ -8,6 +8,7 @@ import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,5 +32,15 @@ class BusyClusterTest {
     assertThat(world.probe("shard_lateness_put_down_to_load")).isPositive();
     assertThat(world.probe("shard_host_blamed")).isZero();
     group.check();
+  }
+
+  @Test
+  void aHostWhoseAnswersTakeOverASecondIsStillAdmitted() {
+    group.addCluster("use", 1, 1);
+    group.init(4);
+    world.network().roundTrip("use", "use", Duration.ofMillis(1_500));
+    var late = group.addHost("use", Map.of("rack", "r2")).start();
+    world.runUntil(Duration.ofSeconds(30), () -> late.get().roster().hosts().size() == 2);
+    assertThat(late.get().roster().admitted()).isTrue();
   }
 }
