@@ -1,5 +1,7 @@
 """The standard workload on 14 regions."""
 
+import itertools
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from statistics import median
@@ -80,11 +82,15 @@ def _journeys_from(lab: Lab, home: str) -> dict[str, list[float]]:
 
     with ExitStack() as stack:
         servers = {at: stack.enter_context(game_server(lab.hosts(at)[0])) for at in REGIONS}
-        for away in (region for region in REGIONS if region != home):
+        others = [region for region in REGIONS if region != home]
+        for away, kind in itertools.product(others, ["inventory", "escrow"]):
+            servers[home].visit(f"{kind}/{home}-to-{away}", 0)
+        # A name that is a few milliseconds old is not yet known to be decided at every copy.
+        time.sleep(1)
+        for away in others:
             for kind, copies in [("inventory", 0.0), ("escrow", standby[home] + standby[away])]:
                 name = f"{kind}/{home}-to-{away}"
                 allowed = trips[home][away] + copies
-                servers[home].visit(name, 0)
                 note(f"{kind}OutExtraMs", servers[away].visit(name, 1) - allowed)
                 note(f"{kind}BackExtraMs", servers[home].visit(name, 2) - allowed)
             note("httpLocalMs", servers[home].visit(f"inventory/{home}-to-{away}", 3))

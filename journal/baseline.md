@@ -1,0 +1,18 @@
+# The baseline
+
+The first whole version is tagged `baseline`: commit `8a03295`. To measure it, check it out elsewhere and
+give `bench/run` its folder as `--tree`. On the machine of [Performance](../docs/performance.md):
+
+| | Baseline | At `e911eec` |
+|---|---|---|
+| Cycles per core-second | 18,400 and 19,900 | 16,000 and 17,700 |
+| Cycles a second | 59,300 and 66,300 | 55,900 and 58,500 |
+| Activation p99, flat out | 39 and 35 ms | 100 and 98 ms |
+| Greatest standard load | 27,100 a second | 26,600 |
+| Local p50 and p99 at half of it | 6.4 and 16.9 ms | 4.4 and 20.1 ms |
+
+The baseline's second cycles run and its half-load run had a shorter warm-up or the generator's older
+collector. Its first cycles run shared a method and a machine with one of 16,100 at `fb27390`.
+
+So the later version is slower flat out. Between the two came shedding under overload, paced upkeep of
+the store, metering and input limits. Which of them costs the difference has not been found.
