@@ -12,6 +12,8 @@ models are not in this repository.
 
 | Entry | Decision |
 |---|---|
+| [asking-every-cluster](asking-every-cluster.md) | An object has one home, found through a directory, so that an activation need not ask every cluster |
+| [creating-a-name](creating-a-name.md) | A new name is decided in one round trip |
 | [deciding-a-configuration](deciding-a-configuration.md) | The clusters vote on each version, and grant only under a lease from the others |
 | [forwarding-on-receipt](forwarding-on-receipt.md) | News is passed on at once, to a few fixed peers |
 | [settling-by-leases](settling-by-leases.md) | A version is settled by the leases given, not by the roster |
@@ -30,6 +32,7 @@ models are not in this repository.
 | [voters-that-forget](voters-that-forget.md) | A restarted voter trusts nothing on its disk until it has asked the others |
 | [sessions](sessions.md) | Renewals stay out of the log, and a lapse is final |
 | [replacing-a-member](replacing-a-member.md) | A shard writes to all members, and a substitute counts at once |
+| [light-grants](light-grants.md) | Grants and releases carry only the record's head |
 | [blaming-a-host](blaming-a-host.md) | The leader tries an accused host itself before replacing it |
 | [forgetting-tombstones](forgetting-tombstones.md) | A shard forgets tombstones below a horizon |
 | [placer](placer.md) | Every rule is a cap on groups of hosts, and the search is complete |
@@ -46,6 +49,7 @@ models are not in this repository.
 | [speed-overload](speed-overload.md) | Calls queue in the core, and activations are shed first |
 | [speed-tail](speed-tail.md) | Where the slowest requests lose their time |
 | [speed-unsynced-grants](speed-unsynced-grants.md) | Grants and releases still wait for a sync |
+| [baseline](baseline.md) | The first whole version, measured against a later one |
 | [java-options](java-options.md) | The collector, and an ahead-of-time cache |
 | [busy-or-slow](busy-or-slow.md) | Widespread lateness is load, and replaces no host |
 | [growing-the-group](growing-the-group.md) | What broke on the way to 3,000 hosts |
