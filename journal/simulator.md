@@ -49,35 +49,59 @@ One diagnosis was wrong. A shard that stayed unavailable was put down to the sha
 that passed the refusal on; the cause was a retired cluster with no leader. The audit now checks
 retired clusters' controllers first.
 
+## After ten thousand clean seeds
+
+A clean sweep said more about the workload than about the code. No owner held on for long, no packet
+came more than 2 s late, and no cluster was formed under faults or abandoned after its heir. With those
+added, about one seed in 700 failed.
+
+| Bug | Seen as |
+|---|---|
+| A primary numbered its batches from zero at each start, so a late answer to its last process counted for the new one | `FULL_SERVICE`. The same slip could acknowledge a write that a backup never had |
+| An owner in a cut-off cluster kept its lease past the isolation limit, while its object was abandoned and started again | `OWNERS_NEVER_OVERLAP` |
+| A claimant went back and forth between its hint and an earlier seat, both abandoned | `FULL_SERVICE` |
+| A power cut during `init` left `init` saying to recover, and `recover` saying to init | No leader after healing |
+| A founder that died having sent more than it had synced took its own disk for a restored one | No leader after healing |
+| One sync that met a pause made a voter wait minutes before asking again | No leader after healing |
+| A restarted voter counted its own answer, and a leader dropped itself, on hearing something meant for the last host at its address | `CONTROLLER_NEVER_FORKS`; no leader. Both need addresses to be laxer than a real network's |
+
+Two more came from reading, and from writing a test for an older bug. An heir gave up on a class's
+untouched objects if the class had been protected before the abandonment. A directory proposer with two
+members dark never heard which ballot to beat, and so drew from the lowest round each time.
+
+One failure was left. A host with an empty folder joined another group's cluster of the same name, which
+had taken a seed's address. It has nothing to tell the two apart by, short of TLS, so the limit is
+documented and the run avoids it. `ONLY_THE_ABANDONED_ARE_LOST` raised false alarms twice: over a claim
+still under way, and over claimants that died before their calls were recorded.
+
+Seeds that once found a bug were at first kept as tests. They drift with every change to the code or the
+faults, and pass whether or not the bug is back, so scripted scenarios took their place.
+
 ## Would it find more?
 
-`experiments/planted-bugs` plants wrong rules. The seed is the first to fail, on the code of the day.
+`experiments/planted-bugs` plants 51 wrong rules: the 18 simpler ones that the design rejected (in 21
+forms), 12 other guards taken out, and the bugs above put back, but for the draining host. All are caught. These are left to the
+seeded run, with the first seed that failed on the code of the day:
 
 | Planted | Seed | Caught by |
 |---|---|---|
-| A replica acknowledges before it syncs | 3 | `SAVED_MEANS_PLACED` |
-| A repeated write is answered from the record | 7 | `SAVED_MEANS_PLACED` |
-| A sealed replica acknowledges an old term | 13 | `SAVED_MEANS_PLACED` |
-| Leases are outwaited by 90% | 13 | `OWNERS_NEVER_OVERLAP` |
-| A leader reports a version at once | 20 | `NO_CHANGE_PAST_AN_ACTIVE_HOST` |
-| A change settles without outwaiting standing | 25 | `NO_CHANGE_PAST_AN_ACTIVE_HOST` |
-| The heir starts at once | 31 | `OWNERS_NEVER_OVERLAP` |
-| The heir reads only the last list | 31 | `WRITTEN_NEVER_LOST` |
-| Any one disk may reopen a shard | 31 | `FULL_SERVICE` |
-| A cluster gives itself standing | 71 | `OWNERS_NEVER_OVERLAP` |
-| A restarted voter trusts its disk | 103 | `CONTROLLER_NEVER_FORKS` |
-| A restarted member counts as one that never stopped | 167 | `EPOCHS_RISE` |
-| The heir reads one standby | 195 | `DELETED_STAYS_DELETED` |
-| A standby answers a repeat from its record | 345 | `SAVED_MEANS_PLACED` |
-| Standing is granted until the next version is learned | 742 | `OWNERS_NEVER_OVERLAP` |
-| A host's lease ignores its version | | Missed by 400 seeds |
-| A standby ignores its seal | | Missed by 400 seeds |
+| The heir starts once the change is settled | 1 | `OWNERS_NEVER_OVERLAP` |
+| A replica acknowledges before it syncs | 2 | `SAVED_MEANS_PLACED` |
+| A cluster gives itself standing | 6 | `NO_CHANGE_PAST_AN_ACTIVE_HOST` |
+| A change settles without outwaiting standing | 6 | `NO_CHANGE_PAST_AN_ACTIVE_HOST` |
+| A restarted member counts as one that never stopped | 25 | `WRITTEN_NEVER_LOST` |
+| A repeated write is answered from the record | 50 | `SAVED_MEANS_PLACED` |
+| Leases are outwaited by 90% | 53 | `OWNERS_NEVER_OVERLAP` |
+| Any one disk may reopen a shard | 142 | `OWNER_SEES_EVERYTHING` |
+| A sealed replica acknowledges an old term | 195 | `FULL_SERVICE` |
 
 "Any one disk" was missed by 400 seeds at first. Roll-backs then restored an old backup while the other
 members ran on; now half of them come with a power loss of the whole cluster, and hosts boot unevenly.
+400 seeds also missed a host lease that ignores its version, and a standby that ignores its seal. Each has
+a scenario now.
+
+Planting tests the tests too. Three new scenarios passed with their bugs in: in two, the client library
+had let go of the stale grant before the scenario could misuse it.
 
 An heir that keeps the generation was planted too, and missed. That is no bug that a client can see: an
 heir never grants, and the move to the claimant raises the generation anyway.
-
-The two misses mark where the simulator is weak: a host that hears its controller and no gossip for over
-20 s, and a retired holder that still reaches a standby while the heir cannot reach it.

@@ -75,7 +75,6 @@ public final class SeatRecord {
     ListChain chain = chain();
     KeeperList list = Atlas.lastOfHolder(chain, key.list());
     if (list == null
-        || list.getAbandoned()
         || list.getIndex() < head.getList()
         || !(forOwner || list.getIndex() == Atlas.current(chain).getIndex())) {
       throw Refusals.superseded();

@@ -74,6 +74,31 @@ class RestartTest extends OnSpareHosts {
     assertThat(cluster.onDisk(a, "k")).isEqualTo("one");
   }
 
+  /** Two old disks are past what a shard survives, but its copies must still come to agree. */
+  @Test
+  void aDiskThatTheShardWentOnWithoutIsReplacedAndNotMixedIn() {
+    cluster.save("k", "one");
+    var backups =
+        List.of(cluster.machine(a).disk().snapshot(), cluster.machine(b).disk().snapshot());
+    cluster.save("k", "forked");
+    cluster.save("only on c", "forked");
+    cluster.world.runFor(Duration.ofSeconds(3));
+    cluster.machine(c).pause();
+    kill(a, b);
+    cluster.machine(a).disk().restore(backups.getFirst());
+    cluster.machine(b).disk().restore(backups.getLast());
+    cluster.machine(a).start();
+    cluster.machine(b).start();
+    assertThat(cluster.read("k")).isEqualTo("one");
+
+    cluster.machine(c).resume();
+    cluster.save("next", "two");
+    cluster.settle();
+
+    assertThat(cluster.world.probe("shard_fork_discarded")).isEqualTo(1);
+    assertThat(cluster.onDisk(c, "k")).isEqualTo("one");
+  }
+
   @Test
   void threeWipedDisksLeaveTheShardRefused() {
     cluster.save("k", "one");
