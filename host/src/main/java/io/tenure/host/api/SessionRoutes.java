@@ -21,7 +21,8 @@ public final class SessionRoutes {
 
   record Opened(String session, int ttlMs, int standingMs) {}
 
-  record Renewed(int ttlMs, int standingMs, List<Notice> wanted, List<Notice> revoked) {}
+  record Renewed(
+      int ttlMs, int standingMs, List<Notice> wanted, List<Notice> revoked, List<Notice> doubted) {}
 
   record Notice(@JsonProperty("class") String className, String id, String epoch) {}
 
@@ -68,7 +69,8 @@ public final class SessionRoutes {
         lease.getTtlMs(),
         lease.getStandingMs(),
         notices(lease.getWantedList()),
-        notices(lease.getRevokedList()));
+        notices(lease.getRevokedList()),
+        notices(lease.getDoubtedList()));
   }
 
   private static List<Notice> notices(List<Tenancy> tenancies) {
