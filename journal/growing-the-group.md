@@ -1,14 +1,15 @@
 # What broke on the way to 3,000 hosts
 
-The figures are in [Scale](../docs/scale.md). No promise broke at any size. Time did.
+The figures are in [Scale](../docs/scale.md). No answer was wrong at any size.
 
 | Size | What broke | Why | Change |
 |---|---|---|---|
 | 3,000 simulated, 1,024 shards | The run had not ended after 10 minutes | The simulator's own check hashed each host's whole shard map at each change | The timing scenario leaves that check out, and takes 2 minutes |
 | 150 on one machine | 217 healthy hosts were replaced | [Load was taken for slow hosts](busy-or-slow.md) | Widespread lateness is put up with |
-| 300 | One machine had three times the mean of hosts | Four racks in every cluster make the largest rack 5% of the group | Large clusters get more racks |
-| 1,000 | `zaf` stalled for 14 s during a retirement, and ended its sessions | It is the smallest cluster, so it got the smallest machines, but it keeps directory slots | None in the product; see below |
+| 300 | One machine had over twice the mean of hosts | Four racks in every cluster make the largest rack 5% of the group | Large clusters get more racks |
+| 1,000 | `zaf` stalled for 14 s during a retirement, and its hosts lost their leases | It is the smallest cluster, so it got the smallest machines, but it keeps directory slots | None in the product; see below |
 | 3,000, up to 76 on a machine | The cluster of 505 took over a minute to open its shards | 240 hosts missed their heartbeats while they started, and came back at four a second | Longer patience, and fewer pushes |
+| 3,000, under load | Each retirement took the others' p99 to seconds, and one ended sessions in two clusters | Not established. Handover is paced by host, not by cluster. Late hosts were replaced from 2 s in | None yet |
 
 ## Coming back at four a second
 
@@ -38,5 +39,5 @@ preload made it go dark. Weighing slots by a cluster's hosts is the likely remed
 The plan was 400,000 activations a second on about 1,400 cores, from the cost of a cycle on a few busy
 hosts. That cost depends on batching. With a few activations a second on each host nothing batches: every
 commit wakes two threads on each of three hosts, and syncs three disks. One machine with 24 hosts made
-80,000 context switches a second, and spent as long in the kernel as outside it. The same cores would
+80,000 context switches a second, and spent nearly as long in the kernel as outside it. The same cores would
 serve far more as a few hundred hosts than as 3,000. A full test needs a machine for each host.
