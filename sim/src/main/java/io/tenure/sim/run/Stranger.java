@@ -50,6 +50,11 @@ final class Stranger {
         group.persist(
             () -> node.group().operator().found(List.of(cluster), List.of(), "stranger")));
     machine.kill();
+    // A cluster that has yet to hear of any group is as blank as an empty disk.
+    world.runUntil(
+        () ->
+            group.hosts().stream()
+                .allMatch(host -> host.get().group().configuration().getVersion() > 0));
     plan.exposed().forEach(name -> seeds.add(group.hosts(name).getFirst().address()));
   }
 
