@@ -57,3 +57,16 @@ crashes. Three causes fed each other:
 
 With all three, and the small heaps: 41 cycles a second, nothing refused and no host replaced (one
 run each, on a busy machine). They were not measured apart.
+
+## Is the slice why cycles fell?
+
+Cycles per core ended about 16% below `baseline`, and slices of 256 calls were the first suspect, since
+they make smaller batches. Side by side on a busy machine, twice, with the cores swapped:
+
+| Slice | Cycles a core-second | Activation p99, flat out |
+|---|---|---|
+| 256 | 17,300; 15,100 | 78; 102 ms |
+| 2,048 | 19,000; 15,500 | 65; 87 ms |
+
+That is 2 to 10%, less than the two rounds differ by, and a longer slice holds up renewals for longer.
+It stayed at 256. The rest of the loss is unexplained.
