@@ -20,6 +20,7 @@ models are not in this repository.
 | [voting-after-recovery](voting-after-recovery.md) | A recovered controller learns its forgotten vote from the other clusters |
 | [losing-a-cluster](losing-a-cluster.md) | Each class chooses whether it outlives its cluster, and only an operator gives data up |
 | [reading-a-list](reading-a-list.md) | An heir reads the old holder alone, or else all its standbys |
+| [pacing-handover](pacing-handover.md) | Bulk handover is paced by bytes, and not by calls |
 | [forgetting-minted-ids](forgetting-minted-ids.md) | A deleted minted id leaves nothing behind, and that rests on no clock |
 | [minted-ids-name-the-group](minted-ids-name-the-group.md) | Minted ids name their group, so that a backup can be restored into another |
 
