@@ -63,6 +63,7 @@ added, about one seed in 700 failed.
 | A power cut during `init` left `init` saying to recover, and `recover` saying to init | No leader after healing |
 | A founder that died having sent more than it had synced took its own disk for a restored one | No leader after healing |
 | One sync that met a pause made a voter wait minutes before asking again | No leader after healing |
+| A restarted primary resigned for good on meeting a member that knew of a later commit than its own disk did | `FULL_SERVICE`, in 1 of 72,000 seeds. Two attempts to script it missed the race |
 | A restarted voter counted its own answer, and a leader dropped itself, on hearing something meant for the last host at its address | `CONTROLLER_NEVER_FORKS`; no leader. Both need addresses to be laxer than a real network's |
 
 Two more came from reading, and from writing a test for an older bug. An heir gave up on a class's
@@ -80,7 +81,7 @@ faults, and pass whether or not the bug is back, so scripted scenarios took thei
 ## Would it find more?
 
 `experiments/planted-bugs` plants 51 wrong rules: the 18 simpler ones that the design rejected (in 21
-forms), 12 other guards taken out, and the bugs above put back, but for the draining host. All are caught. These are left to the
+forms), 12 other guards taken out, and the bugs above put back, but for the draining host and the primary that resigned. All are caught. These are left to the
 seeded run, with the first seed that failed on the code of the day:
 
 | Planted | Seed | Caught by |

@@ -44,8 +44,16 @@ final class DiskService {
     if (replica == null) {
       return Async.of(CopyPage.getDefaultInstance());
     }
-    if (replica.agreement(request) > replica.disk().committed()) {
-      // Someone else has committed part of this tail, so this host is not the primary any more.
+    long committed = replica.disk().committed();
+    if (replica.agreement(request) > committed) {
+      if (leaders.leads(request.getShard())
+          && request.getHistoryList().getLast().getTerm() <= replica.term()) {
+        // The asker heard of a commit that this disk forgot in a restart. The term will make it
+        // again.
+        return Async.of(
+            replica.offer(request.toBuilder().setCommitted(committed).build(), PAGE_BYTES));
+      }
+      // A later term has committed part of this tail, so this host is not the primary any more.
       leaders.resign(request.getShard());
     }
     return Async.of(replica.offer(request, PAGE_BYTES));

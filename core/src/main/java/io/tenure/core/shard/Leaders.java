@@ -45,6 +45,10 @@ final class Leaders {
     return leader == null ? null : leader.spell();
   }
 
+  boolean leads(long shard) {
+    return byShard.containsKey(shard);
+  }
+
   List<Primary> primaries() {
     return byShard.values().stream().<Primary>map(Leader::spell).filter(Objects::nonNull).toList();
   }
