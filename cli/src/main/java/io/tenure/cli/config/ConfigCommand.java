@@ -27,8 +27,6 @@ import picocli.CommandLine.Parameters;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ConfigCommand implements Subcommand {
-  private static final String AFTER = "Refuse unless this is still the latest version.";
-
   @Command(name = "show", description = "Shows the configuration that a host has.")
   static final class Show implements Runnable {
     @Mixin HostOption host;
@@ -73,6 +71,15 @@ public final class ConfigCommand implements Subcommand {
       }
       out.print(history, () -> Output.table(rows));
     }
+  }
+
+  /** Guards a change that is stated relative to the latest version. */
+  static final class Precondition {
+    @Option(
+        names = "--after",
+        paramLabel = "VERSION",
+        description = "Refuse unless this is still the latest version.")
+    @Nullable Long after;
   }
 
   /** The options of a change that may remove clusters. */
@@ -122,16 +129,14 @@ public final class ConfigCommand implements Subcommand {
     @Parameters(arity = "1..*", split = ",", paramLabel = "CLUSTER", description = "Who joins.")
     List<String> clusters;
 
-    @Option(names = "--after", paramLabel = "VERSION", description = AFTER)
-    @Nullable Long after;
-
+    @Mixin Precondition only;
     @Mixin ChangeOptions change;
     @Mixin HostOption host;
     @Mixin Output out;
 
     @Override
     public void run() {
-      var body = new ChangeBodies.Add(clusters, after, change.comment, change.dryRun);
+      var body = new ChangeBodies.Add(clusters, only.after, change.comment, change.dryRun);
       send(host, "/v1/config/add", body, change, out);
     }
   }
@@ -141,9 +146,7 @@ public final class ConfigCommand implements Subcommand {
     @Parameters(arity = "1..*", split = ",", paramLabel = "CLUSTER", description = "Who leaves.")
     List<String> clusters;
 
-    @Option(names = "--after", paramLabel = "VERSION", description = AFTER)
-    @Nullable Long after;
-
+    @Mixin Precondition only;
     @Mixin Removal removal;
     @Mixin ChangeOptions change;
     @Mixin HostOption host;
@@ -153,7 +156,7 @@ public final class ConfigCommand implements Subcommand {
     public void run() {
       var body =
           new ChangeBodies.Retire(
-              clusters, after, change.comment, removal.strand, removal.heir, change.dryRun);
+              clusters, only.after, change.comment, removal.strand, removal.heir, change.dryRun);
       send(host, "/v1/config/retire", body, change, out);
     }
   }
@@ -165,16 +168,14 @@ public final class ConfigCommand implements Subcommand {
     @Parameters(paramLabel = "CLUSTER", description = "A retired cluster that will not return.")
     String cluster;
 
-    @Option(names = "--after", paramLabel = "VERSION", description = AFTER)
-    @Nullable Long after;
-
+    @Mixin Precondition only;
     @Mixin ChangeOptions change;
     @Mixin HostOption host;
     @Mixin Output out;
 
     @Override
     public void run() {
-      var body = new ChangeBodies.Abandon(cluster, after, change.comment, change.dryRun);
+      var body = new ChangeBodies.Abandon(cluster, only.after, change.comment, change.dryRun);
       send(host, "/v1/config/abandon", body, change, out);
     }
   }

@@ -127,11 +127,7 @@ public final class Departures {
           ? depart(record, fetch)
           : record.confirm().then(confirmed -> Async.refused(bar));
     }
-    Refusal owned = owners.obstacle(record, ifOwned);
-    if (owned == null) {
-      return depart(record, fetch);
-    }
-    return ifOwned == IfOwned.FAIL ? record.desk().refuse(owned) : Async.refused(owned);
+    return owners.ifFree(record, ifOwned, () -> depart(record, fetch));
   }
 
   private Async<ErrandAnswer.Builder> depart(SeatRecord record, Fetch fetch) {

@@ -70,14 +70,14 @@ public final class Grants {
 
   /** Grants a held object, unless it has an owner. */
   public Async<Grant.Builder> grant(SeatRecord record, Activate claim, IfOwned ifOwned) {
-    Head head = record.head();
-    if (isRepeat(head, claim)) {
+    if (isRepeat(record.head(), claim)) {
       return repeat(record);
     }
-    Refusal owned = owners.obstacle(record, ifOwned);
-    if (owned != null) {
-      return ifOwned == IfOwned.FAIL ? record.desk().refuse(owned) : Async.refused(owned);
-    }
+    return owners.ifFree(record, ifOwned, () -> grantFree(record, claim));
+  }
+
+  private Async<Grant.Builder> grantFree(SeatRecord record, Activate claim) {
+    Head head = record.head();
     ByteString state = record.body();
     Head.Builder next = ownedBy(head.toBuilder(), claim).clearCreated();
     Async<Done> commit =

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Knows whether a record's owner still counts, asks it to let go, and evicts it for a taker. */
@@ -83,6 +84,18 @@ public final class Owners {
     }
     Dispute dispute = disputes.get(tenancy(record));
     return dispute != null && dispute.revoked ? null : session;
+  }
+
+  /**
+   * Serves a claim on a free object, or refuses it as {@code OWNED}. Only a claimant that fails is
+   * shown the refusal, so only its refusal is confirmed; the others go on waiting.
+   */
+  public <T> Async<T> ifFree(SeatRecord record, IfOwned ifOwned, Supplier<Async<T>> serve) {
+    Refusal owned = obstacle(record, ifOwned);
+    if (owned == null) {
+      return serve.get();
+    }
+    return ifOwned == IfOwned.FAIL ? record.desk().refuse(owned) : Async.refused(owned);
   }
 
   /**
