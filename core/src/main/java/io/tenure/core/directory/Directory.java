@@ -59,6 +59,14 @@ public final class Directory {
     return Async.attempt(() -> slot(name).askNearest());
   }
 
+  /**
+   * Whether this cluster has the name's entry, if there is one, so that a look-up takes no trip.
+   */
+  public boolean isAtHand(String name) {
+    Slot slot = slot(name);
+    return slot.earlier.isEmpty() && slot.current.getMembersList().stream().anyMatch(atlas::isOurs);
+  }
+
   /** Tells the copies where the object lives now. They may miss it; a hint only saves hops. */
   public void raiseHint(String name, int seat, long generation) {
     slot(name).tell(DirectoryEntry.newBuilder().setHintSeat(seat).setHintGeneration(generation));

@@ -22,6 +22,7 @@ import io.tenure.core.move.Activations;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.move.Departures;
 import io.tenure.core.move.Salvage;
+import io.tenure.core.move.Scouts;
 import io.tenure.core.move.Survey;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.OwnerCalls;
@@ -80,9 +81,10 @@ public final class ObjectService implements Gateway {
     var survey = new Survey(atlas, courier, records, owners, new Placements(layout));
     var salvage = new Salvage(ports.probe(), atlas, records, directory, survey);
     new Departures(atlas, records, grants, owners, waiters, arrivals, salvage).serve(courier);
+    var scouts = new Scouts(ports.probe(), atlas, courier);
     var activations =
         new Activations(
-            ports, atlas, courier, records, waiters, grants, directory, arrivals, survey);
+            ports, atlas, courier, records, waiters, grants, directory, arrivals, survey, scouts);
 
     new Predecessor(atlas, records, owners).serve(courier);
     var looseEnds = new LooseEnds(ports, atlas, courier, sessions, records, arrivals);

@@ -22,9 +22,11 @@ public record Activations(
     Grants grants,
     Directory directory,
     Arrivals arrivals,
-    Survey survey) {
+    Survey survey,
+    Scouts scouts) {
 
   public Async<Grant.Builder> activate(Desk desk, Activate claim) {
+    scouts.earn();
     return new Search(this, desk, claim, grants.admit(claim.getSession())).start();
   }
 }

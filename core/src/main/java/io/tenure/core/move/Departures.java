@@ -23,6 +23,9 @@ import io.tenure.protocol.wire.IfOwned;
  * under it until the receiver says that it has installed it. A move is never undone.
  */
 public final class Departures {
+  /** The claimant's own fetch may bring the state a second time, so a scout carries little. */
+  private static final int MAX_SCOUTED_BYTES = 64 << 10;
+
   private final Atlas atlas;
   private final SeatRecords records;
   private final Grants grants;
@@ -50,6 +53,7 @@ public final class Departures {
 
   public void serve(Courier courier) {
     courier.serve(Errand.KindCase.FETCH, this::fetch);
+    courier.serve(Errand.KindCase.SCOUT, this::scout);
     courier.serve(Errand.KindCase.RECEIVED, this::received);
   }
 
@@ -80,6 +84,18 @@ public final class Departures {
                   .collect(desk, errand.getSubject(), errand.getId(), fetch.getCarrier())
                   .then(collected -> orAgain(Courier.DONE, desk, errand));
             });
+  }
+
+  private Async<ErrandAnswer> scout(Desk desk, Errand errand) {
+    return records.current(
+        desk,
+        errand,
+        record ->
+            record.head().getKind() == Head.Kind.HELD
+                    && owners.of(record) == null
+                    && record.body().size() <= MAX_SCOUTED_BYTES
+                ? depart(record, errand.getScout()).map(ErrandAnswer.Builder::build)
+                : Async.of(Courier.DONE));
   }
 
   private Async<ErrandAnswer> orAgain(ErrandAnswer found, Desk desk, Errand errand) {

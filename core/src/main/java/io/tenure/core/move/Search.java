@@ -21,11 +21,14 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One activation. It looks at this cluster's own seat, where it usually ends. Otherwise it follows
- * the directory and the pointers to the holder, which sends the object here.
+ * the directory and the pointers to the holder, which sends the object here. A hint or a scout may
+ * overtake the step that it is waiting for, but it only ever goes one way at a time.
  */
 final class Search {
   private static final int MAX_HOPS = 32;
@@ -36,6 +39,8 @@ final class Search {
   private final int seat;
   private final long beganNanos;
   private Lead hint = Lead.firstHome(0);
+  private @Nullable Async<Lead> hinted;
+  private @Nullable Async<Scouts.Find> scouted;
   private long furthest;
   private int hops;
   private boolean surveyed;
@@ -76,20 +81,19 @@ final class Search {
       return follow(Lead.firstHome(first).orLater(known));
     }
     String name = Directory.name(desk.table(), claim.getId());
+    if (!parts.directory().isAtHand(name)) {
+      sendScouts();
+    }
     if (known.seat() != 0) {
-      // The pointer is usually right. If not, the hint is here by the time that is known.
-      parts.directory().hint(name).whenDone(entry -> hint = Lead.from(entry), unreachable -> {});
+      hinted = parts.directory().hint(name).map(entry -> hint = Lead.from(entry));
       return follow(known);
     }
-    return parts
-        .directory()
-        .resolve(name, claim.getCreate() ? seat : 0)
-        .handle(
-            entry ->
-                entry.getFirstHome() == 0
-                    ? Async.refused(Grants.notFound())
-                    : follow(Lead.from(entry)),
-            refusal -> detour(hint, refusal));
+    return await(
+        parts.directory().resolve(name, claim.getCreate() ? seat : 0),
+        0,
+        entry ->
+            entry.getFirstHome() == 0 ? Async.refused(Grants.notFound()) : follow(Lead.from(entry)),
+        refusal -> detour(hint, refusal));
   }
 
   /** The latest that the seats inherited by this cluster have on the name; saves the directory. */
@@ -124,20 +128,63 @@ final class Search {
             .setGeneration(lead.generation())
             .setCarrier(lead.carrier())
             .setClaim(claimNow());
-    return parts
-        .courier()
-        .askHolder(Courier.errand(desk.table(), lead.seat(), claim.getId()).setFetch(fetch))
-        .handle(answer -> receive(lead, answer), refusal -> detour(lead, refusal));
+    var errand = Courier.errand(desk.table(), lead.seat(), claim.getId()).setFetch(fetch);
+    return await(
+        parts.courier().askHolder(errand),
+        lead.seat(),
+        answer -> receive(lead.seat(), answer),
+        refusal -> detour(lead, refusal));
   }
 
-  private Async<Grant.Builder> receive(Lead asked, ErrandAnswer answer) {
+  private void sendScouts() {
+    if (scouted == null) {
+      scouted = parts.scouts().send(desk, seat, claim.getId());
+    }
+  }
+
+  /**
+   * Goes on from a call's outcome, unless a scout brings the object first, or a later hint points
+   * away from the seat that was {@code asked}. The call is then as good as timed out.
+   */
+  private <T> Async<Grant.Builder> await(
+      Async<T> call,
+      int asked,
+      Function<T, Async<Grant.Builder>> next,
+      Function<Refusal, Async<Grant.Builder>> fallback) {
+    var way = new Async<Supplier<Async<Grant.Builder>>>();
+    if (scouted != null) {
+      scouted.whenDone(
+          find -> {
+            if (find.answer().getHead().getGeneration() > furthest) {
+              way.complete(() -> receive(find.seat(), find.answer()));
+            }
+          },
+          never -> {});
+    }
+    if (hinted != null) {
+      hinted.whenDone(
+          lead -> {
+            if (hintIsNews() && lead.seat() != asked) {
+              way.complete(() -> follow(lead));
+            }
+          },
+          unreachable -> {});
+    }
+    call.always(() -> way.complete(() -> call.handle(next, fallback)));
+    return way.then(Supplier::get);
+  }
+
+  private Async<Grant.Builder> receive(int from, ErrandAnswer answer) {
     contended |= answer.getContended();
-    Lead next = Lead.from(asked.seat(), answer.getHead());
-    Parcel parcel = Parcel.in(answer, asked.seat(), seat);
+    Lead next = Lead.from(from, answer.getHead());
+    Parcel parcel = Parcel.in(answer, from, seat);
     if (parcel == null) {
+      // One stale lead may be the first of many, above all for a minted id, which has no hint.
+      sendScouts();
       int carrier = answer.getCarrier() != 0 ? answer.getCarrier() : next.carrier();
       return follow(orHint(new Lead(next.seat(), next.generation(), carrier)));
     }
+    furthest = Math.max(furthest, next.generation());
     return visitHome(false, parcel)
         .then(visit -> goOn(visit, next))
         .map(grant -> grant.setRoamed(true).setTakenOver(answer.getTakenOver()));
@@ -155,9 +202,13 @@ final class Search {
         : desk.refuse(Departures.nothingArrived(parts.atlas(), claim.getId()));
   }
 
-  /** An abandoned seat may send the search back to an earlier one, so a hint is taken only once. */
   private Lead orHint(Lead lead) {
-    return hint.generation() > furthest ? lead.orLater(hint) : lead;
+    return hintIsNews() ? lead.orLater(hint) : lead;
+  }
+
+  /** An abandoned seat may send the search back to an earlier one, so a hint is taken only once. */
+  private boolean hintIsNews() {
+    return hint.generation() > furthest;
   }
 
   /** A seat on the way cannot be reached, but the object may have left it since. */

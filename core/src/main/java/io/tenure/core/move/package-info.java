@@ -3,7 +3,7 @@
  *
  * <p>Every activation is a {@code Search}, and most end at its first look at home. The others ask
  * the holder's {@code Departures} for a {@code Parcel}, which {@code Arrivals} answers for. {@code
- * Survey} mends a broken trail of pointers, and {@code Salvage} a name that an abandoned cluster
- * had.
+ * Scouts} may bring it sooner. {@code Survey} mends a broken trail of pointers, and {@code Salvage}
+ * a name that an abandoned cluster had.
  */
 package io.tenure.core.move;

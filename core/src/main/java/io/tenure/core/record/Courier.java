@@ -102,7 +102,8 @@ public final class Courier {
             refusal -> {
               boolean silent = refusal.code() == ErrorCode.UNKNOWN;
               group.contacted(seat, contact, !silent);
-              return silent && failed == null
+              // A scout that came so late could only fetch an object that nobody is waiting for.
+              return silent && failed == null && !errand.hasScout()
                   ? send(seat, errand, contact)
                   : Refusals.harmless(Async.refused(refusal));
             });

@@ -31,7 +31,8 @@ public record Activations(
     Grants grants,
     Directory directory,
     Arrivals arrivals,
-    Survey survey) {
+    Survey survey,
+    Scouts scouts) {
 
   public Activations {
     Poll.INSTANCE.use(atlas, courier);

@@ -1,0 +1,74 @@
+package io.tenure.core.move;
+
+import io.tenure.core.port.Probe;
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Courier;
+import io.tenure.core.record.Desk;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.Fetch;
+import io.tenure.core.wire.Seat;
+import java.util.List;
+
+/**
+ * Saves the trip to the directory. While a search finds out where a name lives, every other joined
+ * cluster is asked to send the object if it has it and it is free.
+ *
+ * <p>Scouts only ever bring an object sooner. Nothing waits for them, their silence means nothing,
+ * and they disturb no owner. A host sends at most one for each activation that it has served, so a
+ * rush of roamers or of new names goes by the directory alone.
+ */
+public final class Scouts {
+  /** Enough for the bursts of ordinary traffic. */
+  private static final int MAX_CREDIT = 256;
+
+  private final Probe probe;
+  private final Atlas atlas;
+  private final Courier courier;
+  private int credit = MAX_CREDIT;
+
+  /** The answer with which a seat sent the object. */
+  record Find(int seat, ErrandAnswer answer) {}
+
+  public Scouts(Probe probe, Atlas atlas, Courier courier) {
+    this.probe = probe;
+    this.atlas = atlas;
+    this.courier = courier;
+  }
+
+  void earn() {
+    credit = Math.min(credit + 1, MAX_CREDIT);
+  }
+
+  /** Completes only if one of them brings the object. */
+  Async<Find> send(Desk desk, int forSeat, String id) {
+    var find = new Async<Find>();
+    List<Integer> seats =
+        atlas.group().configuration().getSeatsList().stream()
+            .filter(seat -> seat.getRemovedVersion() == 0 && seat.getId() != forSeat)
+            .map(Seat::getId)
+            .toList();
+    if (seats.size() > credit) {
+      probe.count("scouts_withheld");
+      return find;
+    }
+    credit -= seats.size();
+    var fetch = Fetch.newBuilder().setForSeat(forSeat).build();
+    for (int seat : seats) {
+      Async.attempt(
+              () -> {
+                desk.primary().requireRules();
+                return courier.askHolder(Courier.errand(desk.table(), seat, id).setScout(fetch));
+              })
+          .whenDone(
+              answer -> {
+                if (answer.hasHead()) {
+                  probe.count("scout_brought_object");
+                  find.complete(new Find(seat, answer));
+                }
+              },
+              unanswered -> {});
+    }
+    return find;
+  }
+}
