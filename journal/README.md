@@ -18,6 +18,7 @@ models are not in this repository.
 | [forwarding-on-receipt](forwarding-on-receipt.md) | News is passed on at once, to a few fixed peers |
 | [settling-by-leases](settling-by-leases.md) | A version is settled by the leases given, not by the roster |
 | [voting-after-recovery](voting-after-recovery.md) | A recovered controller learns its forgotten vote from the other clusters |
+| [blank-hosts](blank-hosts.md) | What is blank goes with most of its seeds, or waits for an operator |
 | [losing-a-cluster](losing-a-cluster.md) | Each class chooses whether it outlives its cluster, and only an operator gives data up |
 | [reading-a-list](reading-a-list.md) | An heir reads the old holder alone, or else all its standbys |
 | [pacing-handover](pacing-handover.md) | Bulk handover is paced by bytes, and not by calls |

@@ -37,7 +37,7 @@ final class Acceptor {
                 VoteAnswer.getDefaultInstance(),
                 VoteState.getDefaultInstance());
     parts.messenger().serve(VoteCommand.class, Messenger.Scope.GROUP, (from, ask) -> answer(ask));
-    parts.gossip().onFirstSight(this::sawFirst);
+
     parts.held().onChange(this::keepUp);
     parts.controller().onLeadership(this::keepUp);
   }
@@ -98,18 +98,8 @@ final class Acceptor {
     return commit.apply(command);
   }
 
-  private void sawFirst(Configuration offered) {
-    long group = configuration().getGroup();
-    if (group == offered.getGroup() && configuration().getVersion() > 0) {
-      parts.held().adopt(offered);
-    } else if (group != 0 && group != offered.getGroup()) {
-      parts.count("foreign_group_ignored");
-    } else if (parts.clusterId() != 0) {
-      learn(offered);
-    }
-  }
-
-  private Async<Done> learn(Configuration decided) {
+  /** Commits a decided version, unless such a commit is under way. */
+  Async<Done> learn(Configuration decided) {
     if (learning == null || learning.isDone()) {
       learning = commit(VoteCommand.newBuilder().setLearn(decided)).map(answer -> Done.DONE);
     }

@@ -10,6 +10,7 @@ import io.tenure.core.gossip.Contacts;
 import io.tenure.core.gossip.Envoy;
 import io.tenure.core.gossip.Gossip;
 import io.tenure.core.gossip.Knowledge;
+import io.tenure.core.gossip.SeedPoll;
 import io.tenure.core.gossip.Seeds;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
@@ -63,7 +64,9 @@ public final class GroupMember implements Group {
     lease = new HostLease(parts, acceptor, contacts);
     settlement = new Settlement(parts, acceptor, grantor);
     var surveyor = new Surveyor(parts, roster, contacts, acceptor, grantor, standing.lease());
-    operator = new Operator(parts, surveyor, settlement, proposer);
+    var poll = new SeedPoll(messenger, controller, roster, knowledge, gossip, seedAddresses);
+    operator =
+        new Operator(parts, surveyor, settlement, proposer, new Belonging(parts, acceptor, poll));
   }
 
   public void start() {

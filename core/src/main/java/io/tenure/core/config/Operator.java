@@ -35,12 +35,19 @@ public final class Operator {
   private final Surveyor surveyor;
   private final Settlement settlement;
   private final Proposer proposer;
+  private final Belonging belonging;
 
-  Operator(Parts parts, Surveyor surveyor, Settlement settlement, Proposer proposer) {
+  Operator(
+      Parts parts,
+      Surveyor surveyor,
+      Settlement settlement,
+      Proposer proposer,
+      Belonging belonging) {
     this.parts = parts;
     this.surveyor = surveyor;
     this.settlement = settlement;
     this.proposer = proposer;
+    this.belonging = belonging;
   }
 
   /** Makes the first configuration, classes and all. {@code CONFLICT} if there already is one. */
@@ -123,7 +130,7 @@ public final class Operator {
         new ChangeOutcome(
             next, NextConfiguration.newlyStranded(next, survey), lost, appended(base, next));
     Configuration grouped = base.toBuilder().setGroup(next.getGroup()).build();
-    return settled(base, survey)
+    return (base.getVersion() == 0 ? belonging.requireNoGroup() : settled(base, survey))
         .then(settled -> request.dryRun() ? Async.DONE : decide(grouped, next))
         .map(done -> outcome);
   }
@@ -180,8 +187,7 @@ public final class Operator {
   /** A change that follows on the heels of another usually needs only a moment. */
   private Async<Done> settled(Configuration base, Survey survey) {
     long version = base.getVersion();
-    BooleanSupplier ready =
-        () -> version == 0 || settlement.settled() || parts.held().version() > version;
+    BooleanSupplier ready = () -> settlement.settled() || parts.held().version() > version;
     List<String> lagging = survey.lagging();
     return waitUpTo(SETTLING_NANOS, ready)
         .map(

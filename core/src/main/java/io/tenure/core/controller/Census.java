@@ -40,6 +40,7 @@ final class Census {
   private final Identity identity;
   private final Contacts contacts;
   private final Consensus consensus;
+  private final RosterLedger roster;
   private final LeaderLink link;
   private String founder = "";
   private long pledgedNanos;
@@ -50,12 +51,14 @@ final class Census {
       Identity identity,
       Contacts contacts,
       Consensus consensus,
+      RosterLedger roster,
       LeaderLink link) {
     this.ports = ports;
     this.messenger = messenger;
     this.identity = identity;
     this.contacts = contacts;
     this.consensus = consensus;
+    this.roster = roster;
     this.link = link;
     messenger.serve(HostQuery.class, Scope.GROUP, this::report);
   }
@@ -96,7 +99,31 @@ final class Census {
       link.drop();
       return fenced.map(done -> describe(true));
     }
-    return Async.of(describe(ours && query.getContacts()));
+    HostReport report = describe(ours && query.getContacts());
+    return Async.of(
+        query.hasApplicant()
+            ? report.toBuilder().setAcquaintance(acquaintance(from, query.getApplicant())).build()
+            : report);
+  }
+
+  /** This host's own entry is no evidence, as it may name an address that the host has left. */
+  private HostReport.Acquaintance acquaintance(Peer from, HostQuery.Applicant applicant) {
+    var known =
+        HostReport.Acquaintance.newBuilder()
+            .setFolder(roster.hasDisk(from.name(), applicant.getDisk()));
+    for (Roster.Host host : roster.hosts()) {
+      Peer peer = host.peer();
+      if (peer.name().equals(ports.self().name())) {
+        continue;
+      }
+      if (peer.name().equals(from.name()) && peer.address().equals(from.address())) {
+        known.setNameAndAddress(true);
+      } else if (applicant.getSeedsList().contains(peer.address().text())) {
+        known.addSeeds(peer.address().text());
+      }
+    }
+    applicant.getSeedsList().stream().filter(roster::lostAt).forEach(known::addSeeds);
+    return known.build();
   }
 
   private HostReport describe(boolean withContacts) {
@@ -112,6 +139,7 @@ final class Census {
             .setLeading(consensus.leadingTerm() != 0)
             .setKnows(consensus.knows())
             .setDisk(identity.disk())
+            .setGroup(messenger.group())
             .setFounder(founder);
     if (withContacts) {
       contacts.all().forEach(address -> report.addContacts(address.text()));

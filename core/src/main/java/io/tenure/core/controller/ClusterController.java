@@ -1,5 +1,7 @@
 package io.tenure.core.controller;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tenure.core.Settings;
@@ -109,7 +111,7 @@ public final class ClusterController implements Controller {
             roster,
             link,
             changeRoster);
-    var census = new Census(ports, messenger, identity, contacts, consensus, link);
+    var census = new Census(ports, messenger, identity, contacts, consensus, roster, link);
     var founder = new Founder(ports, identity, consensus, roster, census);
     formation = new Formation(ports, messenger, identity, contacts, roster, census, founder);
     recovery = new Recovery(ports, messenger, identity, consensus, proposer, census, founder);
@@ -164,7 +166,10 @@ public final class ClusterController implements Controller {
     if (roster.refusal() != null) {
       return ports.self() + " is refused by its cluster: " + roster.refusal();
     } else if (identity.clusterId() == 0) {
-      return ports.self() + " has found no cluster; check --join, or run `tenure cluster init`";
+      return ports.self()
+          + " "
+          + requireNonNullElse(
+              link.doubt(), "has found no cluster; check --join, or run `tenure cluster init`");
     } else if (link.leader() == null) {
       return ports.self() + " reaches no leader of its cluster's controller";
     }

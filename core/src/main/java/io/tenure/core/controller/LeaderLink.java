@@ -35,6 +35,7 @@ final class LeaderLink {
   private final Consensus consensus;
   private final RosterLedger roster;
   private final LogFollower follower;
+  private final Vetting vetting;
   private final HostBeat constant;
   private final List<Runnable> listeners = new ArrayList<>();
   private final List<Runnable> onBeat = new ArrayList<>();
@@ -61,6 +62,7 @@ final class LeaderLink {
     this.consensus = consensus;
     this.roster = roster;
     this.follower = follower;
+    vetting = new Vetting(ports, messenger, identity, contacts.seeds());
     constant = HostBeat.newBuilder().setDisk(identity.disk()).putAllTags(tags).build();
     // Not limited to this cluster's id, so that a host with the wrong one is told.
     messenger.on(HostBeatReply.class, Scope.GROUP, this::replied);
@@ -82,6 +84,11 @@ final class LeaderLink {
 
   @Nullable Address leader() {
     return leader;
+  }
+
+  /** See {@link Vetting#doubt}. */
+  @Nullable String doubt() {
+    return vetting.doubt();
   }
 
   /** For how long a host that led before this one has been silent; 0 for any other. */
@@ -179,7 +186,9 @@ final class LeaderLink {
 
   private void accepted(Peer from, HostBeatReply.Accepted accepted) {
     boolean foreign = identity.clusterId() != 0 && identity.clusterId() != accepted.getClusterId();
-    if (foreign || accepted.getEra() < identity.era()) {
+    if (foreign
+        || accepted.getEra() < identity.era()
+        || !vetting.allows(accepted.getClusterId(), from.address(), () -> beat(from.address()))) {
       return;
     }
     roster.refusal(null);

@@ -41,6 +41,7 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
   private final Map<String, Entry> entries = new TreeMap<>();
   private final Set<Long> lostDisks = new TreeSet<>();
   private final Set<String> lostNames = new TreeSet<>();
+  private final Set<String> lostAddresses = new TreeSet<>();
   private final Map<String, DiskReading> readings = new HashMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private List<String> voters = List.of();
@@ -109,6 +110,7 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
     if (entry != null) {
       lostDisks.add(entry.disk());
       lostNames.add(name);
+      lostAddresses.add(entry.host().peer().address().text());
       readings.remove(name);
       touch();
     }
@@ -142,6 +144,7 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
         RosterSnapshot.newBuilder()
             .addAllLostDisks(lostDisks)
             .addAllLostNames(lostNames)
+            .addAllLostAddresses(lostAddresses)
             .addAllVoters(voters);
     entries.values().forEach(entry -> snapshot.addHosts(entry.stored()));
     return snapshot.build();
@@ -154,6 +157,8 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
     snapshot.getHostsList().forEach(this::put);
     lostNames.clear();
     lostNames.addAll(snapshot.getLostNamesList());
+    lostAddresses.clear();
+    lostAddresses.addAll(snapshot.getLostAddressesList());
     lostDisks.clear();
     lostDisks.addAll(snapshot.getLostDisksList());
     voters = List.copyOf(snapshot.getVotersList());
@@ -215,6 +220,10 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
 
   boolean isLost(long disk) {
     return lostDisks.contains(disk);
+  }
+
+  boolean lostAt(String address) {
+    return lostAddresses.contains(address);
   }
 
   boolean hasDisk(String name, long disk) {

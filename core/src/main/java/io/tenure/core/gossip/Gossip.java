@@ -37,6 +37,7 @@ public final class Gossip {
   private final Settings settings;
   private final Messenger messenger;
   private final Controller controller;
+  private final Roster roster;
   private final Knowledge knowledge;
   private final HeldConfiguration held;
   private final Contacts contacts;
@@ -61,6 +62,7 @@ public final class Gossip {
     this.settings = settings;
     this.messenger = messenger;
     this.controller = controller;
+    this.roster = roster;
     this.knowledge = knowledge;
     this.contacts = contacts;
     held = knowledge.held();
@@ -159,7 +161,8 @@ public final class Gossip {
         GossipReply.newBuilder()
             .setFrom(cluster)
             .setDigest(knowledge.digest())
-            .setNews(knowledge.newsFor(theirs));
+            .setNews(knowledge.newsFor(theirs))
+            .setCatchingUp(held.version() == 0 && (held.received(1) || !roster.admitted()));
     if (theirs.hasHostsHash() && theirs.getHostsHash() != hostLists.ownHash()) {
       HostList own = hostLists.own();
       if (own.getAddressesCount() > 0) {

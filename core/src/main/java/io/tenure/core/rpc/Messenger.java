@@ -71,6 +71,11 @@ public final class Messenger {
     this.version = version;
   }
 
+  /** The stamped group; zero while there is none. */
+  public long group() {
+    return group;
+  }
+
   /** Told of each packet whose sender has a later configuration than the stamped one. */
   public void onNewerVersion(ObjLongConsumer<Peer> listener) {
     newerVersionListener = listener;

@@ -57,6 +57,7 @@ public final class SimGroup {
   private final ConfigurationWatch configurations = new ConfigurationWatch(hosts);
   private final ControllerWatch controllers = new ControllerWatch();
   private boolean comparesMaps = true;
+  private boolean seedsWidely;
   private BiConsumer<Machine<Node>, ByteBuffer> diskWatcher = (host, synced) -> {};
 
   public SimGroup(World world, Settings settings) {
@@ -185,6 +186,14 @@ public final class SimGroup {
     diskWatcher = watcher;
   }
 
+  /**
+   * Hosts name two hosts of every other cluster, in place of one host of two. To name a single host
+   * that is in a group is to ask for that group, whichever it has come to be.
+   */
+  public void seedWidely() {
+    seedsWidely = true;
+  }
+
   /** For timing large groups, where comparing every host's map at each change takes hours. */
   public void skipComparingMaps() {
     comparesMaps = false;
@@ -266,8 +275,9 @@ public final class SimGroup {
     var seeds = new ArrayList<>(seeds(host.cluster()));
     clusters.keySet().stream()
         .filter(other -> !other.equals(host.cluster()))
-        .limit(2)
-        .forEach(other -> seeds.add(hosts(other).getFirst().address()));
+        .limit(seedsWidely ? clusters.size() : 2)
+        .flatMap(other -> seeds(other).stream().limit(seedsWidely ? 2 : 1))
+        .forEach(seeds::add);
     var node = new Node(ports, settings, tags(host), seeds);
     node.group().onChange(() -> configurations.saw(host, node.group().configuration()));
     if (comparesMaps) {

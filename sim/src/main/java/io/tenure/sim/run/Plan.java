@@ -50,12 +50,9 @@ record Plan(
   private static final Set<Trouble> TURNOVER =
       EnumSet.of(Trouble.OUTAGE, Trouble.MEMBERSHIP, Trouble.ABANDON, Trouble.SLOW_HANDOVER);
 
-  /**
-   * These can tie a rebuilt host to the old cluster or another group, until its folder is emptied.
-   */
+  /** These can tie a rebuilt host to the old cluster, until its folder is emptied. */
   private static final Set<Trouble> NOT_BESIDE_REBUILD =
-      EnumSet.of(
-          Trouble.CORRUPTION, Trouble.WIPE, Trouble.ROLL_BACK, Trouble.CLONE, Trouble.STRANGER);
+      EnumSet.of(Trouble.CORRUPTION, Trouble.WIPE, Trouble.ROLL_BACK, Trouble.CLONE);
 
   record Site(String name, int hosts, int racks) {
     @Override

@@ -121,6 +121,9 @@ public final class SeededRun {
               host.disk().capacity(capacity);
               host.disk().latency(plan.diskLatency());
             });
+    if (plan.allows(Trouble.STRANGER)) {
+      group.seedWidely();
+    }
     group.init(plan.shards());
     group.found(plan.joined(), plan.classes());
   }

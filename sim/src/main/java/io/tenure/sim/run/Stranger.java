@@ -13,15 +13,10 @@ import java.util.Map;
 /**
  * The one host of another group. It turns up at our hosts' addresses, with our hosts as its seeds.
  *
- * <p>Its cluster has the name of one of ours, unless a host may start with an empty disk. Such a
- * host knows only its cluster's name and its seeds, so nothing but TLS could tell it which is its
- * own.
+ * <p>Its cluster has the name of one of ours.
  */
 final class Stranger {
   private static final Address HOME = new Address("stranger:7400");
-
-  private static final List<Trouble> EMPTY_DISKS =
-      List.of(Trouble.CORRUPTION, Trouble.WIPE, Trouble.MAINTENANCE);
 
   private final SimGroup group;
   private final World world;
@@ -32,8 +27,7 @@ final class Stranger {
   Stranger(SimGroup group, Dice dice, Plan plan) {
     this.group = group;
     world = group.world();
-    String cluster =
-        EMPTY_DISKS.stream().anyMatch(plan::allows) ? "other" : dice.pick(plan.exposed());
+    String cluster = dice.pick(plan.exposed());
     machine =
         world.machine(
             cluster,
@@ -50,11 +44,6 @@ final class Stranger {
         group.persist(
             () -> node.group().operator().found(List.of(cluster), List.of(), "stranger")));
     machine.kill();
-    // A cluster that has yet to hear of any group is as blank as an empty disk.
-    world.runUntil(
-        () ->
-            group.hosts().stream()
-                .allMatch(host -> host.get().group().configuration().getVersion() > 0));
     plan.exposed().forEach(name -> seeds.add(group.hosts(name).getFirst().address()));
   }
 

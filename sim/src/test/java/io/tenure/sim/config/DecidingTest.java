@@ -64,8 +64,10 @@ class DecidingTest {
     rig.assertRefused("b", found("bc"), ErrorCode.UNAVAILABLE, "b belongs to another group");
     rig.world.runFor(ofSeconds(23));
     rig.change("b", found("bc"));
+    rig.world.runFor(ofSeconds(2));
+    rig.change("b", add("a"));
     rig.converge();
-    assertThat(rig.allActive("bc")).isTrue();
+    assertThat(rig.allActive("abc")).isTrue();
   }
 
   @Test

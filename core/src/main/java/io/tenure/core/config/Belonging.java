@@ -1,0 +1,109 @@
+package io.tenure.core.config;
+
+import io.tenure.core.gossip.SeedPoll;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterCard;
+import io.tenure.core.wire.Configuration;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which group a cluster with no configuration comes to be in. The choice is for good, and any
+ * stranger may offer a configuration, so it takes an operator's naming of this very cluster, or the
+ * word of most of its seeds.
+ */
+final class Belonging {
+  private static final Logger LOG = LoggerFactory.getLogger(Belonging.class);
+
+  private final Parts parts;
+  private final Acceptor acceptor;
+  private final SeedPoll seeds;
+  private boolean polling;
+  private boolean warned;
+
+  Belonging(Parts parts, Acceptor acceptor, SeedPoll seeds) {
+    this.parts = parts;
+    this.acceptor = acceptor;
+    this.seeds = seeds;
+    parts.gossip().onFirstSight(this::offered);
+  }
+
+  /** Refused if there may be a group already, beside which a second would grant the same names. */
+  Async<Done> requireNoGroup() {
+    return seeds
+        .take()
+        .map(
+            poll -> {
+              if (!poll.groups().isEmpty()) {
+                throw alreadyFounded("the --join addresses " + poll.groups().keySet());
+              }
+              List<String> heardOf =
+                  parts.knowledge().cards().all().stream()
+                      .filter(card -> card.getGroup() != 0)
+                      .map(ClusterCard::getName)
+                      .toList();
+              if (!heardOf.isEmpty()) {
+                throw alreadyFounded("the clusters " + heardOf);
+              }
+              if (!poll.unheard().isEmpty()) {
+                parts.count("founding_refused");
+                throw new Refusal(
+                    ErrorCode.UNAVAILABLE,
+                    ("%s do not answer, and may be in a group already; start them, or take them"
+                            + " out of this cluster's --join")
+                        .formatted(poll.unheard()),
+                    1_000);
+              }
+              return Done.DONE;
+            });
+  }
+
+  private Refusal alreadyFounded(String witnesses) {
+    parts.count("founding_refused");
+    return new Refusal(
+        ErrorCode.CONFLICT,
+        ("%s are in a group already; run 'tenure config add' at one of its hosts. For a group of"
+                + " its own, form this cluster afresh, with no --join between the two")
+            .formatted(witnesses));
+  }
+
+  /** Each interval's gossip offers it again, so nothing here needs a timer. */
+  private void offered(Configuration offer) {
+    Configuration own = acceptor.configuration();
+    boolean consented = own.getGroup() == offer.getGroup();
+    if (consented && own.getVersion() > 0) {
+      parts.held().adopt(offer);
+    } else if (own.getGroup() != 0 && !consented) {
+      parts.count("foreign_group_ignored");
+    } else if (consented || names(offer)) {
+      acceptor.learn(offer);
+    } else if (parts.controller().leading() && !polling) {
+      polling = true;
+      seeds.take().whenDone(poll -> decide(offer, poll), never -> polling = false);
+    }
+  }
+
+  private boolean names(Configuration offer) {
+    return offer.getSeatsList().stream().anyMatch(seat -> seat.getClusterId() == parts.clusterId());
+  }
+
+  private void decide(Configuration offer, SeedPoll.Result poll) {
+    polling = false;
+    if (poll.favours(offer.getGroup())) {
+      acceptor.learn(offer);
+      return;
+    }
+    parts.count("foreign_group_ignored");
+    if (!warned) {
+      warned = true;
+      LOG.warn(
+          "{} does not follow a group that it has heard of, as not most of its --join addresses"
+              + " are in it; correct those, or run `tenure config add` at a host of its own group",
+          parts.ports().self().cluster());
+    }
+  }
+}

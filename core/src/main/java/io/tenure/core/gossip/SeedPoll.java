@@ -1,0 +1,122 @@
+package io.tenure.core.gossip;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Address;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.GossipReply;
+import io.tenure.core.wire.SeedList;
+import io.tenure.core.wire.SeedListRequest;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Asks the seeds that this cluster's hosts name outside it which group they are in. That is all
+ * that a cluster with no configuration can know of where it belongs.
+ */
+public final class SeedPoll {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * What the seeds said. Those of a cluster that is in no group yet are left out.
+   *
+   * @param groups of the seeds that are in one
+   * @param unformed hosts in no cluster, as one is for a while after losing its disk
+   * @param unheard seeds that did not answer, or could not yet speak for their cluster
+   */
+  public record Result(Map<Address, Long> groups, List<Address> unformed, List<Address> unheard) {
+    /** Whether more seeds are in the group than may be in another. */
+    public boolean favours(long group) {
+      long inIt = groups.values().stream().filter(each -> each == group).count();
+      return 2 * inIt > groups.size() + unformed.size() + unheard.size();
+    }
+  }
+
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Roster roster;
+  private final Knowledge knowledge;
+  private final Gossip gossip;
+  private final List<Address> ownSeeds;
+
+  public SeedPoll(
+      Messenger messenger,
+      Controller controller,
+      Roster roster,
+      Knowledge knowledge,
+      Gossip gossip,
+      List<Address> ownSeeds) {
+    this.messenger = messenger;
+    this.controller = controller;
+    this.roster = roster;
+    this.knowledge = knowledge;
+    this.gossip = gossip;
+    this.ownSeeds = ownSeeds;
+    var list = SeedList.newBuilder().addAllAddresses(ownSeeds.stream().map(Address::text).toList());
+    messenger.serve(
+        SeedListRequest.class, Messenger.Scope.CLUSTER, (from, request) -> Async.of(list.build()));
+  }
+
+  /** Never refused. */
+  public Async<Result> take() {
+    var result = new Result(new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
+    return gather()
+        .then(seeds -> Async.all(seeds.stream().map(seed -> ask(seed, result)).toList()))
+        .map(all -> result);
+  }
+
+  private Async<Set<Address>> gather() {
+    var seeds = new LinkedHashSet<>(ownSeeds);
+    List<Async<SeedList>> lists =
+        roster.hosts().stream().filter(Roster.Host::up).map(this::seedsOf).toList();
+    return Async.all(lists)
+        .map(
+            all -> {
+              all.forEach(list -> list.getAddressesList().forEach(a -> seeds.add(new Address(a))));
+              roster.hosts().forEach(host -> seeds.remove(host.peer().address()));
+              return seeds;
+            });
+  }
+
+  private Async<SeedList> seedsOf(Roster.Host host) {
+    return messenger
+        .call(
+            host.peer().address(),
+            SeedListRequest.getDefaultInstance(),
+            SeedList.class,
+            TIMEOUT_NANOS)
+        .recover(silent -> Async.of(SeedList.getDefaultInstance()));
+  }
+
+  private Async<Done> ask(Address seed, Result result) {
+    return gossip
+        .compare(seed, knowledge.digest())
+        .handle(
+            reply -> answered(seed, reply, result),
+            why -> {
+              (why.code() == ErrorCode.FORBIDDEN ? result.unformed() : result.unheard()).add(seed);
+              return Async.DONE;
+            });
+  }
+
+  private Async<Done> answered(Address seed, GossipReply reply, Result result) {
+    if (reply.getFrom() == controller.clusterId()) {
+      return Async.DONE;
+    }
+    if (reply.getDigest().getVersion() > 0) {
+      result.groups().put(seed, reply.getDigest().getGroup());
+    } else if (reply.getCatchingUp()) {
+      result.unheard().add(seed);
+    }
+    return Async.DONE;
+  }
+}

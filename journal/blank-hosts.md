@@ -1,0 +1,32 @@
+# What a blank host can know
+
+Every packet names its group, so a stranger at a reused address is ignored by any host that has a
+configuration. One with an empty folder has none. It joined the first cluster of its name to answer, and a
+new cluster took the first configuration that anyone offered, even a stranger that merely called it.
+The seeded run met this three times, and each time its `stranger` fault was narrowed to avoid it. In
+another seed a list injected at a rebuilt cluster founded a second group.
+
+| Option | Outcome |
+|---|---|
+| A group name in every host's file | Existing files have none, and a default name is everyone's |
+| A cluster follows no group until it is added | Safe, but an unjoined host could neither show the configuration nor take a change |
+| Follow for now, and switch groups when added | A host's version would go backwards |
+| A plain majority of the seeds | A host could not come back while two of three seeds were down, or far seeds cut off |
+| A majority, in which the cluster's roster answers for silent seeds; an operator's `init` or `add` overrides it | Chosen |
+
+Seeds that are blank themselves abstain. Otherwise two new hosts, or two new clusters, that name each other
+would each wait for the other.
+
+The first version forgot hosts that had been declared lost, and a recovery test showed the cost: after a
+disaster, a replacement waited for a seed that would never return. The roster now keeps their addresses.
+
+## What cannot be done
+
+Take a host whose only seed answers as a cluster of its name. Its settings and every packet that it gets
+are the same whether the operator meant that cluster or the address changed hands, so no rule can join in
+one case and wait in the other. The same holds whenever most of the seeds that count are in one foreign
+group. For that reason the hosts of a run with a stranger name two hosts of each other cluster, where
+other runs name one. The stranger itself is no longer held back.
+
+The price is that a list of one live seed and one that never existed no longer admits a new host. It
+looks the same as a stranger beside a seed that is down.
