@@ -35,7 +35,7 @@ class Operator:
             if seen["version"] is None:
                 return seen | {"refused": answer}
             seen["unfinished"] = self._count(began, self._unfinished)
-        elif event.kind != "rate" and "/" in event.what:
+        elif event.loses_racks():
             clusters = {rack.partition("/")[0] for rack in event.what.split(",")}
             time.sleep(5)
             seen["backlog"] = self._count(began, lambda: self._backlog(clusters))

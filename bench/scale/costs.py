@@ -11,6 +11,10 @@ CHANGE = re.compile(r"^(\S+) .* configuration (\d+)(:| is settled)", re.MULTILIN
 BLAME = re.compile(r"^(\S+) .* Replacing ", re.MULTILINE)
 
 
+def host_id(host: Any) -> str:
+    return f"{host['cluster']}/{host['name']}"
+
+
 def running(host: Any) -> bool:
     """False too if another program has been given its pid."""
     try:
@@ -22,9 +26,9 @@ def running(host: Any) -> bool:
 
 def measure(hosts: Any, seconds: int) -> dict[str, Any]:
     before = {host["pid"]: _cpu_seconds(host) for host in hosts if running(host)}
-    ticks = _machine_ticks()
+    ticks = machine_ticks()
     time.sleep(seconds)
-    spent = [now - then for now, then in zip(_machine_ticks(), ticks, strict=True)]
+    spent = [now - then for now, then in zip(machine_ticks(), ticks, strict=True)]
     measured = [
         {
             "cluster": host["cluster"],
@@ -45,7 +49,7 @@ def read_log(host: Any) -> dict[str, Any]:
     for stamp, version, kind in CHANGE.findall(text):
         seen["had" if kind == ":" else "settled"].setdefault(version, _time(stamp))
     return seen | {
-        "id": f"{host['cluster']}/{host['name']}",
+        "id": host_id(host),
         "running": running(host),
         "replaced": [_time(stamp) for stamp in BLAME.findall(text)],
     }
@@ -60,9 +64,13 @@ def _proc(host: Any, name: str) -> str:
 
 
 def _cpu_seconds(host: Any) -> float:
-    fields = _proc(host, "stat").rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    return cpu_ticks(Path(f"/proc/{host['pid']}")) / os.sysconf("SC_CLK_TCK")
 
 
-def _machine_ticks() -> list[int]:
+def cpu_ticks(task: Path) -> int:
+    fields = (task / "stat").read_text().rpartition(")")[2].split()
+    return int(fields[11]) + int(fields[12])
+
+
+def machine_ticks() -> list[int]:
     return [int(count) for count in Path("/proc/stat").read_text().split()[1:9]]

@@ -11,9 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from scale import copies, costs
+from scale import copies, costs, trace
 from scale.changes import Operator, sleep_until
-from scale.plan import TENURE, Play
+from scale.plan import TENURE, THRESHOLD_MIB, Play
 
 
 class Machine:
@@ -31,7 +31,7 @@ class Machine:
             return self._lab("up", topology, "--machine", self.name, "--timeout", "5m")
         stopped = [host for host in self._hosts() if not costs.running(host)]
         with ThreadPoolExecutor() as pool:
-            ids = [f"{host['cluster']}/{host['name']}" for host in stopped]
+            ids = map(costs.host_id, stopped)
             return max(pool.map(lambda host: self._lab("start", host), ids), default=0)
 
     def idle(self) -> int:
@@ -49,7 +49,7 @@ class Machine:
 
     def play(self, play: Play) -> int:
         with ThreadPoolExecutor(8) as pool:
-            parts = []
+            parts = [pool.submit(self._trace, play)]
             if self.serves:
                 parts += [pool.submit(self._deal_faults, play), pool.submit(self._watch, play)]
             if self.name == next(iter(self.plan["drivers"])):
@@ -91,20 +91,39 @@ class Machine:
     def _operate(self, play: Play) -> None:
         self._save(f"{play.name}.events", Operator(self.plan["http"], play).run())
 
+    def _trace(self, play: Play) -> None:
+        hosts = self._hosts() if self.serves else []
+        # A second early, so that reading the counters is not part of what follows an event.
+        moments = [play.time_of(second) - 1 for second in play.phase_bounds()]
+        with ThreadPoolExecutor(1) as pool:
+            counters = pool.submit(trace.counters, hosts, moments)
+            folder = self.lab if self.serves else self.out
+            seconds = trace.seconds(hosts, folder, play.time_of(0), play.time_of(play.seconds))
+        ids = [costs.host_id(host) for host in hosts]
+        whole = {"hosts": ids, "seconds": seconds, "counters": counters.result()}
+        (self.out / f"{play.name}.trace.gz").write_bytes(gzip.compress(json.dumps(whole).encode()))
+
     def _deal_faults(self, play: Play) -> None:
         signals = {"freeze": signal.SIGSTOP, "kill": signal.SIGKILL}
         for event in play.events:
+            sleep_until(play.time_of(event.second))
+            struck = [host for host in self._hosts() if event.names(host) and costs.running(host)]
             if event.kind in signals:
-                sleep_until(play.time_of(event.second))
-                for host in self._hosts():
-                    names = {host["cluster"], f"{host['cluster']}/{host['rack']}"}
-                    if names & set(event.what.split(",")) and costs.running(host):
-                        os.kill(host["pid"], signals[event.kind])
+                for host in struck:
+                    os.kill(host["pid"], signals[event.kind])
+            elif event.kind == "fill" and struck:
+                self._fill_disk()
+
+    def _fill_disk(self) -> None:
+        """Leaves less room above the threshold than its share of a lost rack would take."""
+        surplus = shutil.disk_usage(self.lab).free - (THRESHOLD_MIB << 20) * 115 // 100
+        with (self.lab / "ballast").open("ab") as ballast:
+            os.posix_fallocate(ballast.fileno(), ballast.tell(), max(1, surplus))
 
     def _watch(self, play: Play) -> None:
         """Costs are those before the first event; the logs are read after the last."""
         sleep_until(play.time_of(0))
-        steady = min([event.second for event in play.events] + [play.seconds])
+        steady = play.phase_bounds()[1]
         self._save(f"{play.name}.costs", costs.measure(self._hosts(), max(1, steady - 1)))
         sleep_until(play.time_of(play.seconds))
         self._save(f"{play.name}.logs", [costs.read_log(host) for host in self._hosts()])

@@ -36,12 +36,13 @@ def main() -> int:
         action="append",
         default=[],
         metavar="SECOND:EVENT",
-        help="rate=N, add=CLUSTER, retire=CLUSTER, freeze=WHO or kill=WHO, "
-        "where WHO lists clusters and racks, as in jpn or use/r2,deu/r2",
+        help="rate=N, add=CLUSTER, retire=CLUSTER, freeze=WHO, kill=WHO or fill=WHO (its disk), "
+        "where WHO lists clusters, racks and hosts, as in jpn or use/r2,deu/h7",
     )
     step("scan", "list the states on the disks of this machine's stopped hosts")
     summary = step("report", "sum up the machines' folders, gathered in --out", on_machine=False)
     summary.add_argument("name")
+    summary.add_argument("--detail", action="store_true", help="each cluster in each phase")
     summary.add_argument("--plot", type=Path, help="an image to draw; needs matplotlib")
     step("copies", "hold the histories against a scan", on_machine=False).add_argument(
         "--before", type=float, required=True, help="when the scan began, in seconds since 1970"
@@ -51,7 +52,7 @@ def main() -> int:
     if args.step == "plan":
         return plan.write(args)
     if args.step == "report":
-        return report.show(args.out, args.name, args.plot)
+        return report.show(args.out, args.name, args.plot, args.detail)
     if args.step == "copies":
         return copies.judge(args.out, args.before)
     machine = Machine(args.machine, args.dir, args.out)

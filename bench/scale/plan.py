@@ -9,8 +9,9 @@ from typing import Any, NamedTuple
 
 TENURE = os.environ.get("TENURE", str(Path(__file__).resolve().parents[2] / "bin/tenure"))
 CLUSTERS = "use usc usw bra uks deu swe uae ind sgp jpn kor aus zaf can".split()  # noqa: SIM905
-SHARES = [0.845**place for place in range(len(CLUSTERS))]
-RACKS = 60
+RACKS_PER_CLUSTER = 4
+THRESHOLD_MIB = 2048
+KINDS = ("rate", "add", "retire", "freeze", "kill", "fill")
 
 
 class Event(NamedTuple):
@@ -22,9 +23,17 @@ class Event(NamedTuple):
     def parse(text: str) -> "Event":
         second, _, rest = text.partition(":")
         kind, _, what = rest.partition("=")
-        if not (second.isdigit() and what and kind in ("rate", "add", "retire", "freeze", "kill")):
+        if not (second.isdigit() and what and kind in KINDS):
             raise SystemExit(f"--at {text} is not SECOND:EVENT; see --help")
         return Event(int(second), kind, what)
+
+    def names(self, host: Any) -> bool:
+        cluster = host["cluster"]
+        known_as = {cluster, f"{cluster}/{host['rack']}", f"{cluster}/{host['name']}"}
+        return bool(known_as & set(self.what.split(",")))
+
+    def loses_racks(self) -> bool:
+        return self.kind in ("freeze", "kill") and "/r" in self.what
 
 
 class Play(NamedTuple):
@@ -38,12 +47,19 @@ class Play(NamedTuple):
     def time_of(self, second: int) -> int:
         return self.start_at + self.warmup + second
 
+    def phase_bounds(self) -> list[int]:
+        return [0, *(event.second for event in self.events), self.seconds]
+
 
 def add_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--servers", nargs="+", required=True, help="the machines that run hosts")
     add("--drivers", nargs="+", required=True, help="the machines that offer load")
-    add("--hosts", type=int, required=True, help="under 300: up to 15 clusters of three")
+    add("--hosts", type=int, required=True, help="in all clusters together")
+    add("--least", type=int, default=3, help="the hosts of the smallest cluster; default 3")
+    add("--clusters", type=int, default=15, help="up to 15, the default; the last is a spare")
+    add("--no-spare", action="store_true", help="join the last cluster too")
+    add("--ratio", type=float, default=0.845, help="of a cluster's traffic to the one before")
     add("--objects", type=int, required=True)
     add("--shrink", type=int, default=1, help="makes states this many times smaller, up to 12")
     add("--threads", type=int, default=4, help="on each driver; default 4")
@@ -58,22 +74,25 @@ def apportion(total: int, shares: list[float], least: int) -> list[int]:
     return counts
 
 
-def clusters(hosts: int) -> dict[str, Any]:
+def clusters(shares: dict[str, float], hosts: int, least: int) -> dict[str, Any]:
     """Large clusters get more racks, so that no rack is too much for one machine."""
-    if hosts < 5 * RACKS:
-        return {name: {"hosts": 3} for name in CLUSTERS[: hosts // 3]}
-    sizes = zip(CLUSTERS, apportion(hosts, SHARES, 3), apportion(RACKS, SHARES, 3), strict=True)
+    weights = list(shares.values())
+    all_racks = min(hosts, RACKS_PER_CLUSTER * len(shares))
+    # The floor is for the directory and the standby copies, which do not follow a cluster's size.
+    hosts_of = [least + more for more in apportion(hosts - least * len(shares), weights, 0)]
+    sizes = zip(shares, hosts_of, apportion(all_racks, weights, 3), strict=True)
     return {
         name: {"hosts": size, "rack-sizes": apportion(size, [0.96**i for i in range(racks)], 1)}
         for name, size, racks in sizes
     }
 
 
-def parts(names: list[str], drivers: list[str]) -> dict[str, list[str]]:
+def parts(traffic: dict[str, float], drivers: list[str]) -> dict[str, list[str]]:
     """A driver takes neighbouring clusters, since escrows roam only within one process."""
+    names = list(traffic)
     count = min(len(drivers), len(names) // 2)
     groups = [names[len(names) * i // count : len(names) * (i + 1) // count] for i in range(count)]
-    shares = [sum(SHARES[CLUSTERS.index(name)] for name in group) for group in groups]
+    shares = [sum(traffic[name] for name in group) for group in groups]
     options = [
         ["--clusters", ",".join(group), "--part", f"{part + 1}/{processes}"]
         for group, processes in zip(groups, apportion(len(drivers), shares, 1), strict=True)
@@ -83,11 +102,12 @@ def parts(names: list[str], drivers: list[str]) -> dict[str, list[str]]:
 
 
 def write(args: argparse.Namespace) -> int:
-    rules = ["at most 1 per rack", "host != use/h17", "freedisk > 64MiB"]
-    sized = clusters(args.hosts)
+    rules = ["at most 1 per rack", "host != use/h17", f"freedisk > {THRESHOLD_MIB}MiB"]
+    shares = {name: args.ratio**place for place, name in enumerate(CLUSTERS[: args.clusters])}
+    sized = clusters(shares, args.hosts, args.least)
     lab = {
         "clusters": sized,
-        "joined": list(sized)[:14],
+        "joined": list(sized) if args.no_spare else list(sized)[:-1],
         "rtt": "azure",
         "classes": {
             "inventory": {"replicas": 3, "survive": "rack", "rules": rules},
@@ -106,6 +126,7 @@ def write(args: argparse.Namespace) -> int:
         seeds[name] = list({host["rack"]: host for host in members}.values())
     workload = {
         "objects": args.objects,
+        "cluster-ratio": args.ratio,
         "state-median": f"{1536 // args.shrink}B",
         "escrow-state-min": f"{300 // args.shrink}B",
         "escrow-state-max": f"{2048 // args.shrink}B",
@@ -113,7 +134,7 @@ def write(args: argparse.Namespace) -> int:
     }
     plan = {
         "workload": workload,
-        "drivers": parts(list(sized), args.drivers),
+        "drivers": parts(shares, args.drivers),
         "threads": args.threads,
         "sample": args.sample,
         "http": {name: {host["rack"]: host["http"] for host in seeds[name]} for name in sized},

@@ -2,25 +2,33 @@
 
 import gzip
 import json
-import statistics
 import subprocess
 import tempfile
 from pathlib import Path
 from typing import Any
 
-from scale.plan import TENURE
+from scale import phases
+from scale.phases import spread
+from scale.plan import TENURE, THRESHOLD_MIB, Event
 
 
-def show(out: Path, name: str, plot: Path | None) -> int:
+def show(out: Path, name: str, plot: Path | None, detail: bool) -> int:
     for phase in ("idle", name):
         _costs(phase, _gather(out, f"{phase}.costs"))
     [run] = _gather(out, f"{name}.events")
     events = run["events"]
     everyone = _merge(out, name, [])
     struck = {event["what"] for event in events}
-    others = _merge(out, name, [each for each in everyone["clusters"] if each not in struck])
+    stayed = [each for each in everyone["clusters"] if each not in struck]
+    others = _merge(out, name, stayed)
     print(json.dumps({key: everyone["total"][key] for key in ("waits", "incidents")}))
-    _phases(run, everyone["series"], others["series"])
+    for cluster, seen in everyone["clusters"].items():
+        if seen["incidents"]:
+            print(cluster, json.dumps(seen["incidents"]))
+    traces = [json.loads(gzip.decompress(f.read_bytes())) for f in out.glob(f"*/{name}.trace.gz")]
+    apart = {each: _merge(out, name, [each])["series"] for each in everyone["clusters"] if detail}
+    _phases(run, everyone["series"], others["series"], apart, traces)
+    _disks(run, traces)
     _changes(run, [log for logs in _gather(out, f"{name}.logs") for log in logs])
     _slowest_writes(out, name, run)
     if plot:
@@ -28,7 +36,7 @@ def show(out: Path, name: str, plot: Path | None) -> int:
 
         draw(run, everyone["series"], others["series"], plot)
     print("wrong answers:", everyone["wrongAnswers"], flush=True)
-    return _check(out) or len(everyone["wrongAnswers"])
+    return _check(out, stayed) or len(everyone["wrongAnswers"])
 
 
 def _gather(out: Path, name: str) -> list[Any]:
@@ -47,30 +55,42 @@ def _costs(phase: str, machines: list[Any]) -> None:
         return
     cores = sum(host["corePercent"] for host in hosts) / 100
     print(f"{phase}: {len(hosts)} hosts use {cores:.1f} cores; median and greatest of")
-    print("  busyPercent", _spread([machine["busyPercent"] for machine in machines]))
+    print("  busyPercent", spread([machine["busyPercent"] for machine in machines]))
     for key in ("corePercent", "residentMiB", "descriptors"):
         largest, smallest = (
-            _spread([host[key] for host in hosts if host["cluster"] == cluster] or [0])
+            spread([host[key] for host in hosts if host["cluster"] == cluster] or [0])
             for cluster in ("use", "zaf")
         )
-        print(f"  {key} {_spread([host[key] for host in hosts])}; use {largest}; zaf {smallest}")
+        print(f"  {key} {spread([host[key] for host in hosts])}; use {largest}; zaf {smallest}")
 
 
-def _spread(values: list[float]) -> str:
-    return f"{statistics.median(values):.2f}, {max(values):.2f}"
-
-
-def _phases(run: Any, everyone: list[Any], others: list[Any]) -> None:
+def _phases(run: Any, everyone: list[Any], others: list[Any], apart: Any, traces: Any) -> None:
     """A phase runs from one event to the next. Its p99 leaves out the clusters that events name."""
     starts = [(0, "steady")] + [(e["second"], f"{e['kind']} {e['what']}") for e in run["events"]]
     ends = [second for second, _ in starts[1:]] + [run["seconds"]]
-    for (start, label), end in zip(starts, ends, strict=True):
+    for phase, ((start, label), end) in enumerate(zip(starts, ends, strict=True)):
         span = range(run["from"] + start, run["from"] + end)
         points = [point for point in everyone if point["epochSecond"] in span]
-        p99s = [p["localP99Next5sMs"] for p in others if p["epochSecond"] in span[:-4]] or [0]
         granted = sum(point["granted"] for point in points) // max(1, len(span))
         refused = sum(point["refused"] for point in points)
-        print(f"{start:4} s {label}: {granted}/s, {refused} refused, 5 s p99 {_spread(p99s)} ms")
+        print(
+            f"{start:4} s {label}: {granted}/s, {refused} refused, 5 s p99 {_p99(others, span)} ms"
+        )
+        if apart:
+            phases.show(traces, phase, span, {name: _p99(apart[name], span) for name in apart})
+
+
+def _p99(series: list[Any], span: range) -> str:
+    return spread([p["localP99Next5sMs"] for p in series if p["epochSecond"] in span[:-4]])
+
+
+def _disks(run: Any, traces: list[Any]) -> None:
+    """The machines that came within twice the threshold."""
+    for trace in traces:
+        least, at = min((row["freeMiB"], row["at"]) for row in trace["seconds"])
+        if trace["hosts"] and least < 2 * THRESHOLD_MIB:
+            clear = least - THRESHOLD_MIB
+            print(f"{trace['hosts']}: {clear} MiB above the threshold at {at - run['from']:.0f} s")
 
 
 def _changes(run: Any, logs: list[Any]) -> None:
@@ -94,8 +114,8 @@ def _changes(run: Any, logs: list[Any]) -> None:
 
 def _slowest_writes(out: Path, name: str, run: Any) -> None:
     """Among the sampled inventories' writes that began within 5 s of a rack's loss."""
-    losses = [run["from"] + event["second"] for event in run["events"] if "/" in event["what"]]
-    for loss in losses:
+    events = [Event(event["second"], event["kind"], event["what"]) for event in run["events"]]
+    for loss in (run["from"] + event.second for event in events if event.loses_racks()):
         took = []
         for history in out.glob(f"*/{name}.jsonl.gz"):
             with gzip.open(history) as lines:
@@ -110,11 +130,12 @@ def _slowest_writes(out: Path, name: str, run: Any) -> None:
         print(f"slowest of {len(took)} writes at {loss - run['from']} s: {sorted(took)[-3:]}")
 
 
-def _check(out: Path) -> int:
+def _check(out: Path, stayed: list[str]) -> int:
     """Every run's histories, since a later run reads what an earlier one wrote."""
     with tempfile.TemporaryDirectory() as folder:
         files = []
         for packed in out.glob("*/*.jsonl.gz"):
             files.append(Path(folder, f"{packed.parent.name}-{packed.stem}"))
             files[-1].write_bytes(gzip.decompress(packed.read_bytes()))
-        return subprocess.run([TENURE, "check", *files], check=False).returncode
+        steady = ["--steady", ",".join(stayed)]
+        return subprocess.run([TENURE, "check", *steady, *files], check=False).returncode

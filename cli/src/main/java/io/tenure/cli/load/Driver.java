@@ -83,7 +83,7 @@ final class Driver implements AutoCloseable {
             () -> {
               parkUntil(startNanos);
               switch (workload.mode) {
-                case OPEN -> pace(startNanos, timing.toNanos());
+                case OPEN -> pace(startNanos, timing);
                 case CYCLES -> loop.execute(() -> startCycles(timing.toNanos()));
               }
               parkUntil(timing.toNanos());
@@ -114,17 +114,17 @@ final class Driver implements AutoCloseable {
   }
 
   /** Arrivals are timed on a thread of their own, as the loop's timers are a millisecond coarse. */
-  private void pace(long startNanos, long endNanos) {
+  private void pace(long startNanos, Meter.Timing timing) {
     List<Traffic> sites = List.copyOf(traffic.values());
     double[] shares = sites.stream().mapToDouble(at -> at.site().region.share()).toArray();
     double total = Arrays.stream(shares).sum();
     double gapAtOneASecond = 1e9 * stripe.count() / total;
-    long warmupNanos = workload.warmup.toNanos();
+    long warmupNanos = timing.fromNanos() - startNanos;
     if (workload.takeOverShare > 0) {
       loop.execute(() -> sites.forEach(at -> at.quitters().start()));
     }
     double offset = gapAtOneASecond / workload.rateAt(-warmupNanos) * arrivals.nextExponential();
-    while (offset < endNanos - startNanos) {
+    while (offset < timing.toNanos() - startNanos) {
       long due = startNanos + (long) offset;
       int chosen = 0;
       for (double left = arrivals.nextDouble(total);

@@ -33,8 +33,9 @@ record Run(Workload workload, List<Driver> drivers, Consumer<String> progress) {
     load("Activating the objects held throughout", List.of(Pool.RESIDENT), true);
     Instant now = Instant.now();
     long nowNanos = System.nanoTime();
-    if (startAt != null && startAt.isBefore(now)) {
-      throw CommandFailure.refused("--start-at passed before this process was ready, at " + now);
+    if (startAt != null && startAt.plus(workload.warmup).isBefore(now)) {
+      throw CommandFailure.refused(
+          "--start-at and the warm-up passed before this process was ready, at " + now);
     }
     Instant from =
         (startAt == null ? now : startAt)
@@ -46,9 +47,12 @@ record Run(Workload workload, List<Driver> drivers, Consumer<String> progress) {
     var timing =
         new Meter.Timing(
             fromNanos, fromNanos + TimeUnit.SECONDS.toNanos(seconds), from.getEpochSecond());
+    // A process that is late shortens its warm-up, and does not make up the arrivals that it
+    // missed.
+    long startNanos = nowNanos + Math.max(0, fromNanos - workload.warmup.toNanos() - nowNanos);
     progress.accept("Measuring for " + seconds + " s from " + from);
     await(
-        driver -> driver.run(fromNanos - workload.warmup.toNanos(), timing),
+        driver -> driver.run(startNanos, timing),
         () -> {
           long passed = Duration.between(from, Instant.now()).toSeconds();
           return passed < 0
