@@ -15,13 +15,13 @@ from scale import costs
 from scale.changes import sleep_until
 
 COUNTER = re.compile(
-    r'^(?:tenure_events_total\{.*event="(\w+)"|(tenure_calls_failed|tenure_replicas)\w*\{).* (\S+)$',
+    r'^(?:tenure_events_total\{.*event="(\w+)"|tenure_(calls_failed)_total\{).* (\S+)$',
     re.MULTILINE,
 )
 
 
 def seconds(hosts: Any, folder: Path, first: int, last: int) -> list[dict[str, Any]]:
-    """Running totals at each second. Each host has two: its process's CPU, and its core thread's."""
+    """Running totals at each second. A host has its process's CPU, and its core thread's."""
     clocks = [(Path(f"/proc/{host['pid']}"), _core_thread(host)) for host in hosts]
     rows = []
     for second in range(first, last + 1):

@@ -3,6 +3,7 @@ package io.tenure.cli.lab;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.core.config.GroupStatus;
 import io.tenure.core.controller.ClusterController.Member;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.layout.LayoutStatus.ClassStatus;
@@ -67,6 +68,13 @@ record Founding(
 
   private @Nullable String foundGroup(LabHost host) {
     if (host.client().get("/v1/config", ConfigView.class).version() == 0) {
+      // Directory slots are shared out by the clusters' sizes.
+      for (var found : host.client().get("/v1/config/status", GroupStatus.class).clusters()) {
+        Topology.Cluster wanted = topology.clusters().get(found.name());
+        if (wanted != null && found.hosts() < wanted.hosts()) {
+          return "%s has %d of %d hosts".formatted(found.name(), found.hosts(), wanted.hosts());
+        }
+      }
       var first =
           new ChangeBodies.Inject(
               topology.joined(), 0L, "lab up", false, null, topology.classes(), false);

@@ -56,6 +56,11 @@ record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies) implements Su
   }
 
   @Override
+  public int hosts(long cluster) {
+    return replies.getOrDefault(cluster, SurveyReply.getDefaultInstance()).getHosts();
+  }
+
+  @Override
   public long roundTripMicros(long one, long other) {
     return knowledge.cards().roundTripMicros(one, other);
   }

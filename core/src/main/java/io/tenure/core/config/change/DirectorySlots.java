@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Chooses the clusters that keep each directory slot: all regions near a copy, the load shared. */
+/**
+ * Chooses the clusters that keep each directory slot: all regions near a copy, and the load shared
+ * by size, since a keeper takes a write for each name created in its slots.
+ */
 public final class DirectorySlots {
   public static final int COUNT = 16;
   private static final int KEEPERS = 5;
@@ -37,15 +40,25 @@ public final class DirectorySlots {
   }
 
   private Seat best(List<Seat> slot) {
-    long share = Math.ceilDiv(COUNT * KEEPERS * 5L, joined.size() * 4L);
     return joined.stream()
         .filter(seat -> !slot.contains(seat))
         .min(
             Comparator.<Seat, Boolean>comparing(seat -> !world.answers(seat.getClusterId()))
-                .thenComparing(seat -> load(seat) >= share)
+                .thenComparingDouble(this::excess)
                 .thenComparingDouble(seat -> slot.isEmpty() ? 0 : remoteness(slot, seat))
                 .thenComparingLong(this::load))
         .orElseThrow();
+  }
+
+  /** How far one more slot would take it past its share, which has a quarter's slack. */
+  private double excess(Seat seat) {
+    long all = joined.stream().mapToLong(this::hosts).sum();
+    long share = Math.ceilDiv(COUNT * KEEPERS * 5L * hosts(seat), all * 4);
+    return Math.max(0, load(seat) + 1 - share) / (double) hosts(seat);
+  }
+
+  private long hosts(Seat seat) {
+    return Math.max(1, world.hosts(seat.getClusterId()));
   }
 
   private long load(Seat seat) {

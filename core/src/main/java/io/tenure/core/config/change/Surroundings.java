@@ -11,6 +11,9 @@ public interface Surroundings {
   /** Whether the cluster answered just now. */
   boolean answers(long cluster);
 
+  /** How many hosts it has; 0 if it did not answer. */
+  int hosts(long cluster);
+
   long roundTripMicros(long one, long other);
 
   boolean finished(ListChain chain, KeeperList list);

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 
 /** Clusters a, b, c… on a line, 10 ms apart, and the configuration that changes have led to. */
 final class Globe implements Surroundings {
@@ -28,7 +29,14 @@ final class Globe implements Surroundings {
           .setLeases(LeaseTerms.newBuilder().setStandingMs(20_000).setIsolationLimitMs(3_600_000))
           .build();
 
+  private final IntUnaryOperator hosts;
+
   Globe(String clusters) {
+    this(clusters, letter -> 3);
+  }
+
+  Globe(String clusters, IntUnaryOperator hosts) {
+    this.hosts = hosts;
     apply(new Change.Found(names(clusters), List.of(INVENTORY, TRADE)));
   }
 
@@ -102,6 +110,11 @@ final class Globe implements Surroundings {
   @Override
   public boolean answers(long cluster) {
     return !dark.contains(Character.toString((int) cluster));
+  }
+
+  @Override
+  public int hosts(long cluster) {
+    return hosts.applyAsInt((int) cluster);
   }
 
   @Override

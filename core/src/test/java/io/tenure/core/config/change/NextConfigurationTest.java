@@ -45,6 +45,15 @@ class NextConfigurationTest {
   }
 
   @Test
+  void aSmallRemoteClusterKeepsFewSlots() {
+    var globe = new Globe("abcdefghijklmz", letter -> letter == 'z' ? 20 : 200);
+    assertThat(IntStream.range(0, DirectorySlots.COUNT).mapToObj(s -> globe.lists(0, s).getLast()))
+        .allMatch(slot -> slot.length() == 5)
+        .filteredOn(slot -> slot.contains("z"))
+        .hasSize(1);
+  }
+
+  @Test
   void addingToALargeGroupChangesNoList() {
     var globe = new Globe("acegi");
     Configuration before = globe.now;
