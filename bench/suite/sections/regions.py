@@ -2,18 +2,21 @@
 
 import itertools
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from statistics import median
+from statistics import median, quantiles
 
 from suite import world
-from suite.api import game_server
+from suite.api import ask, game_server
 from suite.bench import Bench, Json, run
 from suite.lab import Lab, group
 from suite.load import offering
 from suite.world import REGIONS
 
 WAITS = ["free", "local", "roaming", "first-ever", "minted", "take-over", "write"]
+# Long enough for a new name or a move to be known at every directory copy.
+NEWS_SECONDS = 0.2
 
 
 def tenure(bench: Bench) -> Json:
@@ -63,40 +66,59 @@ def _waits(lab: Lab) -> Json:
 
 def _journeys(lab: Lab) -> Json:
     """Takes an object of each class from every region to every other, and back."""
-    with ThreadPoolExecutor(len(REGIONS)) as pool:
-        journeys = list(pool.map(lambda home: _journeys_from(lab, home), REGIONS))
-    return {kind: _spread([ms for each in journeys for ms in each[kind]]) for kind in journeys[0]}
+    tours = list(itertools.product(REGIONS, ["inventory", "escrow"]))
+    waits: dict[str, list[float]] = {}
+    with ThreadPoolExecutor(len(tours)) as pool:
+        for notes in pool.map(lambda tour: list(_journeys_from(lab, *tour)), tours):
+            for figure, ms in notes:
+                waits.setdefault(figure, []).append(ms)
+    return {figure: _spread(values) for figure, values in waits.items()}
 
 
-def _journeys_from(lab: Lab, home: str) -> dict[str, list[float]]:
-    """What each wait has beyond the trips to the old home and the standbys, in ms.
+def _journeys_from(lab: Lab, home: str, kind: str) -> Iterator[tuple[str, float]]:
+    """What each wait has beyond its trips, in ms. A local activation's wait should cover that.
 
-    On the way out that leaves the nearest directory copy. The way back follows a pointer.
+    `Extra` is beyond the old home and the standbys. `OverAllowed` is beyond the nearest directory
+    copy too, which a claimant without a right pointer may ask.
     """
     trips = world.round_trips()
-    standby = {at: sorted(trips[at].values())[1] for at in REGIONS}
-    waits: dict[str, list[float]] = {}
-
-    def note(kind: str, wait: float) -> None:
-        waits.setdefault(kind, []).append(wait)
-
+    standby = {at: sorted(trips[at].values())[1] if kind == "escrow" else 0 for at in REGIONS}
+    others = [region for region in REGIONS if region != home]
     with ExitStack() as stack:
         servers = {at: stack.enter_context(game_server(lab.hosts(at)[0])) for at in REGIONS}
-        others = [region for region in REGIONS if region != home]
-        for away, kind in itertools.product(others, ["inventory", "escrow"]):
-            servers[home].visit(f"{kind}/{home}-to-{away}", 0)
-        # A name that is a few milliseconds old is not yet known to be decided at every copy.
-        time.sleep(1)
-        for away in others:
-            for kind, copies in [("inventory", 0.0), ("escrow", standby[home] + standby[away])]:
-                name = f"{kind}/{home}-to-{away}"
-                allowed = trips[home][away] + copies
-                note(f"{kind}OutExtraMs", servers[away].visit(name, 1) - allowed)
-                note(f"{kind}BackExtraMs", servers[home].visit(name, 2) - allowed)
-            note("httpLocalMs", servers[home].visit(f"inventory/{home}-to-{away}", 3))
-            note("httpMintedMs", servers[home].mint("inventory").wait_ms)
-    return waits
+
+        def extra(name: str, version: int, old: str, new: str) -> float:
+            return servers[new].visit(name, version) - trips[old][new] - standby[old] - standby[new]
+
+        names = {away: f"{kind}/{home}-to-{away}" for away in others}
+        for name in names.values():
+            servers[home].visit(name, 0)
+        time.sleep(NEWS_SECONDS)
+        # An older product does not say where the copies are, and is allowed no trip to one.
+        copies = {
+            away: ask(lab.hosts(home)[0], f"/v1/objects/{name}?placement").get("directory", [away])
+            for away, name in names.items()
+        }
+        for away, third in zip(others, others[1:] + others[:1], strict=True):
+            name = names[away]
+            directory = min(trips[away][copy] for copy in copies[away])
+            first_visit = extra(name, 1, home, away)
+            yield f"{kind}OutExtraMs", first_visit
+            yield f"{kind}OutOverAllowedMs", first_visit - directory
+            yield f"{kind}BackExtraMs", extra(name, 2, away, home)
+            yield "httpLocalMs", servers[home].visit(name, 3)
+            servers[third].visit(name, 4)
+            time.sleep(NEWS_SECONDS)
+            stale_pointer = extra(name, 5, third, away)
+            yield f"{kind}StaleExtraMs", stale_pointer
+            yield f"{kind}StaleOverAllowedMs", stale_pointer - directory
+            if kind == "inventory":
+                yield "httpMintedMs", servers[home].mint(kind).wait_ms
 
 
 def _spread(values: list[float]) -> Json:
-    return {"median": median(values), "max": max(values)}
+    return {
+        "median": median(values),
+        "p95": quantiles(values, n=20, method="inclusive")[-1],
+        "max": max(values),
+    }

@@ -67,6 +67,9 @@ public final class ObjectCommand implements Subcommand {
       rows.add(List.of("owner", Objects.requireNonNullElse(object.owner(), "none")));
       rows.add(List.of("epoch", String.valueOf(object.epoch())));
       rows.add(List.of("version", object.version()));
+      if (object.directory() != null) {
+        rows.add(List.of("directory", String.join(", ", object.directory())));
+      }
       if (object.state() != null) {
         rows.add(List.of("state", object.state()));
       }

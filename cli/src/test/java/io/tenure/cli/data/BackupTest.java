@@ -51,7 +51,9 @@ class BackupTest {
           minted = fresh.id();
         }
       }
-      assertThat(run(old, "object", "show", "inventory/p0").out()).contains("deu", "primary");
+      assertThat(run(old, "object", "show", "inventory/p0").out())
+          .contains("deu", "primary")
+          .containsPattern("directory +(use, deu|deu, use)");
       assertThat(run(old, "object", "list", "inventory").out().lines()).hasSize(600);
       assertThat(run(old, "export", "inventory", backup.toString()).status()).isZero();
     }

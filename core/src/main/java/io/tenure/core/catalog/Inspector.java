@@ -62,13 +62,17 @@ public final class Inspector {
       throw head.getLost() ? Grants.lost() : Grants.notFound();
     }
     int holder = Atlas.holder(Atlas.current(atlas.chain(table, latest.seat())));
-    return ObjectInfo.of(
-        id,
-        atlas.seat(holder).getCluster(),
-        head,
-        head.getOwned() ? answer.getOwnerLabel() : null,
-        peek.getState() ? answer.getBody() : null,
-        peek.getPlacement() ? answer.getPlacementList() : null);
+    var info =
+        ObjectInfo.of(
+            id,
+            atlas.seat(holder).getCluster(),
+            head,
+            head.getOwned() ? answer.getOwnerLabel() : null,
+            peek.getState() ? answer.getBody() : null,
+            peek.getPlacement() ? answer.getPlacementList() : null);
+    return peek.getPlacement() && atlas.minted(id).isEmpty()
+        ? info.withDirectory(directory.keepers(Directory.name(table, id)))
+        : info;
   }
 
   /** Refuses unless the seat's having no such object can be believed. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param owner the owning session's label, if there is one and it was asked for
  * @param state in base64, if asked for
  * @param placement where the replicas are and why, if asked for
+ * @param directory with the placement of a name, the clusters that keep its directory entry
  */
 public record ObjectInfo(
     String id,
@@ -24,13 +25,14 @@ public record ObjectInfo(
     @Nullable String epoch,
     long version,
     @Nullable String state,
-    @Nullable List<Place> placement) {
+    @Nullable List<Place> placement,
+    @Nullable List<String> directory) {
 
   /** One host of the home cluster: which replica it has, if any, and why. */
   public record Place(String host, String replica, String why) {}
 
   static ObjectInfo nameOnly(String id) {
-    return new ObjectInfo(id, false, null, null, null, 0, null, null);
+    return new ObjectInfo(id, false, null, null, null, 0, null, null, null);
   }
 
   static ObjectInfo of(
@@ -52,6 +54,11 @@ public record ObjectInfo(
             ? null
             : placement.stream()
                 .map(note -> new Place(note.getHost(), note.getReplica(), note.getWhy()))
-                .toList());
+                .toList(),
+        null);
+  }
+
+  ObjectInfo withDirectory(List<String> clusters) {
+    return new ObjectInfo(id, deleted, home, owner, epoch, version, state, placement, clusters);
   }
 }

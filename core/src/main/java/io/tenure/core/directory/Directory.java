@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
 
 /** The directory as its users see it, from any host. */
 public final class Directory {
@@ -65,6 +66,13 @@ public final class Directory {
   public boolean isAtHand(String name) {
     Slot slot = slot(name);
     return slot.earlier.isEmpty() && slot.current.getMembersList().stream().anyMatch(atlas::isOurs);
+  }
+
+  /** The clusters that keep the name's entry. */
+  public List<String> keepers(String name) {
+    return slot(name).current.getMembersList().stream()
+        .map(member -> atlas.seat(member).getCluster())
+        .toList();
   }
 
   /** Tells the copies where the object lives now. They may miss it; a hint only saves hops. */
