@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** One shard while this host serves it. Work on one key takes turns; other keys go on meanwhile. */
 public final class Desk {
@@ -25,7 +26,10 @@ public final class Desk {
 
   private final Primary primary;
   private final Scheduler scheduler;
-  private final Map<ByteString, ArrayDeque<Runnable>> turns = new HashMap<>();
+
+  /** The keys that are taken, each with the work that waits for it, if any has come. */
+  private final Map<ByteString, @Nullable ArrayDeque<Runnable>> turns = new HashMap<>();
+
   private final long leastVersion;
   private long stamps;
 
@@ -77,17 +81,28 @@ public final class Desk {
 
   /** Runs the work when the key is free, and keeps the key until its result is in. */
   public <T> Async<T> inTurn(ByteString key, Supplier<Async<T>> work) {
-    var line = turns.get(key);
-    if (line == null) {
-      turns.put(key, new ArrayDeque<>(0));
-      return run(key, work);
+    return take(
+        key,
+        () -> {
+          Async<T> result = Async.attempt(work);
+          result.always(() -> passOn(key));
+          return result;
+        });
+  }
+
+  /** Runs the work when the key is free. It must throw no refusal, and must {@link #passOn}. */
+  <T> Async<T> take(ByteString key, Supplier<Async<T>> work) {
+    if (!turns.containsKey(key)) {
+      turns.put(key, null);
+      return work.get();
     }
+    var line = turns.computeIfAbsent(key, _ -> new ArrayDeque<>(1));
     if (line.size() >= MAX_TURNS_WAITING) {
       return Async.refused(
           new Refusal(ErrorCode.OVERLOADED, "too many calls are queued for this object", 100));
     }
     var result = new Async<T>();
-    line.add(() -> run(key, work).forwardTo(result));
+    line.add(() -> work.get().forwardTo(result));
     return result;
   }
 
@@ -146,13 +161,7 @@ public final class Desk {
     return leastVersion;
   }
 
-  private <T> Async<T> run(ByteString key, Supplier<Async<T>> work) {
-    Async<T> result = Async.attempt(work);
-    result.always(() -> passOn(key));
-    return result;
-  }
-
-  private void passOn(ByteString key) {
+  void passOn(ByteString key) {
     var line = turns.remove(key);
     if (line != null && !line.isEmpty()) {
       turns.put(key, line);

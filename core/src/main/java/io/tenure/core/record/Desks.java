@@ -11,7 +11,8 @@ import io.tenure.core.shard.Primary;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
 import io.tenure.protocol.Ids;
-import java.util.IdentityHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ public final class Desks {
   private final Controller controller;
   private final Group group;
   private final Shards shards;
-  private final IdentityHashMap<Primary, Desk> desks = new IdentityHashMap<>();
+  private final Long2ObjectMap<Desk> desks = new Long2ObjectOpenHashMap<>();
 
   public Desks(
       Ports ports, Messenger messenger, Controller controller, Group group, Shards shards) {
@@ -43,15 +44,16 @@ public final class Desks {
 
   /** Null unless this host serves the shard. */
   public @Nullable Desk at(ShardId shard) {
-    Primary primary = shards.primary(shard);
-    if (primary == null) {
-      return null;
-    }
-    Desk desk = desks.get(primary);
-    if (desk == null) {
-      desk = new Desk(primary, ports.scheduler());
-      desks.put(primary, desk);
-      primary.onEnd(() -> desks.remove(primary));
+    Desk desk = desks.get(shard.packed());
+    if (desk == null || !desk.serving()) {
+      Primary primary = shards.primary(shard);
+      if (primary == null) {
+        return null;
+      }
+      var opened = new Desk(primary, ports.scheduler());
+      desks.put(shard.packed(), opened);
+      primary.onEnd(() -> desks.remove(shard.packed(), opened));
+      desk = opened;
     }
     if (desk.leastVersion() > group.configuration().getVersion()) {
       group.catchUp(desk.leastVersion());

@@ -3,6 +3,7 @@ package io.tenure.core.record;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
@@ -86,24 +87,25 @@ public final class SeatRecords {
   private <T> Async<T> inTurn(
       Desk desk, Key key, boolean forOwner, Function<SeatRecord, Async<T>> work) {
     ByteString bytes = key.bytes();
-    var result = new Async<T>();
-    desk.inTurn(
-            bytes,
-            () -> {
-              var record = new SeatRecord(atlas, courier, desk, key, bytes, forOwner);
-              Async<T> outcome = Async.attempt(() -> work.apply(record));
-              var turn = new Async<Done>();
-              outcome.always(
-                  () -> {
-                    record.close().always(() -> turn.complete(Done.DONE));
-                    if (record.wasChanged()) {
-                      changeListener.accept(record);
-                    }
-                    outcome.forwardTo(result);
-                  });
-              return turn;
-            })
-        .whenDone(done -> {}, result::refuse);
-    return result;
+    return desk.take(
+        bytes,
+        () -> {
+          SeatRecord record;
+          try {
+            record = new SeatRecord(atlas, courier, desk, key, bytes, forOwner);
+          } catch (Refusal unreadable) {
+            desk.passOn(bytes);
+            return Async.refused(unreadable);
+          }
+          Async<T> outcome = Async.attempt(() -> work.apply(record));
+          outcome.always(
+              () -> {
+                record.close().always(() -> desk.passOn(bytes));
+                if (record.wasChanged()) {
+                  changeListener.accept(record);
+                }
+              });
+          return outcome;
+        });
   }
 }

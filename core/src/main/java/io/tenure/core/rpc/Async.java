@@ -99,14 +99,13 @@ public final class Async<T> {
 
   /** Gives this one's outcome to another. */
   public void forwardTo(Async<T> other) {
-    always(
-        () -> {
-          if (refusal != null) {
-            other.refuse(refusal);
-          } else {
-            other.complete(now());
-          }
-        });
+    if (refusal != null) {
+      other.refuse(refusal);
+    } else if (value != null) {
+      other.complete(value);
+    } else {
+      always(() -> forwardTo(other));
+    }
   }
 
   public void whenDone(Consumer<? super T> onValue, Consumer<Refusal> onRefusal) {
@@ -141,7 +140,13 @@ public final class Async<T> {
   }
 
   public <U> Async<U> map(Function<? super T, ? extends U> change) {
-    return then(result -> of(change.apply(result)));
+    var result = new Async<U>();
+    if (isDone()) {
+      mapTo(result, change);
+    } else {
+      always(() -> mapTo(result, change));
+    }
+    return result;
   }
 
   public Async<T> recover(Function<Refusal, Async<T>> fallback) {
@@ -165,6 +170,21 @@ public final class Async<T> {
     } catch (Refusal thrown) {
       return refused(thrown);
     }
+  }
+
+  private <U> void mapTo(Async<U> result, Function<? super T, ? extends U> change) {
+    if (refusal != null) {
+      result.refuse(refusal);
+      return;
+    }
+    U changed;
+    try {
+      changed = change.apply(now());
+    } catch (Refusal thrown) {
+      result.refuse(thrown);
+      return;
+    }
+    result.complete(changed);
   }
 
   private void fire() {

@@ -18,7 +18,7 @@ final class Backup {
   record Sent(Backup backup, long through, long question) {}
 
   final ShardMember member;
-  private final Leader leader;
+  final Leader leader;
   private final Link link;
   private final long term;
   private final long startsAfter;
@@ -121,6 +121,7 @@ final class Backup {
     return new Sent(this, run.hasStart() || left < room ? sent : -1, leader.questions());
   }
 
+  /** The caller then advances the leader. */
   void acknowledge(long batch, Sent run, RunRemark remark) {
     if (retired) {
       return;
@@ -141,6 +142,5 @@ final class Backup {
     if (wasJoined != joined() || wasComplete != complete) {
       leader.membersChanged();
     }
-    leader.advance();
   }
 }

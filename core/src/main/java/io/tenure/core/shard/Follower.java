@@ -72,6 +72,7 @@ final class Follower {
       ports.probe().count("shard_batch_for_earlier_process");
       return;
     }
+    prefetch(batch);
     ShardBatchAck.Builder ack = ShardBatchAck.newBuilder().setId(batch.getId());
     boolean needsSync = false;
     for (int index = 0; index < batch.getRunsCount(); index++) {
@@ -86,6 +87,15 @@ final class Follower {
       store.sync(() -> messenger.send(from.address(), ack.build()));
     } else {
       messenger.send(from.address(), ack.build());
+    }
+  }
+
+  private void prefetch(ShardBatch batch) {
+    for (int index = 0; index < batch.getRunsCount(); index++) {
+      Replica replica = replicas.find(batch.getRuns(index).getShard());
+      if (replica != null) {
+        replica.disk().prefetchCommit();
+      }
     }
   }
 

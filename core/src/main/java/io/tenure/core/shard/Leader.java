@@ -203,15 +203,25 @@ final class Leader {
     return new SyncMark(this, term.getNumber(), tail.last());
   }
 
+  /** Advances each, once all that their commits need has been asked of the memory together. */
+  static void advanceAll(List<Leader> leaders) {
+    for (Leader leader : leaders) {
+      if (leader.open && leader.tail.committed() < leader.syncedEverywhere()) {
+        leader.tail.prefetchCommit();
+        leader.replica.disk().prefetchCommit();
+      }
+    }
+    leaders.forEach(Leader::advance);
+  }
+
   /** Commits, confirms and starts serving as far as the members' answers allow. */
   void advance() {
     if (!open) {
       return;
     }
-    long everywhere = synced;
+    long everywhere = syncedEverywhere();
     long answered = questions;
     for (Backup backup : backups) {
-      everywhere = Math.min(everywhere, backup.synced());
       answered = Math.min(answered, backup.answered());
     }
     while (open && tail.committed() < everywhere) {
@@ -289,6 +299,14 @@ final class Leader {
     }
   }
 
+  private long syncedEverywhere() {
+    long everywhere = synced;
+    for (Backup backup : backups) {
+      everywhere = Math.min(everywhere, backup.synced());
+    }
+    return everywhere;
+  }
+
   private void commitFirst() {
     Refusal misplaced = tail.at(tail.committed() + 1).awaitedSave() ? whyCannotSave() : null;
     if (misplaced != null) {
@@ -308,7 +326,6 @@ final class Leader {
       syncedTerm = inTerm;
       membersChanged();
     }
-    advance();
   }
 
   private void syncSoon() {

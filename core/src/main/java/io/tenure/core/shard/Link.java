@@ -104,6 +104,7 @@ final class Link {
     }
     flight.early = false;
     int remarks = 0;
+    var answered = new ArrayList<Leader>(flight.runs.size());
     for (int run = 0; run < flight.runs.size(); run++) {
       RunRemark remark =
           remarks < ack.getRemarksCount() && ack.getRemarks(remarks).getRun() == run
@@ -114,8 +115,10 @@ final class Link {
         flight.early |= !sent.backup().retired();
       } else {
         sent.backup().acknowledge(ack.getId(), sent, remark);
+        answered.add(sent.backup().leader);
       }
     }
+    Leader.advanceAll(answered);
     if (!flight.early) {
       flights.remove(flight);
     }

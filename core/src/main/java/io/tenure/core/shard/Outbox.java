@@ -89,9 +89,14 @@ final class Outbox {
     }
     if (!unsynced.isEmpty()) {
       var marks = new ArrayList<Leader.SyncMark>(unsynced.size());
-      unsynced.forEach(leader -> marks.add(leader.mark()));
+      List<Leader> leaders = new ArrayList<>(unsynced);
       unsynced.clear();
-      store.sync(() -> marks.forEach(Leader.SyncMark::reached));
+      leaders.forEach(leader -> marks.add(leader.mark()));
+      store.sync(
+          () -> {
+            marks.forEach(Leader.SyncMark::reached);
+            Leader.advanceAll(leaders);
+          });
     }
   }
 

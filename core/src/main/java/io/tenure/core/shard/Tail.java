@@ -2,6 +2,7 @@ package io.tenure.core.shard;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,10 @@ final class Tail {
   private final List<Change> changes = new ArrayList<>();
   private long committed;
 
+  /** Keeps the compiler from dropping the reads of {@link #prefetchCommit}. */
+  @SuppressWarnings("UnusedVariable")
+  private boolean fetched;
+
   Tail(Budget shared, long committed) {
     this.shared = shared;
     this.committed = committed;
@@ -118,6 +123,12 @@ final class Tail {
       changes.add(
           new Change(ShardEntry.getDefaultInstance(), ShardEntry.getDefaultInstance(), false));
     }
+  }
+
+  /** See {@link Store.Replica#prefetchCommit}. */
+  void prefetchCommit() {
+    Async<Done> result = changes.getFirst().result;
+    fetched = own.spent() || (result != null && result.isDone());
   }
 
   /** Returns what the first entry's caller waits on, if anyone still does. */

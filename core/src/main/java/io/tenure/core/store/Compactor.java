@@ -64,8 +64,10 @@ final class Compactor {
     if (sweeping || room < checkpoint + segmentBytes) {
       return;
     }
-    // As much garbage as data, unless the disk is short.
-    long allowed = Math.max(slack, Math.min(segments.liveBytes(), room / 2));
+    // As much garbage as data, unless the disk is short. A small store may have what it writes
+    // between checkpoints, since freeing that sooner would only add passes over the index.
+    long ample = Math.max(segments.liveBytes(), REPLAY_SEGMENTS * segmentBytes);
+    long allowed = Math.max(slack, Math.min(ample, room / 2));
     long stride = Math.max(REPLAY_SEGMENTS * segmentBytes, REPLAY_CHECKPOINTS * checkpoint);
     segments.trimSpares(ports.disk().freeBytes() < reserveBytes ? 0 : allowed + slack);
 

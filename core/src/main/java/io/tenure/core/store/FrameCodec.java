@@ -3,6 +3,7 @@ package io.tenure.core.store;
 import com.google.protobuf.ByteString;
 import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ final class FrameCodec {
   private static final int KIND_MASK = 3;
   private static final int BODY_LOST = 4;
   private static final int OPENS_BATCH = 8;
+
+  private static final List<Frame.Op> OPS = List.of(Frame.Op.values());
 
   private FrameCodec() {}
 
@@ -139,7 +142,7 @@ final class FrameCodec {
   }
 
   private static Frame.Op op(int code) {
-    for (Frame.Op op : Frame.Op.values()) {
+    for (Frame.Op op : OPS) {
       if (op.code == code) {
         return op;
       }

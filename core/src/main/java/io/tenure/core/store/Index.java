@@ -47,32 +47,44 @@ final class Index {
   }
 
   /** Makes an entry its record's latest change. A head for no record leaves the body lost. */
-  void apply(Digest key, Logged logged) {
-    ShardEntry entry = logged.entry();
+  void apply(Change change) {
+    int number = rows.find(change.key);
+    long address = change.logged.address();
     long bodyAt = Row.NONE;
     int bodyBytes = 0;
-    if (entry.getKind() == ShardEntry.Kind.PUT) {
-      bodyAt = logged.bodyLost() ? Row.LOST : logged.address();
-      bodyBytes = FrameCodec.bytes(entry);
-    } else if (entry.getKind() == ShardEntry.Kind.HEAD) {
-      Row old = find(key);
-      bodyAt = old == null || old.isTombstone() ? Row.LOST : old.bodyAt();
-      bodyBytes = old == null ? 0 : old.bodyBytes();
+    if (change.kind == ShardEntry.Kind.PUT) {
+      bodyAt = change.logged.bodyLost() ? Row.LOST : address;
+      bodyBytes = change.bytes;
+    } else if (change.kind == ShardEntry.Kind.HEAD && number == RowTable.ABSENT) {
+      bodyAt = Row.LOST;
+    } else if (change.kind == ShardEntry.Kind.HEAD) {
+      Row old = rows.get(number);
+      bodyAt = old.isTombstone() ? Row.LOST : old.bodyAt();
+      bodyBytes = old.bodyBytes();
     }
-    int headBytes = FrameCodec.frontBytes(entry);
-    put(new Row(key, entry.getPosition(), logged.address(), bodyAt, headBytes, bodyBytes));
+    put(
+        number,
+        new Row(change.key, change.position, address, bodyAt, change.frontBytes, bodyBytes));
+  }
+
+  void prefetch(Digest key) {
+    rows.prefetch(key);
   }
 
   void put(Row row) {
-    int number = rows.find(row.key());
-    if (number == RowTable.ABSENT) {
+    put(rows.find(row.key()), row);
+  }
+
+  private void put(int found, Row row) {
+    if (found == RowTable.ABSENT) {
       rows.add(row);
       segments.chargeCheckpoint(Row.BYTES);
+      count(rows.size() - 1, 1);
     } else {
-      count(rows.get(number), -1);
-      rows.set(number, row);
+      count(found, -1);
+      rows.set(found, row);
+      count(found, 1);
     }
-    count(row, 1);
     if (row.isTombstone()) {
       tombstoneFloor = Math.min(tombstoneFloor, row.position());
     }
@@ -143,12 +155,13 @@ final class Index {
   }
 
   private void remove(int number) {
-    count(rows.get(number), -1);
+    count(number, -1);
     rows.remove(number);
     segments.chargeCheckpoint(-Row.BYTES);
   }
 
-  private void count(Row row, int sign) {
+  private void count(int number, int sign) {
+    Row row = rows.get(number);
     if (row.isTombstone()) {
       tombstones += sign;
     } else {

@@ -33,50 +33,26 @@ final class KeyHash {
     return ByteString.copyFrom(ByteBuffer.allocate(2 * Long.BYTES).putLong(k0).putLong(k1).flip());
   }
 
+  /** A step takes in one word of the key; two more steps each give half of the digest. */
   Digest of(ByteString key) {
-    var state = new State(k0, k1);
-    int length = key.size();
-    long word = 0;
-    for (int i = 0; i < length; i++) {
-      word |= (key.byteAt(i) & 0xffL) << (8 * (i % 8));
-      if (i % 8 == 7) {
-        state.absorb(word);
-        word = 0;
+    long v0 = k0 ^ 0x736f6d6570736575L;
+    long v1 = k1 ^ 0x646f72616e646f6dL ^ 0xee;
+    long v2 = k0 ^ 0x6c7967656e657261L;
+    long v3 = k1 ^ 0x7465646279746573L;
+    long low = 0;
+    int words = key.size() / Long.BYTES + 1;
+    for (int step = 0; step < words + 2; step++) {
+      long word = 0;
+      if (step < words) {
+        word = word(key, step * Long.BYTES);
+      } else if (step == words) {
+        v2 ^= 0xee;
+      } else {
+        low = v0 ^ v1 ^ v2 ^ v3;
+        v1 ^= 0xdd;
       }
-    }
-    state.absorb(word | ((long) length << 56));
-    state.v2 ^= 0xee;
-    long low = state.squeeze();
-    state.v1 ^= 0xdd;
-    return new Digest(state.squeeze(), low);
-  }
-
-  private static final class State {
-    long v0;
-    long v1;
-    long v2;
-    long v3;
-
-    State(long k0, long k1) {
-      v0 = k0 ^ 0x736f6d6570736575L;
-      v1 = k1 ^ 0x646f72616e646f6dL ^ 0xee;
-      v2 = k0 ^ 0x6c7967656e657261L;
-      v3 = k1 ^ 0x7465646279746573L;
-    }
-
-    void absorb(long word) {
       v3 ^= word;
-      mix(2);
-      v0 ^= word;
-    }
-
-    long squeeze() {
-      mix(4);
-      return v0 ^ v1 ^ v2 ^ v3;
-    }
-
-    private void mix(int rounds) {
-      for (int round = 0; round < rounds; round++) {
+      for (int rounds = step < words ? 2 : 4; rounds > 0; rounds--) {
         v0 += v1;
         v1 = Long.rotateLeft(v1, 13) ^ v0;
         v0 = Long.rotateLeft(v0, 32);
@@ -88,6 +64,18 @@ final class KeyHash {
         v1 = Long.rotateLeft(v1, 17) ^ v2;
         v2 = Long.rotateLeft(v2, 32);
       }
+      v0 ^= word;
     }
+    return new Digest(v0 ^ v1 ^ v2 ^ v3, low);
+  }
+
+  /** Little-endian. The last word is short, and ends with the key's length. */
+  private static long word(ByteString key, int from) {
+    int bytes = Math.min(Long.BYTES, key.size() - from);
+    long word = bytes < Long.BYTES ? (long) key.size() << 56 : 0;
+    for (int i = 0; i < bytes; i++) {
+      word |= (key.byteAt(from + i) & 0xffL) << (8 * i);
+    }
+    return word;
   }
 }

@@ -50,7 +50,7 @@ final class LogReplica implements Store.Replica {
 
   @Override
   public long last() {
-    return state.committed() + state.tail.size();
+    return state.committed() + state.tailSize();
   }
 
   @Override
@@ -66,10 +66,15 @@ final class LogReplica implements Store.Replica {
   }
 
   @Override
+  public void prefetchCommit() {
+    state.prefetchCommit();
+  }
+
+  @Override
   public List<ShardEntry> tail() {
     var entries = new ArrayList<ShardEntry>();
     var latest = new HashMap<ByteString, ShardEntry>();
-    for (Logged logged : state.tail) {
+    for (Logged logged : state.tail()) {
       if (logged.bodyLost()) {
         throw Records.damaged();
       }
@@ -173,8 +178,8 @@ final class LogReplica implements Store.Replica {
    * Writes all but the rows again, the tail included, so that no earlier frame is needed for it.
    */
   void beginSnapshot() {
-    ShardEntry arguments = Frame.arguments(state.tail.size(), state.hash.secret(), meta());
-    write(Op.SNAPSHOT, arguments, stage(state.tail));
+    ShardEntry arguments = Frame.arguments(state.tailSize(), state.hash.secret(), meta());
+    write(Op.SNAPSHOT, arguments, stage(state.tail()));
   }
 
   void writeRows(ByteString rows) {

@@ -44,7 +44,7 @@ final class RecentHeads {
     set(row.key(), row.headAt(), head);
   }
 
-  /** Follows a change to a key that is here. So backups, which read nothing, add nothing. */
+  /** Follows a change to a key that is here. Until that commits, the old head is read again. */
   void update(Digest key, long address, ByteString head) {
     if (slots.getLong(slot(key) + HALF_DIGEST) == key.high()) {
       set(key, address, head);

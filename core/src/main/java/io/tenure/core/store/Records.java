@@ -14,13 +14,13 @@ final class Records {
 
   private final Index index;
   private final KeyHash hash;
-  private final RecentHeads recent;
+  private final ReplicaState state;
   private final Log log;
 
   Records(ReplicaState state, Log log) {
     this.index = state.index;
     this.hash = state.hash;
-    this.recent = state.recent;
+    this.state = state;
     this.log = log;
   }
 
@@ -39,6 +39,7 @@ final class Records {
     if (row.isDamaged()) {
       throw damaged();
     }
+    RecentHeads recent = state.recentHeads();
     ByteString head = recent.get(row);
     if (head == null) {
       head = require(front(row), key).getHead();

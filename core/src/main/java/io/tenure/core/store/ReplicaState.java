@@ -3,9 +3,9 @@ package io.tenure.core.store;
 import com.google.protobuf.ByteString;
 import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica's frames add up to. Live changes and recovery both come through {@link #apply}.
@@ -13,12 +13,20 @@ import java.util.List;
 final class ReplicaState {
   final KeyHash hash;
   final Index index;
-  final RecentHeads recent;
-  final Deque<Logged> tail = new ArrayDeque<>(2);
+
+  private final RecentHeads recent;
   private final Segments segments;
   private ByteString meta = ByteString.EMPTY;
   private long committed;
   private long lastFrame;
+
+  /** Whether its heads have been asked for, as a backup's never are. */
+  private boolean read;
+
+  // The tail is linked through its changes, as a collection would be two more places to wait for.
+  private @Nullable Change first;
+  private @Nullable Change last;
+  private int tailSize;
 
   ReplicaState(KeyHash hash, Segments segments, RecentHeads recent, Runnable onDamage) {
     this.recent = recent;
@@ -49,9 +57,33 @@ final class ReplicaState {
     return lastFrame;
   }
 
+  int tailSize() {
+    return tailSize;
+  }
+
+  List<Logged> tail() {
+    var tail = new ArrayList<Logged>(tailSize);
+    for (Change change = first; change != null; change = change.next) {
+      tail.add(change.logged);
+    }
+    return tail;
+  }
+
+  /** From now on it follows this replica's changes. */
+  RecentHeads recentHeads() {
+    read = true;
+    return recent;
+  }
+
+  void prefetchCommit() {
+    if (first != null) {
+      index.prefetch(first.key);
+    }
+  }
+
   void commit(long position) {
-    while (committed < position && !tail.isEmpty()) {
-      record(takeFromTail());
+    while (committed < position && first != null) {
+      index.apply(takeFromTail(first));
       committed++;
     }
   }
@@ -62,7 +94,7 @@ final class ReplicaState {
     ShardEntry entry = frame.entry();
     switch (frame.op()) {
       case APPEND -> addToTail(new Logged(entry, address, frame.bodyLost()));
-      case MERGE -> record(new Logged(entry, address, frame.bodyLost()));
+      case MERGE -> index.apply(change(new Logged(entry, address, frame.bodyLost())));
       case META -> setMeta(entry.getHead());
       case RESET -> reset(entry.getHead(), entry.getPosition(), staged);
       case SNAPSHOT -> reset(entry.getHead(), frame.committed(), staged);
@@ -101,8 +133,8 @@ final class ReplicaState {
   private void reset(ByteString newMeta, long newCommitted, List<Logged> newTail) {
     setMeta(newMeta);
     committed = newCommitted;
-    while (!tail.isEmpty()) {
-      takeFromTail();
+    while (first != null) {
+      takeFromTail(first);
     }
     newTail.forEach(this::addToTail);
   }
@@ -113,19 +145,32 @@ final class ReplicaState {
   }
 
   private void addToTail(Logged logged) {
-    segments.chargeCheckpoint(FrameCodec.bytes(logged.entry()));
-    tail.add(logged);
+    Change change = change(logged);
+    segments.chargeCheckpoint(change.bytes);
+    if (last == null) {
+      first = change;
+    } else {
+      last.next = change;
+    }
+    last = change;
+    tailSize++;
   }
 
-  private Logged takeFromTail() {
-    Logged first = tail.removeFirst();
-    segments.chargeCheckpoint(-FrameCodec.bytes(first.entry()));
-    return first;
+  private Change takeFromTail(Change oldest) {
+    segments.chargeCheckpoint(-oldest.bytes);
+    first = oldest.next;
+    oldest.next = null;
+    if (--tailSize == 0) {
+      last = null;
+    }
+    return oldest;
   }
 
-  private void record(Logged logged) {
-    KeyHash.Digest key = hash.of(logged.entry().getKey());
-    index.apply(key, logged);
-    recent.update(key, logged.address(), logged.entry().getHead());
+  private Change change(Logged logged) {
+    var change = new Change(logged, hash);
+    if (read) {
+      recent.update(change.key, logged.address(), logged.entry().getHead());
+    }
+    return change;
   }
 }

@@ -30,6 +30,10 @@ final class RowTable {
   private long[][] pages = new long[0][];
   private int size;
 
+  /** Keeps the compiler from dropping the reads of {@link #prefetch}. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
+
   int size() {
     return size;
   }
@@ -40,6 +44,15 @@ final class RowTable {
       row = next(row);
     }
     return row;
+  }
+
+  /** Reads the key's bucket and its first row, with no branch that waits for either. */
+  void prefetch(Digest key) {
+    if (size > 0) {
+      int first = first(bucket(key.low()));
+      int row = first - (first >> 31);
+      fetched = (int) word(row, HIGH) + next(row);
+    }
   }
 
   Row get(int row) {

@@ -63,6 +63,12 @@ public interface Store {
      */
     void commit(long position);
 
+    /**
+     * Changes nothing, but brings what the next {@link #commit} needs into the processor's cache.
+     * Called for many replicas in a tight loop, their waits for memory overlap.
+     */
+    default void prefetchCommit() {}
+
     /** The tail, with each {@code HEAD} entry turned into a {@code PUT} of the whole record. */
     List<ShardEntry> tail();
 

@@ -78,7 +78,7 @@ final class ClientConnection extends Framed implements Caller {
   @Override
   void read(ByteBuf frame) throws InvalidProtocolBufferException {
     gathering.completed();
-    Request request = Request.parseFrom(frame.nioBuffer());
+    Request request = outbox.scratch().parse(Request.parser(), frame);
     Refusal refusal = objection(request, frame.readableBytes());
     if (refusal != null) {
       outbox.add(failure(request.getId(), refusal));

@@ -134,7 +134,7 @@ final class Link extends Framed {
         long clusterId = frame.readLong();
         long version = frame.readLong();
         long call = frame.readLong();
-        Message body = parser.parseFrom(frame.nioBuffer());
+        Message body = outbox.scratch().parse(parser, frame);
         network.deliver(peer, new Packet(group, clusterId, version, call, body));
       }
     }

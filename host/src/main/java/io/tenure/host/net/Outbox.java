@@ -1,14 +1,11 @@
 package io.tenure.host.net;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +24,7 @@ final class Outbox {
   /** What all of a host's outboxes share. */
   static final class Pool {
     private final Loop loop;
-    private final byte[] scratch = new byte[128 << 10];
+    private final Scratch scratch = new Scratch();
     private long queuedBytes;
 
     Pool(Loop loop) {
@@ -74,16 +71,13 @@ final class Outbox {
     return chunk.writeInt(length);
   }
 
-  /** Goes through an array, which is what protobuf's fastest encoder writes to. */
   void addBody(ByteBuf frame, MessageLite body) {
-    int size = body.getSerializedSize();
-    byte[] bytes = size <= pool.scratch.length ? pool.scratch : new byte[size];
-    try {
-      body.writeTo(CodedOutputStream.newInstance(bytes, 0, size));
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
-    }
-    frame.writeBytes(bytes, 0, size);
+    pool.scratch.write(body, frame);
+  }
+
+  /** The host's one, which serves for reading too. */
+  Scratch scratch() {
+    return pool.scratch;
   }
 
   void flush() {
