@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A host's data folder. Writes to one file finish in the order asked, and wait for no other file. A
- * write that fails stops the process, since nothing can be assumed of a disk after that. Names are
- * letters, digits, dots, dashes and underscores.
+ * write that finds the disk full waits for room. One that fails otherwise stops the process, since
+ * nothing can be assumed of a disk after that. Names are letters, digits, dots, dashes and
+ * underscores.
  */
 public interface Disk {
   /** A small file's contents, or null if it is absent or fails its checksum. */

@@ -59,6 +59,10 @@ final class Folder implements AutoCloseable {
     return root.resolve("files");
   }
 
+  Path reserve() {
+    return root.resolve("RESERVE");
+  }
+
   /**
    * Each file's size. A killed process leaves writes that can be read but are not yet on the disk,
    * so everything is synced before it is relied on.

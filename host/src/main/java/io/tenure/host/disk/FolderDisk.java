@@ -34,6 +34,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private final FileStore fileSystem;
   private final long quotaBytes;
   private final Lanes lanes;
+  private final Room room;
   private final Map<String, Long> sizes = new TreeMap<>();
   private final Map<String, LargeFile> opened = new HashMap<>();
   private long usedBytes;
@@ -44,6 +45,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     this.fileSystem = Files.getFileStore(folder.files());
     this.quotaBytes = quotaBytes.orElse(Long.MAX_VALUE);
     this.lanes = new Lanes(core);
+    this.room =
+        new Room(
+            folder.reserve(),
+            fileSystem::getUsableSpace,
+            Math.min(this.quotaBytes, fileSystem.getTotalSpace()));
     folder.recover().forEach(this::resize);
   }
 
@@ -73,7 +79,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   public void save(String name, ByteString contents, Runnable synced) {
     Path path = path(name);
     resize(name, SmallFile.sizeOf(contents));
-    lanes.run(name, () -> SmallFile.save(path, contents), synced);
+    lanes.run(name, () -> room.patiently(() -> SmallFile.save(path, contents)), synced);
   }
 
   @Override
@@ -82,7 +88,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     if (file == null) {
       Path path = path(name);
       Long size = sizes.get(name);
-      file = new LargeFile(path, lanes, grown -> resize(name, grown));
+      file = new LargeFile(path, lanes, room, grown -> resize(name, grown));
       if (size == null) {
         file.create();
       } else {
@@ -128,6 +134,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   public void close() throws IOException {
     opened.values().forEach(LargeFile::close);
     opened.clear();
+    room.close();
     lanes.close();
     folder.close();
   }
@@ -139,6 +146,9 @@ public final class FolderDisk implements Disk, AutoCloseable {
         reading = new Reading(now, fileSystem.getUsableSpace(), fileSystem.getTotalSpace());
       } catch (IOException failed) {
         throw new UncheckedIOException("Cannot read the free space of " + folder.files(), failed);
+      }
+      if (room.timeToReserve(reading.usableBytes())) {
+        lanes.run(folder.reserve().toString(), room::reserve);
       }
     }
     return reading;

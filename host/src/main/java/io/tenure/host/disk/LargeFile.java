@@ -26,16 +26,18 @@ final class LargeFile implements Disk.File {
   private final Path path;
   private final String name;
   private final Lanes lanes;
+  private final Room room;
   private final LongConsumer onResize;
   private List<Write> waiting = new ArrayList<>();
   private volatile @Nullable FileChannel channel;
   private long size;
   private boolean closed;
 
-  LargeFile(Path path, Lanes lanes, LongConsumer onResize) {
+  LargeFile(Path path, Lanes lanes, Room room, LongConsumer onResize) {
     this.path = path;
     this.name = path.getFileName().toString();
     this.lanes = lanes;
+    this.room = room;
     this.onResize = onResize;
   }
 
@@ -44,7 +46,7 @@ final class LargeFile implements Disk.File {
     lanes.run(
         name,
         () -> {
-          channel = FileChannel.open(path, CREATE_NEW, READ, WRITE);
+          room.patiently(() -> channel = FileChannel.open(path, CREATE_NEW, READ, WRITE));
           Folder.syncName(path);
         });
   }
@@ -106,14 +108,18 @@ final class LargeFile implements Disk.File {
     FileChannel out = requireNonNull(channel);
     List<Write> writes = takeWaiting();
     for (Write write : writes) {
-      ByteBuffer data = write.data();
-      for (int done = 0; done < data.remaining(); ) {
-        int length = Math.min(SLICE_BYTES, data.remaining() - done);
-        done += out.write(data.slice(data.position() + done, length), write.offset() + done);
-      }
+      room.patiently(() -> put(out, write));
     }
     out.force(false);
     lanes.reply(() -> writes.forEach(write -> write.synced().run()));
+  }
+
+  private static void put(FileChannel out, Write write) throws IOException {
+    ByteBuffer data = write.data();
+    for (int done = 0; done < data.remaining(); ) {
+      int length = Math.min(SLICE_BYTES, data.remaining() - done);
+      done += out.write(data.slice(data.position() + done, length), write.offset() + done);
+    }
   }
 
   private void fill(long offset, ByteBuffer into) throws IOException {

@@ -27,6 +27,11 @@ public final class Reporter {
     if (node.group().active()) {
       return null;
     }
+    if (node.ports().disk().freeBytes() == 0) {
+      return new Refusal(
+          ErrorCode.UNAVAILABLE,
+          node.ports().self() + " grants nothing, and its disk is full; free some space");
+    }
     String outside = node.controller().problem();
     if (outside != null) {
       return new Refusal(ErrorCode.UNAVAILABLE, outside);

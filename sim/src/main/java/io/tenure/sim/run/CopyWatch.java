@@ -76,7 +76,10 @@ final class CopyWatch {
   private void scan(Machine<Node> host, ByteBuffer synced) {
     ByteBuffer bytes = synced.slice();
     for (int at = 0; at <= bytes.limit() - STAMP_BYTES; at++) {
-      if (bytes.getInt(at) == MARK) {
+      if (bytes.getLong(at) == 0) {
+        // Most bytes are padding, and no mark starts with a zero.
+        at += Long.BYTES - 1;
+      } else if (bytes.getInt(at) == MARK) {
         int serial = bytes.getInt(at + 4);
         if (serial >= 0 && serial < copies.size()) {
           copies.get(serial).add(host);

@@ -160,7 +160,7 @@ final class Faults {
         yield () -> disk.latency(plan.diskLatency());
       }
       case LOW_DISK -> fill(host, 900 << 10);
-      case FULL_DISK -> fill(host, 0);
+      case FULL_DISK -> fillUp(dice.oneIn(3) ? group.hosts(cluster) : List.of(host));
       case CORRUPTION, WIPE, ROLL_BACK, CLONE ->
           forget(kind, forgetful.getOrDefault(cluster, host));
       case ADDRESS_SWAP -> swapAddresses(host, victim(cluster));
@@ -303,6 +303,15 @@ final class Faults {
       inOutage = false;
       cure.run();
     };
+  }
+
+  /** What fills one disk, such as a log that runs away, may fill a whole cluster's. */
+  private Runnable fillUp(List<Machine<Node>> hosts) {
+    if (dice.oneIn(3)) {
+      hosts.forEach(host -> host.disk().stopProcessWhenFull());
+    }
+    List<Runnable> each = hosts.stream().map(host -> fill(host, 0)).toList();
+    return () -> each.forEach(Runnable::run);
   }
 
   private Runnable fill(Machine<Node> host, long freeBytes) {

@@ -111,7 +111,7 @@ record Plan(
     return new Plan(
         sites,
         joined,
-        dice.pick(List.of(1, 2, 2, 4)),
+        shards(dice, clusters),
         List.of(inventory, SimGroup.ESCROW),
         settings,
         troubles,
@@ -135,6 +135,11 @@ record Plan(
     troubles.remove(Trouble.DISASTER);
     troubles.remove(Trouble.REBUILD);
     return troubles;
+  }
+
+  /** So many that the planner must work in slices cost as much as dozens of usual runs. */
+  private static int shards(Dice dice, int clusters) {
+    return clusters == 1 && dice.oneIn(100) ? 1024 : dice.pick(List.of(1, 2, 2, 4));
   }
 
   /** A few runs are long enough for the logs to be compacted again and again. */

@@ -11,9 +11,12 @@ import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One strand of a game server's work: it claims an object, uses it, lets it go, and repeats. */
 final class Player {
+  private static final int FLOOD = 6;
+
   private final Workload load;
   private final SimClient client;
   private final World world;
@@ -28,6 +31,21 @@ final class Player {
 
   void next() {
     later(dice.millis(100, 4000).dividedBy(load.haste()), this::claim);
+  }
+
+  /** Saves several large states at one moment, which is more than a shard lets wait. */
+  void flood(int padding) {
+    String className = load.catalog().anyClass();
+    Runnable burst =
+        () ->
+            Async.all(Stream.generate(() -> client.mint(className)).limit(FLOOD).toList())
+                .whenDone(
+                    all ->
+                        all.forEach(
+                            holding ->
+                                write(holding, padding).always(() -> client.delete(holding))),
+                    refusal -> {});
+    later(Duration.ZERO, burst);
   }
 
   private void claim() {
@@ -77,14 +95,14 @@ final class Player {
             boolean delete = dice.oneIn(holding.id().startsWith("~") ? 3 : 12);
             (delete ? client.delete(holding) : client.release(holding)).always(this::next);
           } else {
-            Async<?> step = dice.oneIn(4) ? client.read(holding) : write(holding);
+            Async<?> step = dice.oneIn(4) ? client.read(holding) : write(holding, load.padding());
             step.always(() -> use(holding, steps - 1, longestPauseMs));
           }
         });
   }
 
-  private Async<?> write(Holding holding) {
-    ByteString state = load.copies().stamp(load.padding());
+  private Async<?> write(Holding holding, int padding) {
+    ByteString state = load.copies().stamp(padding);
     return client
         .write(holding, state)
         .map(

@@ -125,6 +125,9 @@ public final class SeededRun {
       group.seedWidely();
     }
     group.init(plan.shards());
+    if (plan.sites().size() > 1 && dice.oneIn(25)) {
+      FalseStart.make(group, dice);
+    }
     group.found(plan.joined(), plan.classes());
   }
 

@@ -31,6 +31,9 @@ final class Workload {
         launch(cluster);
       }
     }
+    if (plan.hasLargeStates() && dice.oneIn(3)) {
+      group.world().after(dice.millis(1000, 30_000), this::flood);
+    }
     if (plan.allows(Trouble.GAME_SERVERS)) {
       harass();
     }
@@ -53,6 +56,10 @@ final class Workload {
     for (int count = dice.between(1, 3); count > 0; count--) {
       new Player(this, server).next();
     }
+  }
+
+  private void flood() {
+    new Player(this, dice.pick(servers)).flood(plan.largestState() - CopyWatch.STAMP_BYTES);
   }
 
   private void harass() {

@@ -10,10 +10,12 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ public final class SimDisk {
   public static final Duration USUAL_LATENCY = Duration.ofNanos(400_000);
 
   private static final int SECTOR = 512;
+  private static final long RETRY_NANOS = 100_000_000;
   private static final long DELETE_SYNCS_NANOS = 5_000_000_000L;
 
   /** The synced contents at one moment. */
@@ -52,6 +55,7 @@ public final class SimDisk {
   private long foreignBytes;
   private final ArrayDeque<Runnable> writeListeners = new ArrayDeque<>();
   private boolean tampered;
+  private boolean fatalWhenFull;
   private Consumer<ByteBuffer> watcher = synced -> {};
 
   SimDisk(World world) {
@@ -69,13 +73,19 @@ public final class SimDisk {
     capacityBytes = bytes;
   }
 
-  /** Something else fills the disk until this much is left. A write past that stops the process. */
+  /** Something else fills the disk until this much is left. A write past that waits for room. */
   public void fillUntilFree(long bytes) {
     foreignBytes = Math.max(0, capacityBytes - usedBytes() - bytes);
   }
 
+  /** Until {@link #unfill}, as on a file system that finds out only when it syncs. */
+  public void stopProcessWhenFull() {
+    fatalWhenFull = true;
+  }
+
   public void unfill() {
     foreignBytes = 0;
+    fatalWhenFull = false;
   }
 
   public long capacityBytes() {
@@ -200,6 +210,9 @@ public final class SimDisk {
     private final Map<String, Long> busyUntil = new HashMap<>();
     private final Map<String, Unsynced> deletions = new HashMap<>();
 
+    /** By file, a write that found no room and those behind it. Each says whether it got done. */
+    private final Map<String, ArrayDeque<BooleanSupplier>> stalled = new HashMap<>();
+
     Mount(SimProcess process) {
       this.process = process;
     }
@@ -309,22 +322,42 @@ public final class SimDisk {
       }
       long took = latencyNanos / 2 + random.nextLong(latencyNanos * 3 / 2 + 1);
       long done = busyUntil.merge(name, world.nowNanos() + took, Math::max);
-      world.schedule(
-          done - world.nowNanos(),
-          null,
+      BooleanSupplier finish =
           () -> {
-            if (!process.alive()) {
-              return;
+            if (growth > 0 && growth > freeBytes()) {
+              return false;
             }
             unsynced.remove(write);
-            if (growth > 0 && growth > freeBytes()) {
-              world.count("sim_disk_overflowed");
-              process.machine().kill();
-            } else {
-              apply.run();
-              process.deliver(synced);
-            }
-          });
+            apply.run();
+            process.deliver(synced);
+            return true;
+          };
+      world.schedule(done - world.nowNanos(), null, () -> finish(name, finish));
+    }
+
+    private void finish(String name, BooleanSupplier write) {
+      if (stalled.containsKey(name)) {
+        stalled.get(name).add(write);
+      } else if (process.alive() && !write.getAsBoolean()) {
+        world.count("sim_disk_overflowed");
+        stalled.put(name, new ArrayDeque<>(List.of(write)));
+        if (fatalWhenFull) {
+          process.machine().kill();
+        }
+        world.schedule(RETRY_NANOS, null, () -> retry(name));
+      }
+    }
+
+    private void retry(String name) {
+      ArrayDeque<BooleanSupplier> writes = Objects.requireNonNull(stalled.get(name));
+      while (process.alive() && !writes.isEmpty() && writes.element().getAsBoolean()) {
+        writes.remove();
+      }
+      if (process.alive() && !writes.isEmpty()) {
+        world.schedule(RETRY_NANOS, null, () -> retry(name));
+      } else {
+        stalled.remove(name);
+      }
     }
   }
 }

@@ -10,10 +10,12 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.Primary;
 import io.tenure.core.wire.CopyPage;
+import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -180,6 +182,46 @@ class RestartTest extends OnSpareHosts {
     cluster.place(a, b, d);
     cluster.until(() -> cluster.state(SHARD).getCompleteList().contains(b));
     assertThat(cluster.onDisk(b, "k")).isEqualTo("only in tails");
+  }
+
+  /** A commit writes nothing, so a member can have heard of one that the primary's disk forgot. */
+  @Test
+  void aRestartedPrimaryIsNotDeposedByItsOwnForgottenCommit() {
+    cluster.save("old", "leaves the substitutes something to copy");
+    cluster.copying = false;
+    kill(b, c);
+    cluster.place(a, d, e);
+    var asked = new ArrayList<CopyRequest>();
+    var late =
+        cluster
+            .world
+            .network()
+            .hold(
+                flight ->
+                    flight.body() instanceof CopyRequest request
+                        && flight.to().name().equals(a)
+                        && asked.add(request));
+    cluster.save("k", "one");
+    cluster.read("k");
+    cluster.copying = true;
+    cluster.until(() -> !asked.isEmpty());
+    long before = cluster.state(SHARD).getOpen().getMembers(0).getIncarnation();
+    kill(a, d, e);
+    var unanswered = cluster.drop(ShardBatchAck.class, a);
+    List.of(a, d, e).forEach(name -> cluster.machine(name).start());
+    cluster.until(
+        () ->
+            cluster.state(SHARD).getNext().getMembersList().stream()
+                .limit(1)
+                .anyMatch(
+                    member -> member.getHost().equals(a) && member.getIncarnation() != before));
+    cluster.world.runFor(Duration.ofMillis(50));
+    assertThat(cluster.host(a).store.replica(SHARD.packed()).committed())
+        .isLessThan(asked.getFirst().getCommitted());
+    late.heal();
+    cluster.world.runFor(Duration.ofMillis(10));
+    unanswered.heal();
+    assertThat(cluster.read("k")).isEqualTo("one");
   }
 
   @Test

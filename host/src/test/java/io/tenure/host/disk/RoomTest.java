@@ -1,0 +1,63 @@
+package io.tenure.host.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RoomTest {
+  private static final long GIB = 1 << 30;
+
+  private Path reserve;
+  private Room room;
+  private long usable;
+  private int tries;
+
+  @BeforeEach
+  void reserveRoom(@TempDir Path folder) {
+    reserve = folder.resolve("RESERVE");
+    room = new Room(reserve, () -> usable, GIB);
+    assertThat(room.timeToReserve(GIB)).isTrue();
+    room.reserve();
+  }
+
+  @Test
+  void theReserveIsSpentFirstAndKeptAgainOnceThereIsAmpleRoom() throws IOException {
+    assertThat(reserve).hasSize(4 << 20);
+    room.patiently(() -> failIf(Files.exists(reserve)));
+    assertThat(tries).isEqualTo(2);
+    assertThat(room.timeToReserve(4 << 20)).isFalse();
+    assertThat(room.timeToReserve(GIB)).isTrue();
+  }
+
+  @Test
+  void withoutTheReserveAWriteWaitsForRoom() throws IOException {
+    room.patiently(() -> failIf(tries < 3));
+    assertThat(tries).isEqualTo(4);
+  }
+
+  @Test
+  void aWriteThatFailsWithRoomToSpareIsFatal() {
+    usable = GIB;
+    assertThatThrownBy(() -> room.patiently(() -> failIf(true))).isInstanceOf(IOException.class);
+    assertThat(reserve).exists();
+  }
+
+  @Test
+  void closingEndsTheWait() {
+    room.close();
+    assertThatThrownBy(() -> room.patiently(() -> failIf(true))).isInstanceOf(IOException.class);
+  }
+
+  private void failIf(boolean failing) throws IOException {
+    tries++;
+    if (failing) {
+      throw new IOException("the write failed");
+    }
+  }
+}
