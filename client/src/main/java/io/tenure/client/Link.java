@@ -26,6 +26,9 @@ final class Link implements Connection.Listener {
   private static final int MAX_DOUBLINGS = 3;
   private static final long PING_TIMEOUT_NANOS = 30_000_000_000L;
 
+  /** For how long a host that was slow, and not dead, is given longer. */
+  private static final long SLOW_MEMORY_NANOS = 15_000_000_000L;
+
   /** Large writes wait here rather than in the socket, where renewals would queue behind them. */
   private static final int LARGE_BYTES = 64 << 10;
 
@@ -48,6 +51,8 @@ final class Link implements Connection.Listener {
   private boolean ticking;
   private int silentTicks;
   private int strikes;
+  private int slowTicks;
+  private long slowUntil;
   private long nextProbe;
   private long heardAt;
 
@@ -139,7 +144,7 @@ final class Link implements Connection.Listener {
       close(response.getFailure().getMessage());
       return;
     }
-    silentTicks = 0;
+    noteSilence();
     strikes = 0;
     heardAt = ports.nowNanos();
     if (response.getId() == 0) {
@@ -154,7 +159,20 @@ final class Link implements Connection.Listener {
 
   @Override
   public void receiving() {
+    noteSilence();
+  }
+
+  /** Giving up a busy host makes it redo every open call, and shake hands again. */
+  private void noteSilence() {
+    if (silentTicks >= SILENT_TICKS - 1) {
+      slowTicks = Math.max(silentTicks, slowTicks());
+      slowUntil = ports.nowNanos() + SLOW_MEMORY_NANOS;
+    }
     silentTicks = 0;
+  }
+
+  private int slowTicks() {
+    return slowUntil - ports.nowNanos() > 0 ? slowTicks : 0;
   }
 
   @Override
@@ -202,7 +220,10 @@ final class Link implements Connection.Listener {
     }
     if (!attempts.isEmpty() || !expired.isEmpty()) {
       silentTicks++;
-      if (silentTicks > (SILENT_TICKS << strikes) + largestUpload / UPLOAD_BYTES_PER_TICK) {
+      int patience =
+          Math.min((SILENT_TICKS << strikes) + 2 * slowTicks(), SILENT_TICKS << MAX_DOUBLINGS);
+      if (silentTicks > patience + largestUpload / UPLOAD_BYTES_PER_TICK) {
+        noteSilence();
         close("it fell silent");
       } else if (silentTicks == 2) {
         ping();

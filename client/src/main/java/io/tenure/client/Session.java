@@ -20,6 +20,7 @@ final class Session {
   private final String mintPrefix;
   private final Map<ObjectName, Slot> slots = new LinkedHashMap<>();
   private long lastRequest;
+  private long extendedFrom;
   private volatile long leaseEnd;
   private volatile long standingEnd;
   private volatile List<String> standingClasses = List.of();
@@ -84,6 +85,11 @@ final class Session {
     slots.remove(name);
   }
 
+  /** Whether a renewal sent then has not been overtaken by a later one. */
+  boolean isNewest(long sentAt) {
+    return sentAt - extendedFrom >= 0;
+  }
+
   void renewed(Lease lease, long sentAt) {
     noticeLapse();
     // Revocations first: no thread may see the longer lease and still own what it revokes.
@@ -125,6 +131,7 @@ final class Session {
     }
     standingClasses = List.copyOf(lease.getStandingClassesList());
     leaseEnd = newLeaseEnd;
+    extendedFrom = sentAt;
     long now = context.now();
     context.ports().after(Math.max(0, leaseEnd - now), this::noticeLapse);
     if (standingEnd - now > 0 && standingEnd - leaseEnd < 0) {

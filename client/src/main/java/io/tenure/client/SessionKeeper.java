@@ -107,32 +107,53 @@ final class SessionKeeper {
   private void opened(Lease lease, long sentAt) {
     var opened = new Session(context, this, lease, sentAt);
     session = opened;
-    renewLater(opened, lease);
+    renewLater(opened, lease, sentAt);
     context.router().refresh();
     takeWaiters().forEach(waiter -> withSession(waiter.deadline(), waiter.callback()));
   }
 
+  /** A slow renewal is joined by another, but its answer still counts: all hosts may be slow. */
   private void renew(Session renewing) {
     long sentAt = context.now();
-    ask(
-        Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(renewing.id())),
-        response -> {
-          if (response.hasLease()) {
-            renewLater(renewing, response.getLease());
-            renewing.renewed(response.getLease(), sentAt);
-          } else if (Failures.is(response, ErrorCode.SESSION_EXPIRED)) {
-            renewing.end();
-          } else {
-            retry(response, () -> renew(renewing));
-          }
-        });
+    long mine = ++step;
+    asking = true;
+    context
+        .ports()
+        .after(
+            ATTEMPT_TIMEOUT_NANOS,
+            () -> {
+              if (step == mine) {
+                note(false);
+                renew(renewing);
+              }
+            });
+    nextLink()
+        .send(
+            Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(renewing.id())),
+            Math.max(ATTEMPT_TIMEOUT_NANOS, renewing.goodUntil(false) - sentAt),
+            response -> {
+              if (!renewing.equals(session)) {
+                return;
+              }
+              if (response.hasLease() && renewing.isNewest(sentAt)) {
+                note(true);
+                renewLater(renewing, response.getLease(), sentAt);
+                renewing.renewed(response.getLease(), sentAt);
+              } else if (Failures.is(response, ErrorCode.SESSION_EXPIRED)) {
+                renewing.end();
+              } else if (step == mine) {
+                note(false);
+                retry(response, () -> renew(renewing));
+              }
+            });
   }
 
-  private void renewLater(Session renewing, Lease lease) {
+  private void renewLater(Session renewing, Lease lease, long sentAt) {
     long ttl = lease.getTtlMs();
     long standing = lease.getStandingMs();
     long spanMs = standing == 0 ? ttl : Math.max(ttl / 5, Math.min(ttl, standing));
-    later(context.jitter(TimeUnit.MILLISECONDS.toNanos(spanMs) / 4), () -> renew(renewing));
+    long due = sentAt + context.jitter(TimeUnit.MILLISECONDS.toNanos(spanMs) / 4);
+    later(Math.max(0, due - context.now()), () -> renew(renewing));
   }
 
   /** The cluster may think the old session alive; until it is told, its objects stay owned. */
@@ -193,17 +214,25 @@ final class SessionKeeper {
   private void ask(Request.Builder request, Consumer<Response> then) {
     long mine = ++step;
     asking = true;
-    Link link = failures == 0 ? context.router().any() : context.router().another();
-    link.send(
-        request,
-        ATTEMPT_TIMEOUT_NANOS,
-        response -> {
-          if (step == mine) {
-            asking = false;
-            failures = response.hasFailure() ? Math.min(failures + 1, MAX_DOUBLINGS) : 0;
-            then.accept(response);
-          }
-        });
+    nextLink()
+        .send(
+            request,
+            ATTEMPT_TIMEOUT_NANOS,
+            response -> {
+              if (step == mine) {
+                note(!response.hasFailure());
+                then.accept(response);
+              }
+            });
+  }
+
+  private Link nextLink() {
+    return failures == 0 ? context.router().any() : context.router().another();
+  }
+
+  private void note(boolean succeeded) {
+    asking = false;
+    failures = succeeded ? 0 : Math.min(failures + 1, MAX_DOUBLINGS);
   }
 
   private void retry(Response failed, Runnable again) {

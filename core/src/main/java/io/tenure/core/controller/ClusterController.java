@@ -61,6 +61,8 @@ public final class ClusterController implements Controller {
   private final Identity identity;
   private final Ledgers ledgers;
   private final RosterLedger roster;
+  private final Strain strain;
+  private final Graces graces;
   private final Contacts contacts;
   private final Consensus consensus;
   private final Proposer proposer;
@@ -84,11 +86,16 @@ public final class ClusterController implements Controller {
     identity = new Identity(ports, messenger);
     ledgers = new Ledgers(ports.scheduler());
     roster = new RosterLedger(ports.self());
+    strain = new Strain(ports.scheduler());
+    messenger.allowGrace(strain::graceNanos);
+    graces = new Graces(ports.scheduler(), strain, roster);
     contacts = new Contacts(ports, seeds, identity, roster);
     consensus = new Consensus(ports, messenger, identity.disk(), ledgers, new Surroundings());
     proposer = new Proposer(ports.scheduler(), messenger, identity, consensus, ledgers);
     var follower = new LogFollower(ports, messenger, identity, ledgers);
-    link = new LeaderLink(ports, messenger, tags, identity, contacts, consensus, roster, follower);
+    link =
+        new LeaderLink(
+            ports, messenger, tags, identity, contacts, consensus, roster, follower, strain);
     forwarder = new Forwarder(ports.scheduler(), messenger, identity, link, ledgers);
     var changeRoster =
         register(
@@ -110,6 +117,7 @@ public final class ClusterController implements Controller {
             publisher,
             roster,
             link,
+            graces,
             changeRoster);
     var census = new Census(ports, messenger, identity, contacts, consensus, roster, link);
     var founder = new Founder(ports, identity, consensus, roster, census);
@@ -267,7 +275,22 @@ public final class ClusterController implements Controller {
     return proposer.confirmLeadership();
   }
 
+  @Override
+  public long graceNanos() {
+    return strain.graceNanos();
+  }
+
+  @Override
+  public long graceNanos(String host) {
+    return graces.beforeBlameNanos(host);
+  }
+
   private final class Surroundings implements Neighbours {
+    @Override
+    public long graceNanos() {
+      return strain.graceNanos();
+    }
+
     @Override
     public List<Peer> othersIn(ControlImage image) {
       return RosterLedger.replay(ports.self(), image).hosts().stream()

@@ -45,4 +45,13 @@ public interface Controller {
 
   /** Completes if a quorum, asked after this call, still has this host as leader. Batched. */
   Async<Done> confirmLeadership();
+
+  /**
+   * How much longer than usual to wait for an answer, because this host, the leader or much of the
+   * cluster is short of CPU. Zero while they keep up.
+   */
+  long graceNanos();
+
+  /** On the leader: how much later than usual that host may be, before replacing it would help. */
+  long graceNanos(String host);
 }

@@ -55,6 +55,7 @@ final class HostWatch {
   private final LogPublisher publisher;
   private final RosterLedger roster;
   private final LeaderLink link;
+  private final Graces graces;
   private final VoterKeeper voters;
   private final Function<RosterCommand, Async<RosterResult>> commit;
   private final Map<String, Watched> watched = new HashMap<>();
@@ -71,6 +72,7 @@ final class HostWatch {
       LogPublisher publisher,
       RosterLedger roster,
       LeaderLink link,
+      Graces graces,
       Function<RosterCommand, Async<RosterResult>> commit) {
     this.ports = ports;
     this.settings = settings;
@@ -81,8 +83,9 @@ final class HostWatch {
     this.publisher = publisher;
     this.roster = roster;
     this.link = link;
+    this.graces = graces;
     this.commit = commit;
-    voters = new VoterKeeper(ports, consensus, roster, commit);
+    voters = new VoterKeeper(ports, consensus, roster, graces, commit);
     messenger.on(HostBeat.class, Scope.GROUP, this::beat);
     messenger.onDisconnect(this::vacated);
     consensus.onLeadership(this::leadershipChanged);
@@ -91,6 +94,7 @@ final class HostWatch {
 
   private void leadershipChanged() {
     watched.clear();
+    graces.forget();
     if (consensus.leadingTerm() != 0) {
       for (Roster.Host host : roster.hosts()) {
         // The last leader's silence is why there is a new one, so it counts.
@@ -138,7 +142,8 @@ final class HostWatch {
             .setClusterId(identity.clusterId())
             .setEra(identity.era())
             .setTerm(consensus.leadingTerm())
-            .setIndex(publisher.pushed());
+            .setIndex(publisher.pushed())
+            .setGraceNanos(graces.commonNanos());
     // A host is admitted only once its disk says which cluster and era it is of.
     if (beat.getEra() == identity.era()) {
       heard(from, beat);
@@ -192,6 +197,7 @@ final class HostWatch {
       seen.heardNanos = ports.scheduler().nowNanos();
       seen.gone = false;
       voters.heard(from.name(), beat);
+      graces.heard(from.name(), beat.getGraceNanos());
     }
     roster.record(
         from.name(), new Roster.DiskReading(beat.getFreeBytes(), beat.getCapacityBytes()));
@@ -263,11 +269,13 @@ final class HostWatch {
     // Beats that arrived while this process stood still have not been read yet.
     long pause = now - sweptNanos > OWN_PAUSE_NANOS ? now - sweptNanos : 0;
     sweptNanos = now;
+    graces.review();
     long soonest = LeaderLink.BEAT_NANOS;
     for (Roster.Host host : roster.hosts()) {
       Watched seen = watch(host.peer().name());
       seen.heardNanos += Math.min(pause, now - seen.heardNanos);
-      long left = LeaderLink.SILENCE_NANOS - (now - seen.heardNanos);
+      long allowed = LeaderLink.SILENCE_NANOS + graces.beforeDownNanos(host.peer().name());
+      long left = allowed - (now - seen.heardNanos);
       if (seen.gone || left <= 0) {
         markDown(host, "its heartbeats have stopped");
       } else {

@@ -36,6 +36,7 @@ final class LeaderLink {
   private final RosterLedger roster;
   private final LogFollower follower;
   private final Vetting vetting;
+  private final Strain strain;
   private final HostBeat constant;
   private final List<Runnable> listeners = new ArrayList<>();
   private final List<Runnable> onBeat = new ArrayList<>();
@@ -54,7 +55,8 @@ final class LeaderLink {
       Contacts contacts,
       Consensus consensus,
       RosterLedger roster,
-      LogFollower follower) {
+      LogFollower follower,
+      Strain strain) {
     this.ports = ports;
     this.messenger = messenger;
     this.identity = identity;
@@ -62,6 +64,7 @@ final class LeaderLink {
     this.consensus = consensus;
     this.roster = roster;
     this.follower = follower;
+    this.strain = strain;
     vetting = new Vetting(ports, messenger, identity, contacts.seeds());
     constant = HostBeat.newBuilder().setDisk(identity.disk()).putAllTags(tags).build();
     // Not limited to this cluster's id, so that a host with the wrong one is told.
@@ -133,7 +136,9 @@ final class LeaderLink {
 
   private void tick() {
     triedThisBeat.clear();
-    boolean silent = ports.scheduler().nowNanos() - heardNanos > SILENCE_NANOS;
+    strain.beat();
+    boolean silent =
+        ports.scheduler().nowNanos() - heardNanos > SILENCE_NANOS + strain.graceNanos();
     if (silent && consensus.leadingTerm() == 0) {
       drop();
     }
@@ -162,6 +167,7 @@ final class LeaderLink {
               .setFreeBytes(disk.freeBytes())
               .setCapacityBytes(disk.capacityBytes())
               .setVoterSerial(consensus.serial())
+              .setGraceNanos(strain.ownGraceNanos())
               .build());
     }
   }
@@ -199,6 +205,9 @@ final class LeaderLink {
     } else if (identity.synced()) {
       consensus.dismiss(accepted.getDismissedSerial());
       heard(from, accepted.getTerm());
+      if (from.address().equals(leader) && consensus.leadingTerm() == 0) {
+        strain.setClustersGrace(accepted.getGraceNanos());
+      }
       follower.leaderHas(from.address(), accepted.getIndex());
     }
   }

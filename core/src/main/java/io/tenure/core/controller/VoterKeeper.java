@@ -28,6 +28,7 @@ final class VoterKeeper {
   private final Ports ports;
   private final Consensus consensus;
   private final RosterLedger roster;
+  private final Graces graces;
   private final Function<RosterCommand, Async<RosterResult>> commit;
   private final Map<String, Long> serialsHeld = new HashMap<>();
   private long watchingSinceNanos;
@@ -38,10 +39,12 @@ final class VoterKeeper {
       Ports ports,
       Consensus consensus,
       RosterLedger roster,
+      Graces graces,
       Function<RosterCommand, Async<RosterResult>> commit) {
     this.ports = ports;
     this.consensus = consensus;
     this.roster = roster;
+    this.graces = graces;
     this.commit = commit;
     watchingSinceNanos = ports.scheduler().nowNanos();
     reviewedNanos = watchingSinceNanos;
@@ -106,7 +109,7 @@ final class VoterKeeper {
     if (watched > LeaderLink.SILENCE_NANOS && logIsGone(voter)) {
       return VoterPlan.Health.GONE;
     }
-    if (watched > PATIENCE_NANOS) {
+    if (watched > PATIENCE_NANOS + graces.beforeDownNanos(voter.name())) {
       return VoterPlan.Health.DEFUNCT;
     }
     return silence > 2 * LeaderLink.BEAT_NANOS

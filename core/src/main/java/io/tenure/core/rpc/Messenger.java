@@ -4,6 +4,7 @@ import com.google.protobuf.Internal;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Lane;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ public final class Messenger {
   private final ServedCalls served = new ServedCalls();
   private final List<Consumer<Address>> disconnectListeners = new ArrayList<>();
   private ObjLongConsumer<Peer> newerVersionListener = (peer, newer) -> {};
+  private LongSupplier graceNanos = () -> 0;
   private long lastCall;
   private long group;
   private long clusterId;
@@ -79,6 +82,14 @@ public final class Messenger {
   /** Told of each packet whose sender has a later configuration than the stamped one. */
   public void onNewerVersion(ObjLongConsumer<Peer> listener) {
     newerVersionListener = listener;
+  }
+
+  /**
+   * Calls wait longer while hosts are short of CPU. An answer that is thrown away for being late is
+   * asked for again, which makes the next one later still.
+   */
+  public void allowGrace(LongSupplier nanos) {
+    graceNanos = nanos;
   }
 
   public void onDisconnect(Consumer<Address> listener) {
@@ -116,7 +127,8 @@ public final class Messenger {
     expect(replyType);
     long id = ++lastCall;
     var reply = new Async<Message>();
-    calls.put(id, new Call(to, reply, ports.scheduler().after(timeoutNanos, () -> giveUp(id))));
+    Lane lane = Lane.of(request);
+    calls.put(id, new Call(to, reply, ports.scheduler().after(timeoutNanos, () -> due(id, lane))));
     transmit(to, id, request);
     return reply.map(
         body -> {
@@ -132,6 +144,18 @@ public final class Messenger {
   private void reply(Peer to, long call, Message body) {
     if (call > 0) {
       transmit(to.address(), -call, body);
+    }
+  }
+
+  private void due(long id, Lane lane) {
+    Call call = calls.get(id);
+    long grace = graceNanos.getAsLong() * lane.graces();
+    if (call == null || grace == 0) {
+      giveUp(id);
+    } else {
+      ports.probe().count("call_given_grace");
+      calls.put(
+          id, new Call(call.to(), call.reply(), ports.scheduler().after(grace, () -> giveUp(id))));
     }
   }
 

@@ -24,6 +24,9 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,7 @@ public final class ClusterSessions implements Sessions {
   private final Group group;
   private final SessionTable table = new SessionTable();
   private final Function<SessionCommand, Async<SessionResult>> commit;
+  private final Set<Async<Lease>> forwarded = new LinkedHashSet<>();
   private @Nullable Leases leases;
 
   public ClusterSessions(
@@ -118,7 +122,10 @@ public final class ClusterSessions implements Sessions {
     if (leader == null || leader.equals(ports.self().address())) {
       return renewHere(renewal);
     }
-    return messenger.call(leader, renewal, Lease.class, FORWARD_TIMEOUT_NANOS);
+    Async<Lease> answer = messenger.call(leader, renewal, Lease.class, FORWARD_TIMEOUT_NANOS);
+    forwarded.add(answer);
+    answer.always(() -> forwarded.remove(answer));
+    return answer;
   }
 
   @Override
@@ -217,6 +224,8 @@ public final class ClusterSessions implements Sessions {
       leases.stop();
     }
     leases = controller.leading() ? new Leases(ports, settings, controller, table, commit) : null;
+    // Their owners had better ask again than wait for a leader that may be dead.
+    List.copyOf(forwarded).forEach(renewal -> renewal.refuse(leaderless()));
   }
 
   /** Even a refusal waits for the quorum, since a deposed leader may not know the session. */
@@ -324,7 +333,11 @@ public final class ClusterSessions implements Sessions {
   }
 
   private static Async<Lease> noLeader() {
-    return refuse(ErrorCode.UNAVAILABLE, "the cluster's controller has no leader just now");
+    return Async.refused(leaderless());
+  }
+
+  private static Refusal leaderless() {
+    return new Refusal(ErrorCode.UNAVAILABLE, "the cluster's controller has no leader just now");
   }
 
   private static Async<Lease> refuse(ErrorCode code, String message) {

@@ -27,7 +27,9 @@ final class Link {
   private static final int LATE_TICKS = 5;
 
   private static final int STUCK_TICKS = 20;
-  private static final int BYTES_PER_TICK = 256 << 10;
+
+  /** A larger batch is more likely queued than lost, and repeating it would lengthen the queue. */
+  private static final int CHEAP_BYTES = 16 << 10;
 
   private static final class Flight {
     final ShardBatch batch;
@@ -35,6 +37,9 @@ final class Link {
     int ticks;
     boolean early;
     boolean sentAsOldest;
+
+    /** The empty batch that was sent after this one, to learn whether the way is clear; or 0. */
+    long chaser;
 
     Flight(ShardBatch batch, List<Backup.Sent> runs) {
       this.batch = batch;
@@ -50,6 +55,7 @@ final class Link {
   private final List<Flight> flights = new ArrayList<>(WINDOW);
   private long lastBatch;
   private int users;
+  private int quietTicks;
   private boolean ready;
 
   /**
@@ -100,6 +106,7 @@ final class Link {
   void acknowledge(ShardBatchAck ack) {
     Flight flight = find(ack.getId());
     if (flight == null) {
+      repeatOvertaken(ack.getId());
       return;
     }
     flight.early = false;
@@ -121,6 +128,7 @@ final class Link {
     Leader.advanceAll(answered);
     if (!flight.early) {
       flights.remove(flight);
+      quietTicks = 0;
     }
     if (busy() && flights.getFirst().early && !flights.getFirst().sentAsOldest) {
       transmit(flights.getFirst());
@@ -132,14 +140,14 @@ final class Link {
   void tick(PeerComplaint.Builder complaint) {
     flights.removeIf(flight -> flight.runs.stream().allMatch(run -> run.backup().retired()));
     for (Flight flight : flights) {
-      // A large batch is more likely slow than lost, and repeating it would slow it further.
-      int ticks = ++flight.ticks - flight.batch.getSerializedSize() / BYTES_PER_TICK;
-      if (ticks == 2 || ticks == 4 || (ticks > 0 && ticks % 8 == 0)) {
-        transmit(flight);
+      int ticks = ++flight.ticks;
+      if (ticks == 2 || ticks == 4 || ticks % 8 == 0) {
+        repeat(flight);
       }
     }
     checkReady();
-    int age = busy() ? flights.getFirst().ticks : 0;
+    // A peer that works its way through a queue is not late, however long the queue.
+    int age = busy() ? Math.min(flights.getFirst().ticks, ++quietTicks) : 0;
     if (age >= STUCK_TICKS) {
       complaint.addStuck(peer);
     } else if (age >= LATE_TICKS) {
@@ -147,9 +155,31 @@ final class Link {
     }
   }
 
+  private void repeat(Flight flight) {
+    if (flight.batch.getSerializedSize() <= CHEAP_BYTES) {
+      transmit(flight);
+    } else if (address != null) {
+      if (flight.chaser == 0) {
+        flight.chaser = ++lastBatch;
+      }
+      messenger.send(address, batch(flight.chaser).build());
+    }
+  }
+
+  private void repeatOvertaken(long id) {
+    for (Flight flight : flights) {
+      if (flight.chaser == id) {
+        transmit(flight);
+      }
+    }
+  }
+
+  private ShardBatch.Builder batch(long id) {
+    return ShardBatch.newBuilder().setId(id).setToIncarnation(peer.getIncarnation());
+  }
+
   private void sendBatch() {
-    ShardBatch.Builder batch =
-        ShardBatch.newBuilder().setId(++lastBatch).setToIncarnation(peer.getIncarnation());
+    ShardBatch.Builder batch = batch(++lastBatch);
     var runs = new ArrayList<Backup.Sent>(waiting.size());
     int room = BATCH_BYTES;
     while (room > 0 && !waiting.isEmpty()) {
@@ -170,6 +200,7 @@ final class Link {
   }
 
   private void transmit(Flight flight) {
+    flight.chaser = 0;
     flight.sentAsOldest = flights.indexOf(flight) == 0;
     if (address != null) {
       messenger.send(address, flight.batch);

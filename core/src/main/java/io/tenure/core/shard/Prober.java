@@ -1,5 +1,6 @@
 package io.tenure.core.shard;
 
+import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
@@ -17,10 +18,10 @@ final class Prober {
    */
   private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final int PATIENCE_TICKS = 4;
+  private static final long PATIENCE_NANOS = 4 * TICK_NANOS;
 
   /** Well past any wait, so that a call is refused in time only if its connection is. */
-  private static final long CALL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long CALL_NANOS = Duration.ofSeconds(30).toNanos();
 
   enum Finding {
     ANSWERS,
@@ -30,11 +31,13 @@ final class Prober {
 
   private final Scheduler scheduler;
   private final Messenger messenger;
+  private final Controller controller;
   private final Map<Peer, Async<Finding>> open = new HashMap<>();
 
-  Prober(Scheduler scheduler, Messenger messenger) {
+  Prober(Scheduler scheduler, Messenger messenger, Controller controller) {
     this.scheduler = scheduler;
     this.messenger = messenger;
+    this.controller = controller;
   }
 
   /** Never refused. */
@@ -56,15 +59,15 @@ final class Prober {
                         ? Finding.ANSWERS
                         : Finding.GONE),
             refusal -> finding.complete(Finding.GONE));
-    countDown(finding, PATIENCE_TICKS);
+    await(process, finding, 0);
     return finding;
   }
 
-  private void countDown(Async<Finding> finding, int ticks) {
-    if (ticks == 0) {
+  private void await(Peer process, Async<Finding> finding, int ticks) {
+    if (ticks * TICK_NANOS >= PATIENCE_NANOS + controller.graceNanos(process.name())) {
       finding.complete(Finding.SILENT);
     } else if (!finding.isDone()) {
-      scheduler.after(TICK_NANOS, () -> countDown(finding, ticks - 1));
+      scheduler.after(TICK_NANOS, () -> await(process, finding, ticks + 1));
     }
   }
 }

@@ -41,7 +41,7 @@ final class Suspicions implements HostHealth {
   private final Map<String, Blame> blamed = new HashMap<>();
   private final Map<String, Strikes> strikes = new HashMap<>();
   private final Congestion congestion = new Congestion();
-  private final Disputes disputes = new Disputes();
+  private final Disputes disputes;
   private final List<Runnable> listeners = new ArrayList<>();
   private int yetToAnswer;
 
@@ -49,9 +49,10 @@ final class Suspicions implements HostHealth {
       Ports ports, Messenger messenger, Controller controller, Roster roster, MapLedger map) {
     this.ports = ports;
     this.map = map;
-    prober = new Prober(ports.scheduler(), messenger);
+    prober = new Prober(ports.scheduler(), messenger, controller);
     this.controller = controller;
     this.roster = roster;
+    disputes = new Disputes(controller::graceNanos);
     messenger.on(PeerComplaint.class, Messenger.Scope.CLUSTER, this::hear);
     roster.onChange(this::announce);
     controller.onLeadership(this::takeOffice);
@@ -147,6 +148,10 @@ final class Suspicions implements HostHealth {
             case GONE -> blame(accused, "its process is gone");
             case SILENT -> blameIfFew(accused, "it is late to answer or to sync");
             case ANSWERS -> {
+              if (!stuck && disputes.graceNanos(reporter.name(), accused.name()) > 0) {
+                ports.probe().count("shard_lateness_put_down_to_strain");
+                return;
+              }
               if (disputes.isEmpty()) {
                 ports.scheduler().after(HEARING_NANOS, this::settleDisputes);
               }
@@ -165,7 +170,10 @@ final class Suspicions implements HostHealth {
       }
       ports.probe().count("shard_common_factor_blamed");
     }
-    disputes.clear();
+    disputes.dropLapsed(ports.scheduler().nowNanos(), HEARING_NANOS / 2);
+    if (!disputes.isEmpty()) {
+      ports.scheduler().after(HEARING_NANOS, this::settleDisputes);
+    }
   }
 
   /** When many hosts are slow the cause is load, and replacing them would add to it. */

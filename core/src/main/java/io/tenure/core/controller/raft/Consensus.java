@@ -235,7 +235,14 @@ public final class Consensus {
   private RaftMember vote(Voter self, ControlMark floor) {
     var started =
         new RaftMember(
-            ports, self, log, machine, floor, this::send, () -> listeners.forEach(Runnable::run));
+            ports,
+            self,
+            log,
+            machine,
+            floor,
+            neighbours::graceNanos,
+            this::send,
+            () -> listeners.forEach(Runnable::run));
     rejoining = null;
     member = started;
     started.start();

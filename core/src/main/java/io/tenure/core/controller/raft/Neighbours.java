@@ -15,4 +15,7 @@ public interface Neighbours {
 
   /** Whether a working leader has that name on its roster at another address. */
   boolean mayBeClone(Peer peer);
+
+  /** How much longer than usual they may take to answer, being short of CPU. */
+  long graceNanos();
 }

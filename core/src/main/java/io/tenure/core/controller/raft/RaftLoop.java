@@ -11,6 +11,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * MicroRaft's executor and clock, on the host's one thread. What the library's tasks cause runs
@@ -20,29 +21,35 @@ final class RaftLoop implements RaftNodeExecutor {
   /** The library's heartbeats are set in whole seconds, so its clock runs fast. */
   static final int SPEED = 4;
 
+  private static final long LEADER_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Ports ports;
   private final VoterLog log;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> effects = new ArrayDeque<>();
-  private long originNanos;
+  private final LongSupplier graceNanos;
+
+  /** The library takes time zero for "long ago". */
+  private long clockNanos = Duration.ofHours(1).toNanos();
+
+  private long readAtNanos;
   private boolean running;
 
-  RaftLoop(Ports ports, VoterLog log) {
+  RaftLoop(Ports ports, VoterLog log, LongSupplier graceNanos) {
     this.ports = ports;
     this.log = log;
-    // The library takes time zero for "long ago".
-    originNanos = ports.scheduler().nowNanos() - Duration.ofHours(1).toNanos();
+    this.graceNanos = graceNanos;
+    readAtNanos = ports.scheduler().nowNanos();
   }
 
   Clock clock() {
-    InstantSource source =
-        () -> Instant.EPOCH.plusNanos((ports.scheduler().nowNanos() - originNanos) * SPEED);
+    InstantSource source = () -> Instant.EPOCH.plusNanos(readClock() * SPEED);
     return source.withZone(ZoneOffset.UTC);
   }
 
   /** Moves the library's clock on, without its timers. */
-  void skip(long nanos) {
-    originNanos -= nanos;
+  void skipLeaderTimeout() {
+    clockNanos += LEADER_TIMEOUT_NANOS;
   }
 
   /**
@@ -82,10 +89,24 @@ final class RaftLoop implements RaftNodeExecutor {
     long nanos = unit.toNanos(delay) / SPEED;
     if (task instanceof LeaderElectionTimeoutTask) {
       // An election takes a sync at the candidate and one at each voter, however slow those are.
-      nanos += 3 * log.lastSyncNanos();
+      nanos += 3 * log.lastSyncNanos() + grace() / 2;
       nanos += ports.random().nextLong(nanos);
     }
     ports.scheduler().after(nanos, () -> execute(task));
+  }
+
+  /** The library's timeout is fixed, so grace slows its clock. Nothing safe depends on that. */
+  private long readClock() {
+    long now = ports.scheduler().nowNanos();
+    double rate = (double) LEADER_TIMEOUT_NANOS / (LEADER_TIMEOUT_NANOS + grace());
+    clockNanos += (long) ((now - readAtNanos) * rate);
+    readAtNanos = now;
+    return clockNanos;
+  }
+
+  /** A round trip between voters is half of a renewal's way. */
+  long grace() {
+    return graceNanos.getAsLong() / 2;
   }
 
   private void run() {

@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,6 @@ final class RaftMember {
   /** Snapshots must fall on multiples of this, or the library mislays the start of its log. */
   static final int SNAPSHOT_EVERY = 256;
 
-  private static final long LEADER_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long STAGGER_NANOS = Duration.ofMillis(40).toNanos();
   private static final long AFTER_VOTING_NANOS = Duration.ofMillis(300).toNanos();
 
@@ -80,6 +80,7 @@ final class RaftMember {
       VoterLog log,
       Machine machine,
       ControlMark floor,
+      LongSupplier graceNanos,
       BiConsumer<Voter, RaftEnvelope.Builder> outlet,
       Runnable onLeadership) {
     this.ports = ports;
@@ -89,7 +90,7 @@ final class RaftMember {
     this.outlet = outlet;
     this.onLeadership = onLeadership;
     quietUntilNanos = ports.scheduler().nowNanos();
-    loop = new RaftLoop(ports, log);
+    loop = new RaftLoop(ports, log, graceNanos);
     var store = new BlockingStore(log);
     node =
         (RaftNodeImpl)
@@ -195,7 +196,7 @@ final class RaftMember {
    * a split vote. If the leader lives, the others refuse the pre-vote and nothing changes.
    */
   void suspectLeader(Voter leader) {
-    loop.skip(LEADER_TIMEOUT_NANOS);
+    loop.skipLeaderTimeout();
     int term = node.getTerm().getTerm();
     int turn = voters().stream().filter(voter -> !voter.equals(leader)).toList().indexOf(self);
     Runnable stand =
@@ -275,7 +276,7 @@ final class RaftMember {
     long now = ports.scheduler().nowNanos();
     if (envelope.getVoteGranted()) {
       // The library would stand at its next tick, against the candidate that it just backed.
-      quietUntilNanos = now + AFTER_VOTING_NANOS + log.lastSyncNanos();
+      quietUntilNanos = now + AFTER_VOTING_NANOS + log.lastSyncNanos() + loop.grace();
     }
     boolean tooSoon = envelope.hasPreVoteRequest() && now - quietUntilNanos < 0;
     if (!stopped && !tooSoon && !belowFloor(envelope)) {

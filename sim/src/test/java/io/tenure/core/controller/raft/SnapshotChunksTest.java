@@ -41,7 +41,8 @@ final class SnapshotChunksTest {
     var log = new VoterLog(ports, 1);
     var store = new BlockingStore(log);
     var image = ControlImage.newBuilder().setMark(MARK).build();
-    var applier = new Applier(new RaftLoop(ports, log), log, store, new Still(image), _ -> {});
+    var applier =
+        new Applier(new RaftLoop(ports, log, () -> 0), log, store, new Still(image), _ -> {});
 
     store.persistSnapshotChunk(RaftCodec.chunk(MARK, VOTERS, 1, 2, ByteString.copyFromUtf8("x")));
     var own = new ArrayList<Object>();

@@ -1,0 +1,131 @@
+package io.tenure.sim.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A starved host gets the processor only now and then, and then does all that was waiting. */
+class StarvedHostsTest {
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private final SimClient game;
+  private final List<Holding> held;
+
+  StarvedHostsTest() {
+    group.addCluster("use", 8, 4);
+    group.init(32);
+    group.found(List.of("use"), List.of(SimGroup.INVENTORY));
+    group.awaitServing();
+    game = group.client("use");
+    held = IntStream.range(0, 40).mapToObj(_ -> world.await(game.mint("inventory"))).toList();
+  }
+
+  @Test
+  void aStarvedClusterKeepsItsLeaderItsHostsAndItsOwners() {
+    long elections = world.probe("controller_elected");
+    group.hosts().forEach(host -> starve(host, 1_500));
+    play(60);
+
+    assertThat(held).allMatch(Holding::isOwned);
+    assertThat(world.probe("shard_peer_late")).isPositive();
+    assertThat(world.probe("shard_host_blamed")).isZero();
+    assertThat(world.probe("controller_host_down")).isZero();
+    assertThat(world.probe("controller_elected")).isEqualTo(elections);
+    group.check("use");
+  }
+
+  @Test
+  void aStarvedClusterStillReplacesASilentRackAndOnlyThat() {
+    String rack = group.tags(leader()).get("rack");
+    List<Machine<Node>> lost =
+        group.hosts().stream().filter(host -> group.tags(host).get("rack").equals(rack)).toList();
+    group.hosts().forEach(host -> starve(host, 600));
+    play(10);
+    lost.forEach(Machine::powerOff);
+    play(30);
+
+    assertThat(held).allMatch(Holding::isOwned);
+    held.forEach(holding -> world.await(game.write(holding, "after")));
+    assertThat(world.probe("controller_host_down")).isEqualTo(lost.size());
+    assertThat(world.probe("shard_host_blamed")).isLessThanOrEqualTo(lost.size());
+    group.check("use");
+  }
+
+  @Test
+  void oneHostsBurstIsWaitedOutButNotItsLastingHunger() {
+    starve(
+        group.hosts().stream().filter(h -> !h.equals(leader())).findFirst().orElseThrow(), 1_800);
+    play(12);
+    assertThat(world.probe("shard_host_blamed")).isZero();
+    play(30);
+    assertThat(world.probe("shard_host_blamed")).isPositive();
+    assertThat(held).allMatch(Holding::isOwned);
+  }
+
+  @Test
+  void aLargeBatchIsRepeatedOnlyOnceALaterOneHasOvertakenIt() {
+    var large = new ArrayList<ShardBatch>();
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof ShardBatch batch && batch.getSerializedSize() > 50_000) {
+                large.add(batch);
+              }
+            });
+    ByteString state = ByteString.copyFrom(new byte[50_000]);
+    var queue = world.network().hold(flight -> flight.body() instanceof ShardBatch);
+    var queued = game.write(held.getFirst(), state);
+    world.runFor(Duration.ofMillis(450));
+    assertThat(large).hasSize(2);
+    queue.heal();
+    world.await(queued);
+
+    var loss = world.network().drop(flight -> flight.body() instanceof ShardBatch);
+    var lost = game.write(held.getFirst(), state);
+    world.runFor(Duration.ofMillis(50));
+    loss.heal();
+    world.await(lost);
+    assertThat(world.probe("shard_host_blamed")).isZero();
+  }
+
+  private Machine<Node> leader() {
+    return group.host("use/" + group.node("use").controller().status().leader());
+  }
+
+  /** Its waits for the processor grow over five seconds, and are then anywhere up to the limit. */
+  private void starve(Machine<Node> host, long longestMillis) {
+    starve(host, longestMillis, world.nowNanos());
+  }
+
+  private void starve(Machine<Node> host, long longestMillis, long sinceNanos) {
+    double onset = Math.min(1, (world.nowNanos() - sinceNanos) / 5e9);
+    host.pause();
+    world.after(
+        Duration.ofMillis(world.random().nextLong(100 + (long) (longestMillis * onset))),
+        () -> {
+          host.resume();
+          world.after(Duration.ofMillis(5), () -> starve(host, longestMillis, sinceNanos));
+        });
+  }
+
+  private void play(int seconds) {
+    for (int round = 0; round < seconds * 10; round++) {
+      game.mint("inventory").then(game::delete);
+      world.runFor(Duration.ofMillis(100));
+    }
+  }
+}
