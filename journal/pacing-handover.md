@@ -17,7 +17,7 @@ replaced 4 to 23 hosts. With the usual compiler two took 7 and 22 s. The runs we
 
 Small records and directory names are still limited only by round trips, and deciding a name again takes
 four rounds among five clusters. That was the guess at why a retirement multiplies the others' p99. The
-[experiment](../experiments/handover-by-calls) caps them. `bench/run --quick --only change`, three runs
+first try capped them. `bench/run --quick --only change`, three runs
 each in turn, on a quiet 32-core virtual machine:
 
 | | Worst 5 s of the retirement, over steady | The same for an add | Retire to grant, s |

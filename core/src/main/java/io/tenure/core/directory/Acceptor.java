@@ -13,7 +13,9 @@ import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.KeeperList;
 import io.tenure.protocol.wire.ErrorCode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This cluster as a member of directory slots. Every answer is the entry as it stands afterwards.
@@ -47,7 +49,7 @@ public final class Acceptor {
     DirectoryCall call = errand.getDirectory();
     boolean earlier = call.getStep() == DirectoryCall.Step.READ_EARLIER;
     int list = earlier ? call.getEarlier() : errand.getList();
-    ByteString key = new Key(Key.Kind.DIRECTORY, errand.getSubject(), list, errand.getId()).bytes();
+    ByteString key = key(errand, list);
     // Members vote only in the current list, so pinning the configuration seals the earlier ones.
     Async<Done> closed = earlier ? desk.pin(atlas.version()) : Async.DONE;
     return closed.then(done -> desk.inTurn(key, () -> vote(desk, key, errand)));
@@ -71,7 +73,31 @@ public final class Acceptor {
     if (!after.equals(before)) {
       return desk.primary().note(key, after.toByteString()).map(done -> answer);
     }
-    return before.getDecided() ? Async.of(answer) : desk.confirm().map(done -> answer);
+    if (Carrier.isChosen(before)) {
+      return Async.of(answer);
+    }
+    DirectoryEntry chosen =
+        call.getStep() == DirectoryCall.Step.LOOK ? chosenEarlier(desk, errand) : null;
+    return chosen == null
+        ? desk.confirm().map(done -> answer)
+        : Async.of(
+            ErrandAnswer.newBuilder().setEntry(raiseHint(Carrier.carried(chosen), before)).build());
+  }
+
+  /** Most members stay when a list changes, and can answer for a name that is not carried yet. */
+  private @Nullable DirectoryEntry chosenEarlier(Desk desk, Errand errand) {
+    for (KeeperList list : atlas.unfinished(atlas.chain(desk.table(), errand.getSubject()))) {
+      DirectoryEntry entry =
+          desk.read(key(errand, list.getIndex()), DirectoryEntry.getDefaultInstance());
+      if (Carrier.isChosen(entry)) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  private static ByteString key(Errand errand, int list) {
+    return new Key(Key.Kind.DIRECTORY, errand.getSubject(), list, errand.getId()).bytes();
   }
 
   private static DirectoryEntry next(DirectoryEntry entry, DirectoryCall call) {

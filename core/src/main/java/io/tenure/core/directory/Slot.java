@@ -8,6 +8,7 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryCall.Step;
 import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -44,6 +45,15 @@ final class Slot {
         list, DirectoryCall.newBuilder().setStep(Step.READ_EARLIER).setEarlier(list.getIndex()));
   }
 
+  /** The votes come as they are stored. */
+  List<Async<DirectoryEntry>> offerInBackground(DirectoryEntry.Builder entry) {
+    var call = DirectoryCall.newBuilder().setStep(Step.ACCEPT).setEntry(entry);
+    Errand.Builder errand = errand(call).setPriority(Errand.Priority.SWEEP);
+    return current.getMembersList().stream()
+        .map(member -> courier.ask(member, errand).map(ErrandAnswer::getEntry))
+        .toList();
+  }
+
   void tell(DirectoryEntry.Builder news) {
     askAll(Step.LEARN, news);
   }
@@ -66,9 +76,17 @@ final class Slot {
   }
 
   private Async<DirectoryEntry> ask(int member, DirectoryCall.Builder call) {
-    var errand = Courier.errand(ShardId.DIRECTORY, chain.getSubject(), name);
-    return courier
-        .ask(member, errand.setList(current.getIndex()).setDirectory(call))
-        .map(ErrandAnswer::getEntry);
+    return courier.ask(member, errand(call)).map(answer -> asDecided(answer.getEntry()));
+  }
+
+  private Errand.Builder errand(DirectoryCall.Builder call) {
+    return Courier.errand(ShardId.DIRECTORY, chain.getSubject(), name)
+        .setList(current.getIndex())
+        .setDirectory(call);
+  }
+
+  /** To all but its carrier, a carried entry is as good as a decided one. */
+  private static DirectoryEntry asDecided(DirectoryEntry entry) {
+    return Carrier.isChosen(entry) ? entry.toBuilder().setDecided(true).build() : entry;
   }
 }

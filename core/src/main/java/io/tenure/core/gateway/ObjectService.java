@@ -9,6 +9,7 @@ import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.directory.Acceptor;
+import io.tenure.core.directory.Carrier;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.handover.BulkHandover;
 import io.tenure.core.handover.Chores;
@@ -16,6 +17,7 @@ import io.tenure.core.handover.HandoverTally;
 import io.tenure.core.handover.Heir;
 import io.tenure.core.handover.Housekeeper;
 import io.tenure.core.handover.LooseEnds;
+import io.tenure.core.handover.Notices;
 import io.tenure.core.handover.Predecessor;
 import io.tenure.core.layout.Layout;
 import io.tenure.core.move.Activations;
@@ -32,6 +34,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Courier;
 import io.tenure.core.record.Desks;
+import io.tenure.core.record.Pace;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Async;
@@ -64,7 +67,8 @@ public final class ObjectService implements Gateway {
       Layout layout) {
     var atlas = new Atlas(group, controller, ports.self().cluster());
     var desks = new Desks(ports, messenger, controller, group, shards);
-    var courier = new Courier(ports.scheduler(), messenger, atlas, desks);
+    var pace = Pace.gentle(ports.scheduler());
+    var courier = new Courier(ports.scheduler(), messenger, atlas, desks, pace);
     var records =
         new SeatRecords(atlas, courier, new Heir(ports.probe(), settings, atlas, courier));
     new Standby(atlas).serve(courier);
@@ -88,11 +92,13 @@ public final class ObjectService implements Gateway {
 
     new Predecessor(atlas, records, owners).serve(courier);
     var looseEnds = new LooseEnds(ports, atlas, courier, sessions, records, arrivals);
-    var chores =
-        new Chores(ports.scheduler(), atlas, courier, sessions, records, directory, looseEnds);
+    var carrier = new Carrier(atlas, courier, directory);
+    var chores = new Chores(atlas, courier, sessions, records, carrier, looseEnds);
+    var notices = new Notices(ports.scheduler(), records, owners);
     tally = new HandoverTally(messenger, controller, atlas);
-    bulkHandover = new BulkHandover(ports, settings, atlas, shards, desks, chores, tally);
-    housekeeper = new Housekeeper(ports.scheduler(), atlas, shards, desks, chores);
+    bulkHandover =
+        new BulkHandover(ports, settings, pace, atlas, shards, desks, chores, notices, tally);
+    housekeeper = new Housekeeper(ports.scheduler(), pace, atlas, shards, desks, chores);
 
     inspector = new Inspector(atlas, directory, survey);
     pages = new Pages(ports, atlas, desks, courier);

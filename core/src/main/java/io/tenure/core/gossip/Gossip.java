@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class Gossip {
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(1_500);
   private static final long CARD_BATCH_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Lists finish by the dozen, and each fact would otherwise flood the group by itself. */
+  private static final long FACT_GAP_NANOS = MILLISECONDS.toNanos(2_000);
+
   private static final int DOORS_TOLD = 3;
 
   private final Ports ports;
@@ -45,10 +49,12 @@ public final class Gossip {
   private final HostLists hostLists;
   private final Coalesced forwardNow;
   private final Coalesced forwardCards;
+
   private Consumer<Configuration> firstSight = configuration -> {};
   private GossipNews.Builder unsent = GossipNews.newBuilder();
   private @Nullable Peer ahead;
   private boolean pulling;
+  private boolean factsJustSent;
 
   public Gossip(
       Ports ports,
@@ -70,6 +76,7 @@ public final class Gossip {
     hostLists = new HostLists(roster);
     forwardNow = new Coalesced(ports.scheduler(), 0, this::forward);
     forwardCards = new Coalesced(ports.scheduler(), CARD_BATCH_NANOS, this::forward);
+
     messenger.serve(GossipDigest.class, Messenger.Scope.GROUP, (from, digest) -> answer(digest));
     messenger.on(GossipNews.class, Messenger.Scope.GROUP, (from, news) -> receive(news));
     messenger.onNewerVersion(this::sawNewer);
@@ -205,14 +212,27 @@ public final class Gossip {
     }
     unsent.setSettled(Math.max(unsent.getSettled(), fresh.getSettled()));
     unsent.addAllFacts(fresh.getFactsList()).addAllCards(fresh.getCardsList());
-    boolean urgent =
-        fresh.hasConfiguration() || fresh.getSettled() > 0 || fresh.getFactsCount() > 0;
-    (urgent ? forwardNow : forwardCards).request();
+    if (fresh.hasConfiguration() || fresh.getSettled() > 0) {
+      forwardNow.request();
+    } else if (fresh.getCardsCount() > 0 || !factsJustSent) {
+      forwardCards.request();
+    }
   }
 
   private void forward() {
     GossipNews news = unsent.setGroup(held.get().getGroup()).setTo(controller.clusterId()).build();
     unsent = GossipNews.newBuilder();
+    if (news.getFactsCount() > 0 && !factsJustSent) {
+      factsJustSent = true;
+      ports
+          .scheduler()
+          .after(
+              FACT_GAP_NANOS,
+              () -> {
+                factsJustSent = false;
+                forward();
+              });
+    }
     if (!Knowledge.isEmpty(news)) {
       neighbours.get().forEach(neighbour -> messenger.send(neighbour, news));
     }

@@ -5,6 +5,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Desk;
 import io.tenure.core.record.Desks;
+import io.tenure.core.record.Pace;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Async;
@@ -29,32 +30,43 @@ public final class BulkHandover {
   private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int SHARDS_AT_ONCE = 8;
 
+  /** Every host reports to one leader, so a report that says little or nothing new can wait. */
+  private static final int TICKS_BETWEEN_REPORTS = 8;
+
   private final Ports ports;
   private final Settings settings;
+  private final Pace pace;
   private final Atlas atlas;
   private final Shards shards;
   private final Desks desks;
   private final Chores chores;
+  private final Notices notices;
   private final HandoverTally tally;
   private final Map<Primary, Sweep> sweeps = new LinkedHashMap<>();
   private final ArrayDeque<Sweep> queue = new ArrayDeque<>();
   private List<Duty> duties = List.of();
   private int running;
+  private int ticksToReport;
+  private boolean progressed;
 
   public BulkHandover(
       Ports ports,
       Settings settings,
+      Pace pace,
       Atlas atlas,
       Shards shards,
       Desks desks,
       Chores chores,
+      Notices notices,
       HandoverTally tally) {
     this.ports = ports;
     this.settings = settings;
+    this.pace = pace;
     this.atlas = atlas;
     this.shards = shards;
     this.desks = desks;
     this.chores = chores;
+    this.notices = notices;
     this.tally = tally;
   }
 
@@ -70,13 +82,18 @@ public final class BulkHandover {
     }
     for (Primary primary : shards.primaries()) {
       Sweep sweep = sweeps.computeIfAbsent(primary, Sweep::new);
+      sweep.giveNotice();
       if (!sweep.busy && !sweep.open().isEmpty()) {
         sweep.busy = true;
         queue.add(sweep);
       }
     }
     startMore();
-    duties.forEach(this::report);
+    if (--ticksToReport <= 0 || (progressed && running == 0)) {
+      ticksToReport = 1 + TICKS_BETWEEN_REPORTS / 2 + ports.random().nextInt(TICKS_BETWEEN_REPORTS);
+      progressed = false;
+      duties.forEach(this::report);
+    }
   }
 
   private void startMore() {
@@ -123,6 +140,8 @@ public final class BulkHandover {
     /** With each, whether the shard has forgotten records on the strength of earlier lists' end. */
     final Map<Duty, Boolean> done = new LinkedHashMap<>();
 
+    final List<Duty> noticed = new ArrayList<>(0);
+
     @Nullable Pass pass;
     List<Duty> passDuties = List.of();
     boolean busy;
@@ -137,15 +156,32 @@ public final class BulkHandover {
           .toList();
     }
 
-    Async<Done> run() {
+    void giveNotice() {
+      for (Duty duty : open()) {
+        // Only a seat's first holder grants.
+        if (duty.role() == Duty.Role.BEQUEATH
+            && duty.holderSince() == 0
+            && !noticed.contains(duty)) {
+          noticed.add(duty);
+          Async.attempt(() -> notices.give(desk(), duty));
+        }
+      }
+    }
+
+    private Desk desk() {
       Desk desk = primary.serving() ? desks.at(primary.shard()) : null;
       if (desk == null) {
         throw Refusals.unavailable("the shard has moved");
       }
+      return desk;
+    }
+
+    Async<Done> run() {
+      Desk desk = desk();
       // A pass goes on while its duties stand, so that changes elsewhere do not restart it.
       Pass begun = pass != null && duties.containsAll(passDuties) ? pass : null;
       pass = null;
-      Async<Pass> ready = begun != null ? Async.of(begun) : begin(desk);
+      Async<Pass> ready = begun != null ? Async.of(begun) : pace.inTurn(() -> begin(desk));
       return ready.then(
           current ->
               current
@@ -154,6 +190,7 @@ public final class BulkHandover {
                       through -> {
                         pass = through ? null : current;
                         if (through) {
+                          progressed = true;
                           passDuties.forEach(duty -> done.put(duty, coversEarlier(desk, duty)));
                         }
                         return Done.DONE;
@@ -174,15 +211,11 @@ public final class BulkHandover {
           .then(closed -> desk.confirm())
           .map(
               confirmed ->
-                  new Pass(
-                      ports.scheduler(),
-                      primary,
-                      key -> chores.passOn(desk, key, open),
-                      () -> duties.containsAll(open)));
+                  new Pass(pace, desk, chores.passOn(desk, open), () -> duties.containsAll(open)));
     }
 
     private boolean coversEarlier(Desk desk, Duty duty) {
-      return duty.role() != Duty.Role.REDECIDE
+      return duty.role() != Duty.Role.CARRY
           && desk.mark(Desk.seatMark(duty.subject())).getFinishedBelow() >= duty.index();
     }
   }

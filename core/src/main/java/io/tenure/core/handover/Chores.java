@@ -1,8 +1,7 @@
 package io.tenure.core.handover;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.directory.Directory;
-import io.tenure.core.port.Scheduler;
+import io.tenure.core.directory.Carrier;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Courier;
 import io.tenure.core.record.Desk;
@@ -17,9 +16,7 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.wire.Empty;
-import io.tenure.protocol.wire.IfOwned;
 import java.util.List;
-import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 
 /** What a sweep does with each record that it meets. */
@@ -28,82 +25,94 @@ public final class Chores {
   private final Courier courier;
   private final Sessions sessions;
   private final SeatRecords records;
-  private final Directory directory;
+  private final Carrier carrier;
   private final LooseEnds looseEnds;
-  private final Throttle throttle;
 
   public Chores(
-      Scheduler scheduler,
       Atlas atlas,
       Courier courier,
       Sessions sessions,
       SeatRecords records,
-      Directory directory,
+      Carrier carrier,
       LooseEnds looseEnds) {
     this.atlas = atlas;
     this.courier = courier;
     this.sessions = sessions;
     this.records = records;
-    this.directory = directory;
+    this.carrier = carrier;
     this.looseEnds = looseEnds;
-    throttle = new Throttle(scheduler);
+
     courier.serve(
         Errand.KindCase.ADOPT,
-        (desk, errand) -> records.current(desk, errand, inherited -> Async.of(Courier.DONE)));
+        (desk, errand) ->
+            records.inBackground(
+                desk, errand.getSubject(), errand.getId(), inherited -> Async.of(Courier.DONE)));
   }
 
-  /** Completes once the record, if a duty covers it, is safe in a later list. */
-  Async<Done> passOn(Desk desk, ByteString bytes, List<Duty> duties) {
-    Key key = Key.parse(bytes);
-    IntSupplier size = () -> desk.primary().body(bytes).size();
-    // A chain's duties come newest first, and the newest covers the records of the others.
-    for (Duty duty : duties) {
-      if (covers(duty, key)) {
+  /** Completes once the record is safe in a later list. */
+  Pass.Chore passOn(Desk desk, List<Duty> duties) {
+    return new Pass.Chore() {
+      @Override
+      public boolean concerns(Key key) {
+        return duties.stream().anyMatch(duty -> duty.covers(key));
+      }
+
+      @Override
+      public int bytes(Key key) {
+        return key.kind() == Key.Kind.DIRECTORY ? 0 : desk.primary().body(key.bytes()).size();
+      }
+
+      @Override
+      public Async<Done> run(Key key) {
+        // A chain's duties come newest first, and the newest covers the records of the others.
+        Duty duty = duties.stream().filter(each -> each.covers(key)).findFirst().orElseThrow();
         return switch (duty.role()) {
-          case RECOMMIT -> throttle.run(size, () -> recommit(desk, key, duty));
-          case BEQUEATH, STAND_IN -> throttle.run(size, () -> bequeath(desk, key));
-          case REDECIDE -> redecide(desk, key);
+          case RECOMMIT -> recommit(desk, key, duty);
+          case BEQUEATH, STAND_IN -> bequeath(desk, key);
+          case CARRY ->
+              carrier.carry(key.id(), desk.read(key.bytes(), DirectoryEntry.getDefaultInstance()));
         };
       }
-    }
-    return Async.DONE;
+    };
   }
 
   /** Removes the record if nobody can need it again, or notes a loose end in it. */
-  Async<Done> tidy(Desk desk, ByteString bytes) {
-    Key key = Key.parse(bytes);
-    boolean garbage =
-        switch (key.kind()) {
-          case MARK -> !key.id().isEmpty() && sessions.live(Long.parseLong(key.id())) == null;
-          case HOME -> isPassedOn(desk, key, KeeperList::getHolderSince);
-          case COPY, DIRECTORY -> isPassedOn(desk, key, KeeperList::getIndex);
-        };
-    if (garbage) {
-      return desk.pin(atlas.version())
-          .then(pinned -> desk.inTurn(bytes, () -> desk.primary().remove(bytes)));
-    }
-    if (key.kind() == Key.Kind.HOME) {
-      looseEnds.note(desk, key.subject(), key.id(), desk.read(bytes, Head.getDefaultInstance()));
-    }
-    return Async.DONE;
+  Pass.Chore tidy(Desk desk) {
+    return new Pass.Chore() {
+      @Override
+      public boolean concerns(Key key) {
+        return key.kind() == Key.Kind.HOME || isGarbage(desk, key);
+      }
+
+      @Override
+      public Async<Done> run(Key key) {
+        ByteString bytes = key.bytes();
+        if (isGarbage(desk, key)) {
+          return desk.pin(atlas.version())
+              .then(pinned -> desk.inTurn(bytes, () -> desk.primary().remove(bytes)));
+        }
+        if (key.kind() == Key.Kind.HOME) {
+          looseEnds.note(
+              desk, key.subject(), key.id(), desk.read(bytes, Head.getDefaultInstance()));
+        }
+        return Async.DONE;
+      }
+    };
   }
 
-  private static boolean covers(Duty duty, Key key) {
-    return key.subject() == duty.subject()
-        && switch (duty.role()) {
-          case RECOMMIT, BEQUEATH ->
-              key.kind() == Key.Kind.HOME && key.list() == duty.holderSince();
-          case STAND_IN -> key.kind() == Key.Kind.COPY && key.list() == duty.index();
-          case REDECIDE -> key.kind() == Key.Kind.DIRECTORY && key.list() == duty.index();
-        };
+  private boolean isGarbage(Desk desk, Key key) {
+    return switch (key.kind()) {
+      case MARK -> !key.id().isEmpty() && sessions.live(Long.parseLong(key.id())) == null;
+      case HOME -> isPassedOn(desk, key, KeeperList::getHolderSince);
+      case COPY, DIRECTORY -> isPassedOn(desk, key, KeeperList::getIndex);
+    };
   }
 
   private Async<Done> recommit(Desk desk, Key key, Duty duty) {
-    return records.current(
+    return records.inBackground(
         desk,
         key.subject(),
         key.id(),
-        IfOwned.FAIL,
         record -> {
           Head head = record.head();
           boolean behind = head.getKind() != Head.Kind.NONE && head.getList() <= duty.index();
@@ -112,15 +121,9 @@ public final class Chores {
   }
 
   private Async<Done> bequeath(Desk desk, Key key) {
-    var errand = Courier.errand(desk.table(), key.subject(), key.id());
+    var errand =
+        Courier.errand(desk.table(), key.subject(), key.id()).setPriority(Errand.Priority.SWEEP);
     return courier.askHolder(errand.setAdopt(Empty.getDefaultInstance())).map(done -> Done.DONE);
-  }
-
-  private Async<Done> redecide(Desk desk, Key key) {
-    DirectoryEntry entry = desk.read(key.bytes(), DirectoryEntry.getDefaultInstance());
-    return entry.getFirstHome() == 0
-        ? Async.DONE
-        : directory.resolve(key.id(), 0).map(decided -> Done.DONE);
   }
 
   private boolean isPassedOn(Desk desk, Key key, ToIntFunction<KeeperList> keyedBy) {

@@ -2,6 +2,7 @@ package io.tenure.core.handover;
 
 import io.tenure.core.Settings;
 import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Key;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -22,8 +23,8 @@ record Duty(Role role, int table, int subject, int index, int holderSince, int m
     BEQUEATH,
     /** A standby does the same for a retired holder that has not done it. */
     STAND_IN,
-    /** A directory member has each entry decided again in the current list. */
-    REDECIDE
+    /** A directory member carries each entry into the current list. */
+    CARRY
   }
 
   static List<Duty> all(Atlas atlas, Settings settings) {
@@ -51,9 +52,18 @@ record Duty(Role role, int table, int subject, int index, int holderSince, int m
     return duties;
   }
 
+  boolean covers(Key key) {
+    return key.subject() == subject
+        && switch (role) {
+          case RECOMMIT, BEQUEATH -> key.kind() == Key.Kind.HOME && key.list() == holderSince;
+          case STAND_IN -> key.kind() == Key.Kind.COPY && key.list() == index;
+          case CARRY -> key.kind() == Key.Kind.DIRECTORY && key.list() == index;
+        };
+  }
+
   private static Role role(ListChain chain, KeeperList list, int member) {
     if (chain.getTable() == ShardId.DIRECTORY) {
-      return Role.REDECIDE;
+      return Role.CARRY;
     }
     if (member != Atlas.holder(list)) {
       return Role.STAND_IN;

@@ -166,8 +166,7 @@ public final class Heir implements SeatRecords.Inheritance {
     }
 
     private Errand.Builder errand() {
-      return Courier.errand(record.desk().table(), record.seat(), record.id())
-          .setList(current.getIndex());
+      return record.errand().setList(current.getIndex());
     }
   }
 

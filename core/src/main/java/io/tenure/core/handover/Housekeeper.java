@@ -4,6 +4,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Desk;
 import io.tenure.core.record.Desks;
+import io.tenure.core.record.Pace;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Primary;
 import io.tenure.core.shard.Shards;
@@ -21,6 +22,7 @@ public final class Housekeeper {
   private static final long ROUND_NANOS = Duration.ofHours(1).toNanos();
 
   private final Scheduler scheduler;
+  private final Pace pace;
   private final Atlas atlas;
   private final Shards shards;
   private final Desks desks;
@@ -29,8 +31,10 @@ public final class Housekeeper {
   private List<List<Integer>> unfinished = List.of();
   private boolean sweeping;
 
-  public Housekeeper(Scheduler scheduler, Atlas atlas, Shards shards, Desks desks, Chores chores) {
+  public Housekeeper(
+      Scheduler scheduler, Pace pace, Atlas atlas, Shards shards, Desks desks, Chores chores) {
     this.scheduler = scheduler;
+    this.pace = pace;
     this.atlas = atlas;
     this.shards = shards;
     this.desks = desks;
@@ -54,8 +58,12 @@ public final class Housekeeper {
             .map(
                 it -> List.of(it.chain().getTable(), it.chain().getSubject(), it.list().getIndex()))
             .toList();
-    if (!now.containsAll(unfinished)) {
-      due.addAll(shards.primaries());
+    for (List<Integer> list : unfinished) {
+      if (!now.contains(list)) {
+        shards.primaries().stream()
+            .filter(p -> p.shard().table() == list.getFirst())
+            .forEach(due::add);
+      }
     }
     unfinished = now;
   }
@@ -78,6 +86,6 @@ public final class Housekeeper {
     Desk desk = desks.at(primary.shard());
     return desk == null
         ? Async.of(false)
-        : new Pass(scheduler, primary, key -> chores.tidy(desk, key), () -> true).run();
+        : new Pass(pace, desk, chores.tidy(desk), () -> true).run();
   }
 }

@@ -1,86 +1,98 @@
 package io.tenure.core.handover;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.port.Scheduler;
+import io.tenure.core.record.Desk;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.Pace;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Primary;
-import java.time.Duration;
+import io.tenure.core.shard.ShardId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
 /**
- * Does a chore for every key of a shard, a few at a time with a rest between, so that clients come
- * first. Run again, it goes on with the keys whose chores failed.
+ * Does a chore for the keys of a shard, a batch at a time, at the host's {@link Pace}. Run again,
+ * it goes on with the keys whose chores failed.
  */
 final class Pass {
-  private static final int BATCH = 16;
-  private static final long REST_NANOS = Duration.ofMillis(5).toNanos();
+  /** What a pass is for. */
+  interface Chore {
+    boolean concerns(Key key);
+
+    /** How much state doing it moves. */
+    default int bytes(Key key) {
+      return 0;
+    }
+
+    Async<?> run(Key key);
+  }
+
+  private static final int KEYS_SCANNED = 128;
+  private static final int BATCH_OF_OBJECTS = 32;
+  private static final int BATCH_OF_NAMES = 64;
+  private static final int BATCH_BYTES = 128 << 10;
 
   /** A run ends after this many failures: whatever they wait for holds up the rest too. */
   private static final int MAX_FAILED = 1024;
 
-  private final Scheduler scheduler;
+  private final Pace pace;
   private final Primary.Scan scan;
-  private final Function<ByteString, Async<?>> chore;
+  private final Chore chore;
   private final BooleanSupplier wanted;
-  private final ArrayDeque<ByteString> retries = new ArrayDeque<>(0);
-  private final List<ByteString> failed = new ArrayList<>();
+  private final int batch;
+  private final ArrayDeque<Key> met = new ArrayDeque<>(0);
+  private final List<Key> failed = new ArrayList<>();
   private boolean scanned;
 
-  Pass(
-      Scheduler scheduler,
-      Primary primary,
-      Function<ByteString, Async<?>> chore,
-      BooleanSupplier wanted) {
-    this.scheduler = scheduler;
-    this.scan = primary.scan();
+  Pass(Pace pace, Desk desk, Chore chore, BooleanSupplier wanted) {
+    this.pace = pace;
+    this.scan = desk.primary().scan();
     this.chore = chore;
-    this.wanted = () -> primary.serving() && wanted.getAsBoolean();
+    this.wanted = () -> desk.serving() && wanted.getAsBoolean();
+    batch = desk.table() == ShardId.DIRECTORY ? BATCH_OF_NAMES : BATCH_OF_OBJECTS;
   }
 
   /** True once every key's chore has succeeded. */
   Async<Boolean> run() {
-    retries.addAll(failed);
+    met.addAll(failed);
     failed.clear();
     var result = new Async<Boolean>();
-    step(result);
+    next(result);
     return result;
   }
 
-  private void step(Async<Boolean> result) {
+  private void next(Async<Boolean> result) {
     if (!wanted.getAsBoolean() || failed.size() >= MAX_FAILED) {
       result.complete(false);
-      return;
-    }
-    Async.attempt(() -> Async.of(nextKeys())).whenDone(keys -> work(keys, result), result::refuse);
-  }
-
-  private void work(List<ByteString> keys, Async<Boolean> result) {
-    if (keys.isEmpty()) {
+    } else if (scanned && met.isEmpty()) {
       result.complete(failed.isEmpty());
-      return;
+    } else {
+      pace.inTurn(this::step).whenDone(done -> next(result), result::refuse);
     }
-    Async.all(keys.stream().map(this::attempt).toList())
-        .always(() -> scheduler.after(REST_NANOS, () -> step(result)));
   }
 
-  private Async<Boolean> attempt(ByteString key) {
-    return Async.attempt(() -> chore.apply(key).map(done -> true))
-        .recover(refusal -> Async.of(!failed.add(key)));
-  }
-
-  private List<ByteString> nextKeys() {
-    var keys = new ArrayList<ByteString>();
-    while (keys.size() < BATCH && !retries.isEmpty()) {
-      keys.add(retries.remove());
-    }
-    if (keys.isEmpty() && !scanned) {
-      keys.addAll(scan.next(BATCH));
+  private Async<List<Boolean>> step() {
+    for (int seen = 0; !scanned && met.size() < batch && seen < KEYS_SCANNED; ) {
+      List<ByteString> keys = scan.next(batch);
+      keys.stream().map(Key::parse).filter(chore::concerns).forEach(met::add);
+      seen += keys.size();
       scanned = keys.isEmpty();
     }
-    return keys;
+    var started = new ArrayList<Async<Boolean>>();
+    if (scanned || met.size() >= batch) {
+      int bytes = 0;
+      while (!met.isEmpty() && started.size() < batch && bytes < BATCH_BYTES) {
+        Key key = met.remove();
+        Async<Integer> size = Async.attempt(() -> Async.of(chore.bytes(key)));
+        bytes += size.recover(unreadable -> Async.of(0)).now();
+        started.add(
+            size.then(known -> chore.run(key).map(done -> true))
+                .recover(refusal -> Async.of(!failed.add(key))));
+      }
+      pace.chargeBytes(bytes);
+    }
+    return Async.all(started);
   }
 }

@@ -5,6 +5,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ErrandAnswer;
@@ -33,15 +34,17 @@ public final class Courier {
   private final Atlas atlas;
   private final Group group;
   private final Desks desks;
+  private final Bundles bundles;
   private final Map<Errand.KindCase, BiFunction<Desk, Errand, Async<ErrandAnswer>>> handlers =
       new EnumMap<>(Errand.KindCase.class);
 
-  public Courier(Scheduler scheduler, Messenger messenger, Atlas atlas, Desks desks) {
+  public Courier(Scheduler scheduler, Messenger messenger, Atlas atlas, Desks desks, Pace pace) {
     this.scheduler = scheduler;
     this.messenger = messenger;
     this.atlas = atlas;
     this.group = atlas.group();
     this.desks = desks;
+    bundles = new Bundles(scheduler, pace, desks, this::carry);
     messenger.serve(Errand.class, Messenger.Scope.GROUP, (from, errand) -> receive(errand));
   }
 
@@ -68,19 +71,31 @@ public final class Courier {
         () -> {
           Seat seat = atlas.seat(seatId);
           long roundTripMs = TimeUnit.NANOSECONDS.toMillis(group.roundTripNanos(seat));
-          int waitMs = draft.getFetch().getClaim().getWaitMs();
+          int waitMs =
+              draft.getPriority() == Errand.Priority.SWEEP
+                  ? Pace.PATIENCE_MS
+                  : draft.getFetch().getClaim().getWaitMs();
           Errand errand =
               draft
                   .setToSeat(seatId)
                   .setVersion(atlas.version())
                   .setTimeoutMs((int) (WORK_MS + 2 * roundTripMs) + waitMs)
                   .build();
-          return atlas.isOurs(seatId) ? receive(errand) : send(seat, errand, null);
+          return isBackground(errand) ? bundles.send(errand) : carry(errand);
         });
   }
 
   public boolean seemsDark(int seat) {
     return !atlas.isOurs(seat) && group.seemsDark(atlas.seat(seat));
+  }
+
+  static boolean isBackground(Errand errand) {
+    return errand.getPriority() != Errand.Priority.FOREGROUND;
+  }
+
+  private Async<ErrandAnswer> carry(Errand errand) {
+    int seat = errand.getToSeat();
+    return atlas.isOurs(seat) ? receive(errand) : send(atlas.seat(seat), errand, null);
   }
 
   private Async<ErrandAnswer> send(Seat seat, Errand errand, @Nullable Address failed) {
@@ -114,21 +129,35 @@ public final class Courier {
   }
 
   private Async<ErrandAnswer> deliver(Errand errand) {
-    var handler = handlers.get(errand.getKindCase());
-    if (handler == null || !atlas.isOurs(errand.getToSeat())) {
-      throw Refusals.unavailable("the request reached a host that it was not meant for");
+    if (!atlas.isOurs(errand.getToSeat())) {
+      throw misdirected();
     }
     long hash = errand.hasPage() ? errand.getPage().getHash() : Ids.hash(errand.getId());
     ShardId shard = desks.shardOf(errand.getTable(), hash);
     Desk desk = desks.at(shard);
     if (desk != null) {
-      return handler.apply(desk, errand);
+      return isBackground(errand)
+          ? bundles.open(desk, errand, each -> handle(desk, each))
+          : handle(desk, errand);
     }
-    return desks.forward(
-        shard,
-        errand.getForwarded(),
-        errand.toBuilder().setForwarded(true).build(),
-        ErrandAnswer.class,
-        errand.getTimeoutMs());
+    Errand onward = errand.toBuilder().setForwarded(true).build();
+    int timeoutMs = errand.getTimeoutMs();
+    // A sweep may wait long and is in no hurry, so watching it would cost more than it saves.
+    return errand.getPriority() == Errand.Priority.SWEEP
+        ? desks.forwardUnwatched(
+            shard, errand.getForwarded(), onward, ErrandAnswer.class, timeoutMs)
+        : desks.forward(shard, errand.getForwarded(), onward, ErrandAnswer.class, timeoutMs);
+  }
+
+  private Async<ErrandAnswer> handle(Desk desk, Errand errand) {
+    var handler = handlers.get(errand.getKindCase());
+    if (handler == null) {
+      throw misdirected();
+    }
+    return handler.apply(desk, errand);
+  }
+
+  private static Refusal misdirected() {
+    return Refusals.unavailable("the request reached a host that it was not meant for");
   }
 }

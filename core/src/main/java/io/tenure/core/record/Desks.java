@@ -13,6 +13,7 @@ import io.tenure.core.shard.Shards;
 import io.tenure.protocol.Ids;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -70,15 +71,21 @@ public final class Desks {
   public <R extends Message> Async<R> forward(
       ShardId shard, boolean forwarded, Message request, Class<R> replyType, int timeoutMs) {
     Address address = shards.primaryAddress(shard);
+    return Watch.over(
+        ports.scheduler(),
+        forwardUnwatched(shard, forwarded, request, replyType, timeoutMs),
+        () -> !Objects.equals(address, shards.primaryAddress(shard)));
+  }
+
+  <R extends Message> Async<R> forwardUnwatched(
+      ShardId shard, boolean forwarded, Message request, Class<R> replyType, int timeoutMs) {
+    Address address = shards.primaryAddress(shard);
     if (address == null) {
       throw Refusals.unavailable(shards.whyUnavailable(shard));
     }
     if (forwarded || address.equals(ports.self().address())) {
       throw Refusals.unavailable("shard " + shard + " is changing its primary");
     }
-    return Watch.over(
-        ports.scheduler(),
-        messenger.call(address, request, replyType, TimeUnit.MILLISECONDS.toNanos(timeoutMs)),
-        () -> !address.equals(shards.primaryAddress(shard)));
+    return messenger.call(address, request, replyType, TimeUnit.MILLISECONDS.toNanos(timeoutMs));
   }
 }

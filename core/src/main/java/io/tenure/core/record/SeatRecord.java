@@ -21,24 +21,33 @@ import java.util.List;
  * record, and a sequence number never stands for two different ones.
  */
 public final class SeatRecord {
+  /** Whom a turn is for. */
+  enum Purpose {
+    /** An owner's call, which a retired holder still takes. */
+    OWNER,
+    OTHER_CALL,
+    /** A sweep, whose errands go in bundles. */
+    BACKGROUND
+  }
+
   private final Atlas atlas;
   private final Courier courier;
   private final Desk desk;
   private final Key key;
   private final ByteString keyBytes;
-  private final boolean forOwner;
+  private final Purpose purpose;
   private Head head;
   private boolean changed;
   private boolean confirmationUnsaved;
 
   SeatRecord(
-      Atlas atlas, Courier courier, Desk desk, Key key, ByteString keyBytes, boolean forOwner) {
+      Atlas atlas, Courier courier, Desk desk, Key key, ByteString keyBytes, Purpose purpose) {
     this.atlas = atlas;
     this.courier = courier;
     this.desk = desk;
     this.key = key;
     this.keyBytes = keyBytes;
-    this.forOwner = forOwner;
+    this.purpose = purpose;
     head = desk.read(keyBytes, Head.getDefaultInstance());
   }
 
@@ -76,7 +85,7 @@ public final class SeatRecord {
     KeeperList list = Atlas.lastOfHolder(chain, key.list());
     if (list == null
         || list.getIndex() < head.getList()
-        || !(forOwner || list.getIndex() == Atlas.current(chain).getIndex())) {
+        || !(purpose == Purpose.OWNER || list.getIndex() == Atlas.current(chain).getIndex())) {
       throw Refusals.superseded();
     }
     return list;
@@ -127,6 +136,12 @@ public final class SeatRecord {
                     Desk.seatMark(seat()),
                     mark -> mark.setFinishedBelow(Math.max(mark.getFinishedBelow(), index))))
         .then(marked -> desk.primary().remove(keyBytes));
+  }
+
+  /** The start of an errand about this record, as urgent as the turn is. */
+  public Errand.Builder errand() {
+    Errand.Builder errand = Courier.errand(desk.table(), seat(), id());
+    return purpose == Purpose.BACKGROUND ? errand.setPriority(Errand.Priority.FOLLOW_UP) : errand;
   }
 
   /** Finishes a change that was cut short before a standby had it. */
@@ -188,10 +203,6 @@ public final class SeatRecord {
   private Errand.Builder copy(Head copied, ByteString body) {
     return errand()
         .setCopy(StandbyCopy.newBuilder().setHead(copied).setBody(body).setStamp(desk.nextStamp()));
-  }
-
-  private Errand.Builder errand() {
-    return Courier.errand(desk.table(), seat(), id());
   }
 
   private List<Async<ErrandAnswer>> askStandbys(Errand.Builder errand, int index) {

@@ -1,6 +1,7 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.record.SeatRecord.Purpose;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -42,6 +43,22 @@ public final class SeatRecords {
    */
   public <T> Async<T> current(
       Desk desk, int seat, String id, IfOwned ifOwned, Function<SeatRecord, Async<T>> work) {
+    return current(desk, seat, id, ifOwned, Purpose.OTHER_CALL, work);
+  }
+
+  /** The true record, for a sweep. */
+  public <T> Async<T> inBackground(
+      Desk desk, int seat, String id, Function<SeatRecord, Async<T>> work) {
+    return current(desk, seat, id, IfOwned.FAIL, Purpose.BACKGROUND, work);
+  }
+
+  private <T> Async<T> current(
+      Desk desk,
+      int seat,
+      String id,
+      IfOwned ifOwned,
+      Purpose purpose,
+      Function<SeatRecord, Async<T>> work) {
     KeeperList list = Atlas.current(atlas.chain(desk.table(), seat));
     if (!atlas.isOurs(Atlas.holder(list))) {
       throw Refusals.superseded();
@@ -49,7 +66,7 @@ public final class SeatRecords {
     return inTurn(
         desk,
         new Key(Key.Kind.HOME, seat, list.getHolderSince(), id),
-        false,
+        purpose,
         record -> {
           boolean missing = record.head().getKind() == Head.Kind.NONE;
           Async<Done> ready =
@@ -74,25 +91,25 @@ public final class SeatRecords {
     return inTurn(
         desk,
         new Key(Key.Kind.HOME, seat, 0, id),
-        true,
+        Purpose.OWNER,
         record -> record.settle().then(done -> work.apply(record)));
   }
 
   /** For a holder that has been superseded: the record just as it lies here. */
   public <T> Async<T> left(Desk desk, Key key, Function<SeatRecord, Async<T>> work) {
-    return inTurn(desk, key, false, work);
+    return inTurn(desk, key, Purpose.OTHER_CALL, work);
   }
 
   /** The result is handed out as soon as it is known, though the turn may last a little longer. */
   private <T> Async<T> inTurn(
-      Desk desk, Key key, boolean forOwner, Function<SeatRecord, Async<T>> work) {
+      Desk desk, Key key, Purpose purpose, Function<SeatRecord, Async<T>> work) {
     ByteString bytes = key.bytes();
     return desk.take(
         bytes,
         () -> {
           SeatRecord record;
           try {
-            record = new SeatRecord(atlas, courier, desk, key, bytes, forOwner);
+            record = new SeatRecord(atlas, courier, desk, key, bytes, purpose);
           } catch (Refusal unreadable) {
             desk.passOn(bytes);
             return Async.refused(unreadable);

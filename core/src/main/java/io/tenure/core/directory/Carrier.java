@@ -1,0 +1,79 @@
+package io.tenure.core.directory;
+
+import io.tenure.core.record.Atlas;
+import io.tenure.core.record.Courier;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+
+/**
+ * Takes an entry of an earlier list into the current one. A value that is known to be chosen is
+ * safe at any ballot, so it needs no preparing: one round of accepts is all. The ballot is marked,
+ * so that whoever meets it later knows the value to be chosen, and nothing need be learned.
+ *
+ * <p>The entry is not stored as decided, since that also says that a majority of its list has it.
+ */
+public final class Carrier {
+  /** A proposer's own ballots never have this bit. */
+  private static final long MARK = 1L << 31;
+
+  private final Atlas atlas;
+  private final Courier courier;
+  private final Directory directory;
+
+  public Carrier(Atlas atlas, Courier courier, Directory directory) {
+    this.atlas = atlas;
+    this.courier = courier;
+    this.directory = directory;
+  }
+
+  static boolean isChosen(DirectoryEntry entry) {
+    return entry.getDecided() || (entry.getBallot() & MARK) != 0;
+  }
+
+  /** A chosen entry as another list may show it. */
+  static DirectoryEntry.Builder carried(DirectoryEntry chosen) {
+    return chosen.toBuilder().clearDecided().clearPromised().setBallot(MARK);
+  }
+
+  /** Completes once whatever was chosen for the name is with a majority of the current list. */
+  public Async<Done> carry(String name, DirectoryEntry old) {
+    if (old.getFirstHome() == 0) {
+      return Async.DONE;
+    }
+    return (isChosen(old) ? Async.of(old) : directory.resolve(name, 0))
+        .then(chosen -> chosen.getFirstHome() == 0 ? Async.DONE : offer(name, carried(chosen)));
+  }
+
+  /** Every member is waited for, so that the slowest sets the pace and none is left without. */
+  private Async<Done> offer(String name, DirectoryEntry.Builder entry) {
+    List<Async<DirectoryEntry>> votes =
+        new Slot(atlas, courier, name)
+            .offerInBackground(entry).stream()
+                .map(vote -> vote.recover(Carrier::asAbstention))
+                .toList();
+    return Async.all(votes).then(all -> count(name, entry, all));
+  }
+
+  private Async<Done> count(String name, DirectoryEntry.Builder entry, List<DirectoryEntry> votes) {
+    long ballot = entry.getBallot();
+    long accepted = votes.stream().filter(vote -> vote.getBallot() == ballot).count();
+    if (accepted > votes.size() / 2 || votes.stream().anyMatch(DirectoryEntry::getDecided)) {
+      return Async.DONE;
+    }
+    long promised = votes.stream().mapToLong(DirectoryEntry::getPromised).max().orElse(0);
+    if (ballot != MARK || promised <= ballot) {
+      throw Acceptor.outbid();
+    }
+    return offer(name, entry.setBallot(((promised >>> 32) + 1) << 32 | MARK));
+  }
+
+  private static Async<DirectoryEntry> asAbstention(Refusal refusal) {
+    return refusal.code() == ErrorCode.OVERLOADED
+        ? Async.refused(refusal)
+        : Async.of(DirectoryEntry.getDefaultInstance());
+  }
+}

@@ -1,0 +1,56 @@
+package io.tenure.core.handover;
+
+import io.tenure.core.ownership.Owners;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.record.Desk;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.Pace;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Head;
+import io.tenure.protocol.wire.IfOwned;
+
+/**
+ * Tells the owners in a retired cluster that their objects are wanted. They have a minute, and the
+ * handover may take longer than that to reach them.
+ */
+public final class Notices {
+  private final Pace pace;
+  private final SeatRecords records;
+  private final Owners owners;
+
+  public Notices(Scheduler scheduler, SeatRecords records, Owners owners) {
+    pace = Pace.brisk(scheduler);
+    this.records = records;
+    this.owners = owners;
+  }
+
+  Async<Boolean> give(Desk desk, Duty duty) {
+    var chore =
+        new Pass.Chore() {
+          @Override
+          public boolean concerns(Key key) {
+            return duty.covers(key);
+          }
+
+          @Override
+          public Async<Done> run(Key key) {
+            return desk.read(key.bytes(), Head.getDefaultInstance()).getOwned()
+                ? tell(desk, key)
+                : Async.DONE;
+          }
+        };
+    return new Pass(pace, desk, chore, () -> true).run();
+  }
+
+  private Async<Done> tell(Desk desk, Key key) {
+    return records.left(
+        desk,
+        key,
+        record -> {
+          owners.obstacle(record, IfOwned.WAIT);
+          return Async.DONE;
+        });
+  }
+}

@@ -1,0 +1,160 @@
+package io.tenure.sim.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.Errand;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A large cluster is retired, and small ones inherit its objects and keep the directory. */
+class QuietHandoverTest {
+  private static final List<String> SMALL = List.of("a", "b", "c", "d");
+  private static final int OBJECTS = 4_000;
+
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+
+  /** Messages of every kind count, heartbeats and the leader's own included. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 48})
+  void whatASmallClustersHostReceivesDoesNotGrowWithTheRetiredCluster(int retiredHosts) {
+    populate(retiredHosts, 64, 64);
+    Map<Machine<?>, Integer> received = new HashMap<>();
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (SMALL.contains(flight.to().cluster())) {
+                received.merge(flight.to(), 1, Integer::sum);
+              }
+            });
+    retire();
+
+    var busiest = new ArrayList<Integer>();
+    while (!handedOver() && busiest.size() < 90) {
+      received.clear();
+      world.runFor(Duration.ofSeconds(1));
+      busiest.add(received.values().stream().max(Integer::compare).orElseThrow());
+    }
+    assertThat(handedOver()).isTrue();
+    assertThat(busiest.subList(0, 5)).allMatch(messages -> messages < 200);
+    assertThat(busiest).allMatch(messages -> messages < 300);
+    everyObjectIsThere();
+  }
+
+  @Test
+  void bundlesAreCutToFitAReceiverWithMoreShards() {
+    populate(3, 2, 16);
+    int[] errands = {0};
+    world.network().watch(flight -> errands[0] += flight.body() instanceof Errand ? 1 : 0);
+    retire();
+
+    assertThat(world.pollWithin(Duration.ofMinutes(3), this::handedOver)).isTrue();
+    assertThat(errands[0]).isLessThan(3 * OBJECTS);
+    everyObjectIsThere();
+  }
+
+  @Test
+  void ownersAreAskedToLeaveLongBeforeTheHandoverReachesThem() {
+    populate(3, 16, 16);
+    SimClient game = group.client("big");
+    var asked = new ArrayList<Holding>();
+    for (int i = 0; i < OBJECTS; i += OBJECTS / 40) {
+      Holding owner = world.await(game.activate(classOf(i), "p" + i, Claim.FAIL));
+      owner.onWanted(() -> asked.add(owner));
+    }
+    retire();
+
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(asked).hasSize(40);
+    assertThat(world.probe("handover_inherited")).isLessThan(OBJECTS / 4);
+  }
+
+  @Test
+  void aNameThatIsNotCarriedYetIsFoundWithoutABallot() {
+    populate(3, 2, 2);
+    world
+        .network()
+        .drop(
+            flight ->
+                flight.body() instanceof Errand errand
+                    && errand.getPriority() == Errand.Priority.SWEEP);
+    retire();
+    long ballots = world.probe("directory_classic_ballot");
+
+    SimClient game = group.client("b");
+    for (int i = 0; i < OBJECTS; i += 97) {
+      assertIsThere(game, i);
+    }
+    assertThat(world.probe("directory_classic_ballot")).isEqualTo(ballots);
+  }
+
+  private void populate(int hosts, int shards, int shardsElsewhere) {
+    group.skipComparingMaps();
+    group.addCluster("big", hosts, 3);
+    group.init(shards);
+    SMALL.forEach(cluster -> group.addCluster(cluster, 3, 3));
+    group.init(shardsElsewhere);
+    group.found(group.clusters(), List.of(SimGroup.INVENTORY, SimGroup.ESCROW));
+    world.runFor(Duration.ofSeconds(3));
+
+    Machine<Node> host = group.hosts("big").getFirst();
+    var created = new ArrayList<Async<?>>();
+    host.submit(
+        () -> {
+          for (int i = 0; i < OBJECTS; i++) {
+            var state = ByteString.copyFromUtf8("state " + i);
+            created.add(
+                host.get().gateway().restorer().restore(classOf(i), null, "p" + i, 1, state));
+          }
+        });
+    world.runFor(Duration.ofSeconds(1));
+    created.forEach(world::await);
+  }
+
+  private static String classOf(int object) {
+    return object % 3 == 0 ? "escrow" : "inventory";
+  }
+
+  private void retire() {
+    group.change("a", new Change.Retire(List.of("big"), false, "a"));
+  }
+
+  private boolean handedOver() {
+    var view = group.node("a").group();
+    return view.configuration().getChainsList().stream()
+        .allMatch(chain -> chain.getListsCount() == 1 || view.finished(chain, chain.getLists(0)));
+  }
+
+  private void everyObjectIsThere() {
+    assertThat(world.probe("handover_inherited")).isEqualTo(OBJECTS);
+    group.hosts("big").forEach(Machine::powerOff);
+    SimClient game = group.client("c");
+    for (int i = 0; i < OBJECTS; i += 41) {
+      assertIsThere(game, i);
+    }
+  }
+
+  private void assertIsThere(SimClient game, int object) {
+    Holding holding =
+        world.await(game.activate(classOf(object), "p" + object, Claim.FAIL.orCreate()));
+    assertThat(holding.contents().getState().toStringUtf8()).isEqualTo("state " + object);
+  }
+}
