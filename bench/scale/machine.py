@@ -44,8 +44,9 @@ class Machine:
             self._save("copies", [copies.scan(host) for host in self._hosts()])
         return 0
 
-    def preload(self, history: bool) -> int:
-        return self._load("preload", {}, ["--preload-only"], history) if self.drives else 0
+    def preload(self, history: bool, preloaded: int) -> int:
+        options = ["--preload-only", "--preloaded", str(preloaded)]
+        return self._load("preload", {}, options, history) if self.drives else 0
 
     def play(self, play: Play) -> int:
         with ThreadPoolExecutor(8) as pool:

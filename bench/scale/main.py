@@ -22,9 +22,9 @@ def main() -> int:
     plan.add_options(step("plan", "write the topology and the workload", on_machine=False))
     step("up", "start this machine's hosts, or those of them that have stopped")
     step("idle", "measure what this machine's hosts cost for 20 s")
-    step("preload", "create the objects, or read back those that exist").add_argument(
-        "--history", action="store_true", help="record the calls"
-    )
+    preload = step("preload", "create the objects, or read back those that exist")
+    preload.add_argument("--history", action="store_true", help="record the calls")
+    preload.add_argument("--preloaded", type=int, default=0, help="the last plan's --objects")
     play = step("play", "offer load while the events happen")
     play.add_argument("name", help="names the results")
     play.add_argument("--start-at", type=int, required=True, help="in seconds since 1970")
@@ -62,5 +62,5 @@ def main() -> int:
             plan.Play(args.name, args.start_at, args.rate, args.warmup, args.seconds, events)
         )
     if args.step == "preload":
-        return machine.preload(args.history)
+        return machine.preload(args.history, args.preloaded)
     return {"up": machine.up, "idle": machine.idle, "scan": machine.scan}[args.step]()

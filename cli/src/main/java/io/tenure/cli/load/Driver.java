@@ -67,8 +67,8 @@ final class Driver implements AutoCloseable {
     return traffic.values().stream().mapToLong(at -> at.site().count(pool)).sum();
   }
 
-  CompletableFuture<?> preload(Region.Pool pool, boolean keep, LongAdder progress) {
-    return forEach(at -> new Preload(at.site(), pool, keep, progress).start());
+  CompletableFuture<?> preload(Region.Pool pool, boolean keep, long existing, LongAdder progress) {
+    return forEach(at -> new Preload(at.site(), pool, keep, existing, progress).start());
   }
 
   /** Offers the load from {@code startNanos}, and completes when the last visit has ended. */

@@ -77,6 +77,12 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
   @Option(names = "--skip-preload", description = "The objects are there from an earlier run.")
   boolean skipPreload;
 
+  @Option(
+      names = "--preloaded",
+      paramLabel = "N",
+      description = "An earlier run had N objects; create only the rest.")
+  long preloaded;
+
   @Option(names = "--save", paramLabel = "F", description = "Keep the histograms, for --merge.")
   @Nullable Path save;
 
@@ -124,6 +130,9 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
 
   private Results run() throws IOException, InterruptedException {
     Workload workload = file == null ? Workload.standard() : Workload.read(file);
+    require(
+        preloaded >= 0 && preloaded <= workload.objects,
+        "--preloaded must be from 0 to the workload's " + workload.objects + " objects");
     Stripe process = part();
     int stripes = process.count() * threads;
     List<Region> regions =
@@ -150,7 +159,7 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
       try {
         run.connect();
         if (!skipPreload) {
-          run.preload();
+          run.preload(preloaded);
         }
         if (!preloadOnly) {
           run.offer(startAt);

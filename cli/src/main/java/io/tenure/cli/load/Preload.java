@@ -32,16 +32,21 @@ final class Preload {
   private int next;
   private int loaded;
 
-  /** Objects that are kept stay held and are saved now and then, until their client closes. */
-  Preload(Site site, Region.Pool pool, boolean keep, LongAdder progress) {
+  /**
+   * Objects that are kept stay held and are saved now and then, until their client closes. Those
+   * that a workload of {@code existing} objects has are skipped.
+   */
+  Preload(Site site, Region.Pool pool, boolean keep, long existing, LongAdder progress) {
     this.site = site;
     this.pool = pool;
     this.keep = keep;
     this.progress = progress;
+    next = loaded = site.count(pool, existing);
+    progress.add(loaded);
   }
 
   CompletableFuture<Boolean> start() {
-    if (site.count(pool) == 0) {
+    if (loaded == site.count(pool)) {
       finished.complete(true);
     }
     loadMore();

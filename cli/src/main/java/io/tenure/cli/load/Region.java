@@ -32,7 +32,12 @@ record Region(String name, double share, List<String> hosts, boolean driven) {
   }
 
   int size(Pool pool, Workload workload) {
-    double objects = workload.objects * share;
+    return size(pool, workload, workload.objects);
+  }
+
+  /** What the size would be with another total. The smaller pool is the start of the larger. */
+  int size(Pool pool, Workload workload, long total) {
+    double objects = total * share;
     if (workload.mode == Workload.Mode.CYCLES) {
       return pool == Pool.HOME ? (int) objects : 0;
     }
@@ -41,7 +46,9 @@ record Region(String name, double share, List<String> hosts, boolean driven) {
       case TRAVELLER -> (int) Math.ceil(objects * TRAVELLER_SHARE);
       case RESIDENT -> (int) (objects * workload.residentShare);
       case SHARED ->
-          workload.sharedShare == 0 ? 0 : (int) Math.ceil(workload.sharedObjects * share);
+          workload.sharedShare == 0 || total == 0
+              ? 0
+              : (int) Math.ceil(workload.sharedObjects * share);
     };
   }
 }

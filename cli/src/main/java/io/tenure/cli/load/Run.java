@@ -24,13 +24,13 @@ record Run(Workload workload, List<Driver> drivers, Consumer<String> progress) {
     await(Driver::connect, () -> "Connecting");
   }
 
-  void preload() throws InterruptedException {
-    load("Preloading", List.of(Pool.values()), false);
+  void preload(long existing) throws InterruptedException {
+    load("Preloading", List.of(Pool.values()), false, existing);
   }
 
   /** The measured window starts on a whole second, so that the series of processes line up. */
   void offer(@Nullable Instant startAt) throws InterruptedException {
-    load("Activating the objects held throughout", List.of(Pool.RESIDENT), true);
+    load("Activating the objects held throughout", List.of(Pool.RESIDENT), true, 0);
     Instant now = Instant.now();
     long nowNanos = System.nanoTime();
     if (startAt != null && startAt.plus(workload.warmup).isBefore(now)) {
@@ -67,7 +67,8 @@ record Run(Workload workload, List<Driver> drivers, Consumer<String> progress) {
     return results;
   }
 
-  private void load(String doing, List<Pool> pools, boolean keep) throws InterruptedException {
+  private void load(String doing, List<Pool> pools, boolean keep, long existing)
+      throws InterruptedException {
     long total =
         pools.stream()
             .mapToLong(pool -> drivers.stream().mapToLong(driver -> driver.count(pool)).sum())
@@ -77,7 +78,9 @@ record Run(Workload workload, List<Driver> drivers, Consumer<String> progress) {
       progress.accept(doing + ": " + total);
     }
     for (Pool pool : pools) {
-      await(driver -> driver.preload(pool, keep, done), () -> doing + ": " + done + " of " + total);
+      await(
+          driver -> driver.preload(pool, keep, existing, done),
+          () -> doing + ": " + done + " of " + total);
     }
   }
 

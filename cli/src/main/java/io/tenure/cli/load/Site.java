@@ -38,6 +38,10 @@ final class Site {
     return stripe.size(region.size(pool, workload));
   }
 
+  int count(Region.Pool pool, long total) {
+    return stripe.size(region.size(pool, workload, total));
+  }
+
   String id(Region.Pool pool, int position) {
     return region.id(pool, stripe.index(position));
   }

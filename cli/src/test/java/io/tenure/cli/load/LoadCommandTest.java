@@ -68,6 +68,22 @@ class LoadCommandTest {
   }
 
   @Test
+  void growsAPopulationWithoutVisitingWhatExists(@TempDir Path folder) throws IOException {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY);
+    Path small = Files.writeString(folder.resolve("small.yaml"), WORKLOAD.replace("1000", "700"));
+    Path large = Files.writeString(folder.resolve("large.yaml"), WORKLOAD);
+    Path history = folder.resolve("history.jsonl");
+    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
+      String host = lab.host("use/h1").http();
+      run("load", small, "--host", host, "--preload-only");
+      run("load", large, "--host", host, "--preload-only", "--preloaded=700", "--history", history);
+      assertThat(history).content().contains("use-p400\"").doesNotContain("use-p0\"");
+      // A missing object would be a wrong answer.
+      run("load", large, "--host", host, "--skip-preload");
+    }
+  }
+
+  @Test
   void aHistoryRecordedWhileHostsAreKilledAndPausedPasses(@TempDir Path folder) throws IOException {
     Path topology = Files.writeString(folder.resolve("lab.yaml"), REPLICATED);
     Path workload = Files.writeString(folder.resolve("load.yaml"), WORKLOAD.replace("2s", "15s"));
