@@ -74,7 +74,8 @@ final class Follower {
     }
     prefetch(batch);
     ShardBatchAck.Builder ack = ShardBatchAck.newBuilder().setId(batch.getId());
-    boolean needsSync = false;
+    // An empty batch asks whether earlier ones were lost, so its answer must not overtake theirs.
+    boolean needsSync = batch.getRunsCount() == 0;
     for (int index = 0; index < batch.getRunsCount(); index++) {
       ShardRun run = batch.getRuns(index);
       needsSync |= run.hasStart() || run.getEntriesCount() > 0;

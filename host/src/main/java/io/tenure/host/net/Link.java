@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Lane;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
@@ -32,28 +33,35 @@ final class Link extends Framed {
   private final TcpNetwork network;
   private final Outbox outbox;
   private @Nullable Address address;
+  private Lane lane;
   private @Nullable Channel channel;
   private @Nullable Peer peer;
   private boolean unused = true;
   private boolean parting;
   private int idleSweeps;
 
-  /** The address is the one dialled; an accepted connection learns its own from the hello. */
-  Link(TcpNetwork network, Outbox outbox, Peer self, @Nullable Address address) {
+  /** The address and lane are those dialled; an accepted connection learns them from the hello. */
+  Link(TcpNetwork network, Outbox outbox, Peer self, @Nullable Address address, Lane lane) {
     this.network = network;
     this.outbox = outbox;
     this.address = address;
+    this.lane = lane;
     outbox.add(
         LinkHello.newBuilder()
             .setCluster(self.cluster())
             .setName(self.name())
             .setIncarnation(self.incarnation())
             .setAddress(self.address().text())
+            .setControl(lane == Lane.CONTROL)
             .build());
   }
 
   @Nullable Address address() {
     return address;
+  }
+
+  Lane lane() {
+    return lane;
   }
 
   @Nullable Peer peer() {
@@ -155,6 +163,9 @@ final class Link extends Framed {
     peer = new Peer(hello.getCluster(), hello.getName(), hello.getIncarnation(), advertised);
     if (address == null) {
       address = advertised;
+      lane = hello.getControl() ? Lane.CONTROL : Lane.DATA;
+    }
+    if (!parting) {
       network.offer(this, peer);
     }
   }

@@ -6,6 +6,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,11 @@ final class Outbox {
   private static final int ASSURED_BYTES = 128 << 10;
 
   private static final long MAX_HOST_BYTES = 256 << 20;
+
+  /** How much is encrypted or decrypted in one turn. Megabytes at once would stall the thread. */
+  private static final int TLS_TURN_BYTES = 512 << 10;
+
+  private static final int LARGEST_READ_BYTES = 64 << 10;
 
   /** What all of a host's outboxes share. */
   static final class Pool {
@@ -36,6 +43,7 @@ final class Outbox {
   private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>(2);
   private @Nullable Channel channel;
   private long queuedBytes;
+  private int turnBytes = Integer.MAX_VALUE;
   private boolean flushDue;
 
   Outbox(Pool pool) {
@@ -45,6 +53,11 @@ final class Outbox {
   /** Until this is called, frames only gather. */
   void attach(Channel connected) {
     channel = connected;
+    if (connected.pipeline().get(SslHandler.class) != null) {
+      turnBytes = TLS_TURN_BYTES;
+      MaxMessagesRecvByteBufAllocator reads = connected.config().getRecvByteBufAllocator();
+      reads.maxMessagesPerRead(TLS_TURN_BYTES / LARGEST_READ_BYTES);
+    }
     flushSoon();
   }
 
@@ -85,17 +98,16 @@ final class Outbox {
     if (channel == null || chunks.isEmpty()) {
       return;
     }
-    while (!chunks.isEmpty()) {
-      ByteBuf chunk = chunks.remove();
-      int size = chunk.capacity();
-      channel.write(chunk).addListener(_ -> account(-size));
+    write(channel, turnBytes);
+    if (!chunks.isEmpty()) {
+      flushDue = true;
+      pool.loop.after(0, this::flush);
     }
-    channel.flush();
   }
 
   void closeWhenSent() {
-    flush();
     if (channel != null) {
+      write(channel, Integer.MAX_VALUE);
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
   }
@@ -107,6 +119,20 @@ final class Outbox {
       account(-chunk.capacity());
       chunk.release();
     }
+  }
+
+  private void write(Channel to, int bytes) {
+    for (int room = bytes; room > 0 && !chunks.isEmpty(); ) {
+      ByteBuf chunk = chunks.element();
+      if (chunk.readableBytes() > room) {
+        to.write(chunk.readRetainedSlice(room));
+        break;
+      }
+      room -= chunks.remove().readableBytes();
+      int size = chunk.capacity();
+      to.write(chunk).addListener(_ -> account(-size));
+    }
+    to.flush();
   }
 
   private void flushSoon() {

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Lane;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
@@ -31,8 +32,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The network port over TCP. A link is dialled at the first packet for an address, carries both
- * directions, and is closed after about a minute without traffic.
+ * The network port over TCP. A link is dialled at the first packet for an address and lane, carries
+ * both directions, and is closed after about a minute without traffic.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class TcpNetwork implements Network {
@@ -47,7 +48,8 @@ public final class TcpNetwork implements Network {
   private final Outbox.Pool outboxes;
   private final Executor resolver =
       Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
-  private final Map<Address, Link> routes = new HashMap<>();
+  private final Map<Lane, Map<Address, Link>> lanes =
+      Map.of(Lane.CONTROL, new HashMap<>(), Lane.DATA, new HashMap<>());
   private final Set<Link> connected = new LinkedHashSet<>();
   private @Nullable Receiver receiver;
 
@@ -78,7 +80,7 @@ public final class TcpNetwork implements Network {
                       loop,
                       guard,
                       outbox,
-                      () -> attach(new Link(this, outbox, self, null), connection),
+                      () -> attach(new Link(this, outbox, self, null, Lane.DATA), connection),
                       principal ->
                           new ClientConnection(loop, guard, gateway, outbox, connection, principal)
                               .start()));
@@ -90,9 +92,10 @@ public final class TcpNetwork implements Network {
     if (packet.body().getSerializedSize() > MAX_BODY_BYTES) {
       throw new IllegalArgumentException("too large to send: " + packet.body().getClass());
     }
-    Link link = routes.get(to);
+    Lane lane = Lane.of(packet.body());
+    Link link = routes(lane).get(to);
     if (link == null) {
-      link = route(to);
+      link = route(to, lane);
       dial(link, to);
     }
     if (!link.send(packet)) {
@@ -109,26 +112,31 @@ public final class TcpNetwork implements Network {
   }
 
   /**
-   * A link that a peer dialled becomes the route to it, unless there is one to the same process.
+   * A link that has heard its peer's hello becomes the route to it, unless there is one to the same
+   * process.
    */
   void offer(Link link, Peer peer) {
-    Link earlier = routes.get(peer.address());
-    if (earlier != null) {
-      Peer known = earlier.peer();
-      if (known == null ? !earlier.unused() : known.incarnation() == peer.incarnation()) {
-        return;
+    boolean restarted = false;
+    for (Lane lane : Lane.values()) {
+      Link earlier = routes(lane).get(peer.address());
+      if (earlier == null) {
+        continue;
       }
+      Peer known = earlier.peer();
       // If the peer's machine lost power, nothing has told the old link so.
-      earlier.drop();
-      if (known != null) {
-        loop.guard(() -> receiver().disconnected(peer.address()));
+      if (known == null ? earlier.unused() : known.incarnation() != peer.incarnation()) {
+        earlier.drop();
+        restarted |= known != null;
       }
     }
-    routes.putIfAbsent(peer.address(), link);
+    routes(link.lane()).putIfAbsent(peer.address(), link);
+    if (restarted) {
+      loop.guard(() -> receiver().disconnected(peer.address()));
+    }
   }
 
   boolean unroute(Link link) {
-    return routes.remove(link.address(), link);
+    return routes(link.lane()).remove(link.address(), link);
   }
 
   void closed(Link link, boolean broken) {
@@ -143,9 +151,13 @@ public final class TcpNetwork implements Network {
     List.copyOf(connected).forEach(link -> link.sweep(guard));
   }
 
-  private Link route(Address to) {
-    var link = new Link(this, new Outbox(outboxes), self, to);
-    routes.put(to, link);
+  private Map<Address, Link> routes(Lane lane) {
+    return Objects.requireNonNull(lanes.get(lane));
+  }
+
+  private Link route(Address to, Lane lane) {
+    var link = new Link(this, new Outbox(outboxes), self, to, lane);
+    routes(lane).put(to, link);
     return link;
   }
 
@@ -203,7 +215,7 @@ public final class TcpNetwork implements Network {
     boolean wasRoute = unroute(link);
     link.drop();
     if (wasRoute) {
-      Link next = route(address);
+      Link next = route(address, link.lane());
       loop.after(
           REDIAL_NANOS,
           () -> {

@@ -13,6 +13,7 @@ import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.HostBeat;
 import io.tenure.core.wire.LinkHello;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.tls.Identity;
@@ -111,6 +112,9 @@ class TcpNetworkTest {
 
     @Override
     public Parser<? extends Message> parser(int typeId) {
+      if (typeId == Network.typeId(HostBeat.getDefaultInstance())) {
+        return HostBeat.parser();
+      }
       return typeId == Network.typeId(Contents.getDefaultInstance()) ? Contents.parser() : null;
     }
 
@@ -146,6 +150,27 @@ class TcpNetworkTest {
     }
     b.send(a, packet(5));
     assertThat(a.events.take()).isEqualTo(new Got(b.self, packet(5)));
+  }
+
+  @Test
+  void aBeatGetsThroughWhileStatesFillTheQueueToItsPeer() throws Exception {
+    var a = new End();
+    var b = new End();
+    var beat = new Packet(1, 2, 3, 0, HostBeat.getDefaultInstance());
+    a.run(
+        () -> {
+          for (int i = 0; i < 60; i++) {
+            a.network.send(b.self.address(), packet(1 << 20));
+          }
+          assertThat(a.counted).contains("packet_dropped_for_slow_peer");
+          a.network.send(b.self.address(), beat);
+        });
+    while (!b.events.take().equals(new Got(a.self, beat))) {
+      assertThat(a.events).isEmpty();
+    }
+    b.send(a, beat);
+    assertThat(a.events.take()).isEqualTo(new Got(b.self, beat));
+    assertThat(dialled).as("one connection for each lane, used both ways").hasSize(2);
   }
 
   @Test
