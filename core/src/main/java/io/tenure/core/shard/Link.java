@@ -16,11 +16,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries all shards' runs to one process, in batches that are repeated until acknowledged. Few are
- * under way at once, so the busier the link, the larger its batches.
+ * Carries all shards' runs to one process, in batches that are repeated until acknowledged. Few
+ * bytes are under way at once, so a slow peer's batches grow.
  */
 final class Link {
   private static final int WINDOW = 3;
+
+  /** More may be under way if all fit in one batch's bytes: a change then waits for no answer. */
+  private static final int SMALL_WINDOW = 16;
+
   private static final int BATCH_BYTES = 1 << 20;
 
   /** Ages are counted in ticks, so that a host's own pause does not make its peers seem late. */
@@ -97,7 +101,7 @@ final class Link {
   }
 
   void flush() {
-    while (!waiting.isEmpty() && flights.size() < WINDOW) {
+    while (!waiting.isEmpty() && hasRoom()) {
       sendBatch();
     }
     ready = false;
@@ -216,8 +220,16 @@ final class Link {
     return null;
   }
 
+  private boolean hasRoom() {
+    long bytes = 0;
+    for (Flight flight : flights) {
+      bytes += flight.batch.getSerializedSize();
+    }
+    return flights.size() < (bytes < BATCH_BYTES ? SMALL_WINDOW : WINDOW);
+  }
+
   private void checkReady() {
-    if (!ready && !waiting.isEmpty() && flights.size() < WINDOW) {
+    if (!ready && !waiting.isEmpty() && hasRoom()) {
       ready = true;
       onReady.accept(this);
     }

@@ -7,7 +7,7 @@ final class Budget {
   /** About half a millisecond. */
   static final int MOST_BYTES = 256 << 10;
 
-  private static final int NANOS_PER_BYTE = 2;
+  static final int NANOS_PER_BYTE = 2;
 
   /** A read costs about as much as so many bytes do. */
   private static final int READ_BYTES = 1 << 10;

@@ -1,6 +1,7 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
 import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
@@ -16,6 +17,11 @@ final class Log {
   private static final int BATCH_BYTES = 4 << 20;
   private static final int SCRATCH_BYTES = 64 << 10;
 
+  /** Frames that nobody waits for, a sweep's above all, leave the disk free up to these bounds. */
+  private static final int UNAWAITED_BYTES = 128 << 10;
+
+  private static final long UNAWAITED_NANOS = 50_000_000;
+
   private record Waiter(long end, Runnable synced) {}
 
   private final Ports ports;
@@ -23,6 +29,7 @@ final class Log {
   private final Deque<Batch> unsynced = new ArrayDeque<>(2);
   private final Deque<Waiter> waiters = new ArrayDeque<>(2);
   private final Deque<ByteBuffer> spareBuffers = new ArrayDeque<>(2);
+  private final Coalesced unawaited;
   private ByteBuffer scratch = ByteBuffer.allocate(0);
   private Runnable onNewSegment = () -> {};
   private @Nullable Segment active;
@@ -38,6 +45,7 @@ final class Log {
   Log(Ports ports, Segments segments) {
     this.ports = ports;
     this.segments = segments;
+    unawaited = new Coalesced(ports.scheduler(), UNAWAITED_NANOS, this::startWrite);
     Segment newest = segments.newest();
     replayFrom = newest == null ? 0 : newest.header.replayFrom();
   }
@@ -67,6 +75,9 @@ final class Log {
     batch.add(frame);
     end = batch.end();
     appendedBytes += end - address;
+    if (end - syncedEnd > UNAWAITED_BYTES) {
+      schedulePump();
+    }
     return address;
   }
 
@@ -150,7 +161,7 @@ final class Log {
     var batch = new Batch(segment, offset, buffer);
     unsynced.add(batch);
     gathering = batch;
-    schedulePump();
+    unawaited.request();
     return batch;
   }
 
@@ -169,16 +180,25 @@ final class Log {
 
   /** Starts the next write, then tells those whose changes have synced. */
   private void pump() {
+    if (end - syncedEnd > UNAWAITED_BYTES
+        || (!waiters.isEmpty() && waiters.getLast().end() > syncedEnd)) {
+      startWrite();
+    } else if (!unsynced.isEmpty()) {
+      unawaited.request();
+    }
+    // Counted first, so that a callback that asks again does not keep the thread.
+    for (int n = waiters.size(); n > 0 && waiters.getFirst().end() <= syncedEnd; n--) {
+      waiters.removeFirst().synced().run();
+    }
+  }
+
+  private void startWrite() {
     if (!writing && !unsynced.isEmpty()) {
       writing = true;
       if (unsynced.size() == 1) {
         gathering = null;
       }
       unsynced.getFirst().write(segmentLimit, this::written);
-    }
-    // Counted first, so that a callback that asks again does not keep the thread.
-    for (int n = waiters.size(); n > 0 && waiters.getFirst().end() <= syncedEnd; n--) {
-      waiters.removeFirst().synced().run();
     }
   }
 

@@ -17,7 +17,7 @@ import java.util.List;
 final class Sweep {
   private static final int FRAME_ROWS = 1024;
   private static final int REPLICA_COST_BYTES = 512;
-  private static final int LEAST_STEP_BYTES = 32 << 10;
+  private static final int LEAST_STEP_BYTES = 16 << 10;
   private static final long PAUSE_NANOS = 1_000_000;
 
   private final Scheduler scheduler;
@@ -30,6 +30,8 @@ final class Sweep {
   private final long appendedBefore;
   private final ByteBuffer rows = ByteBuffer.allocate(FRAME_ROWS * Row.BYTES);
   private long ownBytes;
+  private long restingSince;
+  private boolean behind;
   private boolean inSnapshot;
   private int rowsLeft;
 
@@ -54,8 +56,7 @@ final class Sweep {
 
   void step() {
     long before = log.appendedBytes();
-    var budget =
-        new Budget(scheduler, Math.clamp(owedBytes(), LEAST_STEP_BYTES, Budget.MOST_BYTES));
+    var budget = new Budget(scheduler, stepBytes());
     while (!replicas.isEmpty() && budget.isLeft()) {
       if (advance(replicas.getFirst(), budget)) {
         replicas.removeFirst();
@@ -63,13 +64,25 @@ final class Sweep {
       }
     }
     ownBytes += log.appendedBytes() - before;
+    restingSince = scheduler.nowNanos();
+    behind = owedBytes() > 0;
     if (replicas.isEmpty()) {
       log.anchor(firstSegment, this::finish);
     } else if (log.isBackedUp()) {
       log.sync(this::step);
     } else {
-      scheduler.after(owedBytes() > Budget.MOST_BYTES ? 0 : PAUSE_NANOS, this::step);
+      scheduler.after(behind ? 0 : PAUSE_NANOS, this::step);
     }
+  }
+
+  /**
+   * Short steps fit in the gaps between requests. One grows only when the thread has no gaps, to
+   * half as long as the others have just held it.
+   */
+  private long stepBytes() {
+    long othersNanos = behind ? scheduler.nowNanos() - restingSince : 0;
+    long share = Math.min(owedBytes(), othersNanos / 2 / Budget.NANOS_PER_BYTE);
+    return Math.clamp(share, LEAST_STEP_BYTES, Budget.MOST_BYTES);
   }
 
   /**
