@@ -19,11 +19,14 @@ import org.slf4j.LoggerFactory;
 final class Belonging {
   private static final Logger LOG = LoggerFactory.getLogger(Belonging.class);
 
+  /** The first few are usual, while a new group's configuration is on its way to the seeds. */
+  private static final int DOUBTS_UNTIL_WARNING = 5;
+
   private final Parts parts;
   private final Acceptor acceptor;
   private final SeedPoll seeds;
   private boolean polling;
-  private boolean warned;
+  private long doubts;
 
   Belonging(Parts parts, Acceptor acceptor, SeedPoll seeds) {
     this.parts = parts;
@@ -98,8 +101,7 @@ final class Belonging {
       return;
     }
     parts.count("foreign_group_ignored");
-    if (!warned) {
-      warned = true;
+    if (++doubts == DOUBTS_UNTIL_WARNING) {
       LOG.warn(
           "{} does not follow a group that it has heard of, as not most of its --join addresses"
               + " are in it; correct those, or run `tenure config add` at a host of its own group",

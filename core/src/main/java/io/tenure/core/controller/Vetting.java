@@ -25,10 +25,14 @@ final class Vetting {
   private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
   private static final long QUERY_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A busy cluster's answers come late. */
+  private static final long LONGEST_QUERY_NANOS = Duration.ofSeconds(4).toNanos();
+
   private final Ports ports;
   private final Messenger messenger;
   private final Identity identity;
   private final List<Address> seeds;
+  private long patienceNanos = QUERY_NANOS;
   private long approved;
   private boolean asking;
   private @Nullable String doubt;
@@ -58,7 +62,10 @@ final class Vetting {
                 asking = false;
                 onApproval.run();
               },
-              silent -> asking = false);
+              refusal -> {
+                asking = false;
+                patienceNanos = Math.min(2 * patienceNanos, LONGEST_QUERY_NANOS);
+              });
     }
     return false;
   }
@@ -69,7 +76,7 @@ final class Vetting {
   }
 
   private Async<HostReport> ask(Address address, HostQuery query) {
-    return messenger.call(address, query, HostReport.class, QUERY_NANOS);
+    return messenger.call(address, query, HostReport.class, patienceNanos);
   }
 
   /** What the seeds say of one leader's cluster. A seed that is blank itself says nothing. */
