@@ -42,19 +42,30 @@ public final class Rehearsal {
     new Founding(plan.topology(), hosts, _ -> true, new Patience(Duration.ofMinutes(1)), _ -> {})
         .run();
 
-    for (LabHost host : List.of(hosts.getFirst(), hosts.getLast())) {
-      try (var tenure = Tenure.connect(host.address());
-          Owned inventory = tenure.activate("inventory", "player", Claim.WAIT.orCreate());
-          Owned escrow = tenure.mint("escrow")) {
-        escrow.write(inventory.read());
-        inventory.write(new byte[1024]);
-        escrow.delete();
-      }
-    }
-    String url = hosts.getFirst().http();
+    LabHost staying = hosts.getFirst();
+    LabHost leaving =
+        hosts.stream().filter(host -> host.cluster().equals("can")).findAny().orElseThrow();
+    String url = staying.http();
+    play(staying, "player");
+    play(leaving, "player");
+    play(leaving, "sleeper");
+    // A host that first met this code in a real change would stall its clients while it linked it.
+    run("config", "add", "usw", "--host", url);
+    run("config", "retire", "can", "--heir=use", "--wait", "--wait-limit=20s", "--host", url);
+    play(staying, "sleeper");
     run("status", "--host", url);
     run("config", "show", "--host", url);
     run("lab", "--help");
+  }
+
+  private static void play(LabHost host, String player) {
+    try (var tenure = Tenure.connect(host.address());
+        Owned inventory = tenure.activate("inventory", player, Claim.WAIT.orCreate());
+        Owned escrow = tenure.mint("escrow")) {
+      escrow.write(inventory.read());
+      inventory.write(new byte[1024]);
+      escrow.delete();
+    }
   }
 
   private static void run(String... args) {

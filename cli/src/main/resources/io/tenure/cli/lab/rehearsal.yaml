@@ -1,9 +1,11 @@
 clusters:
   use: {hosts: 3}
+  usc: {hosts: 1}
   can: {hosts: 1}
-joined: [use, can]
+  usw: {hosts: 1}
+joined: [use, usc, can]
 rtt: azure
-shards: 4
+shards: 1
 settings: {gossip-interval: 200ms, host-lease: 1s}
 classes:
   inventory: {replicas: 1, survive: rack, rules: [at most 1 per rack, freedisk > 1KiB]}
