@@ -14,6 +14,7 @@ models are not in this repository.
 |---|---|
 | [asking-every-cluster](asking-every-cluster.md) | An object has one home, found through a directory, so that an activation need not ask every cluster |
 | [creating-a-name](creating-a-name.md) | A new name is decided in one round trip |
+| [finding-a-roamer](finding-a-roamer.md) | Scouts ask the other clusters while the directory is asked; geography sets the rest of the wait |
 | [deciding-a-configuration](deciding-a-configuration.md) | The clusters vote on each version, and grant only under a lease from the others |
 | [forwarding-on-receipt](forwarding-on-receipt.md) | News is passed on at once, to a few fixed peers |
 | [settling-by-leases](settling-by-leases.md) | A version is settled by the leases given, not by the roster |

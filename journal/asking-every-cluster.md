@@ -20,7 +20,8 @@ Homes win: the usual activation is thirty times faster, and a dark cluster stops
 
 They win by less at p99 than the half that was expected. Over 3% of activations roam or create a name, so
 the p99 of all of them is itself a wide-area wait. And at its tail a roaming claim is no faster than asking
-everyone, since it may go to the directory and then to a far home.
+everyone, since it may go to the directory and then to a far home. [Scouts](finding-a-roamer.md) later
+removed that first trip.
 
 A first trial at 3,000 a second gave 224 against 586 ms, which would have met the goal. But there asking
 everyone had run the machine out of cores, so the figure was the machine's, and the rate was lowered.

@@ -51,7 +51,36 @@ the first release refuses a scout, which costs only the trip to the directory.
 | Of that, beyond the trip to its home | 34 / 186 ms | 4.6 / 7.9 ms |
 | Requests to other clusters for each activation, without writes; asking all sends 13 | 0.44 | 0.68 |
 
-`TripsTest` pins the number of trips of each kind.
+`TripsTest` pins the number of trips of each kind. The seeded runs have few clusters, so most keep a copy of
+every slot; 2,500 seeds therefore also ran with scouts sent for every name, and none failed.
+
+## On real hosts
+
+`bench/run --only regions`, 42 hosts on 32 cores. In the first pair the machine had a busy neighbour.
+
+| ms | Local p99 | Roaming, p50 / p99 | p99 of all | Over asking all, 356 in one run |
+|---|---|---|---|---|
+| Before, `--quick`, disturbed | 51 | 187 / 473 | 244 | 0.68 |
+| After, `--quick`, disturbed | 27 | 156 / 381 | 208 | 0.58 |
+| Before, `--quick` | 17 | 165 / 387 | 211 | 0.59 |
+| After, full length | 12 | 139 / 393 | 192 | 0.54 |
+
+Roaming's p99 is no better on a quiet machine. It includes escrows, which wait for a standby at each end.
+
+The journeys take an object between all 182 pairs of regions, fast enough to use up the scouts. A move
+commits twice and an escrow's four times, where a local activation, at 3.9 / 13 ms, commits once. In one run:
+
+| Median / p95, ms | Beyond the home and the standbys | Beyond the nearest directory copy too |
+|---|---|---|
+| Inventory, first visit | 10 / 43 | -15 / 17 |
+| By a stale pointer | 11 / 85 | 6 / 16 |
+| By a right pointer | 9 / 21 | |
+| Escrow, first visit | 17 / 106 | 12 / 21 |
+| By a stale pointer | 18 / 109 | 12 / 21 |
+| By a right pointer | 15 / 54 | |
+
+So the second goal is met. The last row's tail is probably the escrow's being claimed back at once, while its
+old home still tells a standby that the state has arrived.
 
 ## Half is out of reach
 
@@ -61,4 +90,4 @@ may be granting it too. With the standbys' trips, **the p99 is 171 ms even if ev
 and new names and commits cost nothing**. With new names it is 182 ms, or 0.54, and scouts reach that.
 
 Granting an escrow before the receiver's standby has it would shorten the slowest roamers. It was not
-built: it changes a rule on which handover rests, and inventories would hold the p99 where it is.
+built: it changes a rule on which handover rests, and in the model the p99 stayed at 182 ms.
