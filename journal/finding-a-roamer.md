@@ -44,12 +44,12 @@ too, but a late one could evict an owner in a cluster that the claim never went 
 goes on beside them, and its fetch often brings the state a second time; hence the limit of 64 KiB. A host of
 the first release refuses a scout, which costs only the trip to the directory.
 
-| In the simulator, one seed | Before | After |
+| In the simulator, three seeds | Before | After |
 |---|---|---|
-| p99 of all | 212 ms | 188 ms |
-| Roaming inventory, p50 / p99 | 157 / 399 ms | 131 / 292 ms |
-| Of that, beyond the trip to its home | 34 / 186 ms | 4.6 / 7.9 ms |
-| Requests to other clusters for each activation, without writes; asking all sends 13 | 0.44 | 0.68 |
+| p99 of all | 212 to 215 ms | 188 to 195 ms |
+| Roaming inventory, p50; p99 | 155 to 157; 394 to 399 ms | 127 to 131; 291 to 312 ms |
+| Of that, beyond the trip to its home | 25 to 34; 158 to 186 ms | 5; 8 ms |
+| Requests to other clusters for each activation, without writes; asking all sends 13 | 0.44 to 0.46 | 0.68 to 0.71 |
 
 `TripsTest` pins the number of trips of each kind. The seeded runs have few clusters, so most keep a copy of
 every slot; 2,500 seeds therefore also ran with scouts sent for every name, and none failed.
