@@ -21,6 +21,7 @@ import io.tenure.host.monitor.Monitor;
 import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
+import io.tenure.host.net.Reception;
 import io.tenure.host.net.TcpNetwork;
 import io.tenure.host.tls.CertificateWatch;
 import io.tenure.host.tls.TlsGuard;
@@ -47,10 +48,14 @@ public final class Host implements AutoCloseable {
   /** The exit status of a host that met a bug or a failed disk. */
   public static final int CRASHED = 70;
 
+  /** With fewer, a second loop would only add wake-ups to the same processors' work. */
+  private static final int PROCESSORS_FOR_TWO_LOOPS = 3;
+
   private static final Logger log = LoggerFactory.getLogger(Host.class);
 
   private final HostSpec spec;
   private final Loop loop;
+  private final Loop clients;
   private final ScheduledExecutorService chores =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("certificate", true));
   private final Counters counters = new Counters();
@@ -61,6 +66,8 @@ public final class Host implements AutoCloseable {
 
   private Host(HostSpec spec, Consumer<Throwable> onBug) throws IOException {
     loop = new Loop(onBug);
+    boolean roomy = Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_TWO_LOOPS;
+    clients = roomy ? new Loop("clients", onBug) : loop;
     this.spec = spec;
     guard = spec.tls() == null ? Guard.NONE : secure(spec.tls());
     listener = new Listener(loop, spec.listen(), counters);
@@ -110,6 +117,7 @@ public final class Host implements AutoCloseable {
   @Override
   public void close() throws IOException {
     chores.shutdownNow();
+    clients.close();
     loop.close();
     disk.close();
   }
@@ -146,7 +154,7 @@ public final class Host implements AutoCloseable {
       node.controller().freezeDiskReading();
     }
     node.start();
-    tcp.serve(listener, gateway);
+    tcp.serve(listener, new Reception(loop, clients, guard, gateway));
     httpListener.accept(connection -> HttpConnection.setUp(loop, router, guard, connection));
   }
 

@@ -48,7 +48,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     this.channel = channel;
     access = new Access(guard, channel);
     listener = Listener.of(channel);
-    gathering = listener.gathering(guard);
+    gathering = listener.gathering(loop, guard);
   }
 
   public static void setUp(Loop loop, Router router, Guard guard, Channel channel) {

@@ -19,7 +19,10 @@ import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
 import org.jspecify.annotations.Nullable;
 
-/** One game server's connection, in the format of client.proto. */
+/**
+ * One game server's connection, in the format of client.proto. It is read and written on the {@link
+ * Reception}'s loop; {@link Caller}'s methods and {@link #answer} are called on the core's.
+ */
 final class ClientConnection extends Framed implements Caller {
   static final String FORMAT = "TNC1";
   private static final int MAX_OPEN_REQUESTS = 65_536;
@@ -32,8 +35,9 @@ final class ClientConnection extends Framed implements Caller {
   /** A client that leaves this much unread is not read from until it catches up. */
   private static final WriteBufferWaterMark UNREAD = new WriteBufferWaterMark(4 << 20, 16 << 20);
 
-  private final Loop loop;
   private final Gateway gateway;
+  private final Relay requests;
+  private final Relay answers;
   private final Outbox outbox;
   private final Gathering gathering;
   private final Channel channel;
@@ -41,13 +45,20 @@ final class ClientConnection extends Framed implements Caller {
   private int openRequests;
 
   ClientConnection(
-      Loop loop, Guard guard, Gateway gateway, Outbox outbox, Channel channel, String principal) {
-    this.loop = loop;
+      Gateway gateway,
+      Relay requests,
+      Relay answers,
+      Gathering gathering,
+      Outbox outbox,
+      Channel channel,
+      String principal) {
+    this.requests = requests;
+    this.answers = answers;
     this.gateway = gateway;
     this.outbox = outbox;
     this.channel = channel;
     this.principal = principal;
-    gathering = Listener.of(channel).gathering(guard);
+    this.gathering = gathering;
   }
 
   static Response failure(long id, Refusal refusal) {
@@ -71,7 +82,7 @@ final class ClientConnection extends Framed implements Caller {
     if (!channel.isActive() || outbox.isFull()) {
       return false;
     }
-    outbox.add(Response.newBuilder().setWanted(tenancy).build());
+    answers.pass(0, () -> outbox.add(Response.newBuilder().setWanted(tenancy).build()));
     return true;
   }
 
@@ -85,7 +96,8 @@ final class ClientConnection extends Framed implements Caller {
       return;
     }
     openRequests++;
-    loop.guard(
+    requests.pass(
+        frame.readableBytes(),
         () -> {
           Async<Response> response = gateway.handle(this, request);
           response.always(() -> answer(response.now()));
@@ -140,12 +152,25 @@ final class ClientConnection extends Framed implements Caller {
   }
 
   private void answer(Response response) {
-    openRequests--;
-    if (outbox.isFull() && response.getSerializedSize() > SMALL_ANSWER_BYTES) {
+    int bytes = response.getSerializedSize();
+    if (bytes <= SMALL_ANSWER_BYTES) {
+      answers.pass(0, () -> send(response));
+    } else if (outbox.isFull()) {
       String reason = "the answer was dropped, as earlier ones are still unread";
-      outbox.add(failure(response.getId(), new Refusal(ErrorCode.UNKNOWN, reason, 200)));
+      answer(failure(response.getId(), new Refusal(ErrorCode.UNKNOWN, reason, 200)));
     } else {
-      outbox.add(response);
+      outbox.account(bytes);
+      answers.pass(
+          bytes,
+          () -> {
+            outbox.account(-bytes);
+            send(response);
+          });
     }
+  }
+
+  private void send(Response response) {
+    openRequests--;
+    outbox.add(response);
   }
 }

@@ -14,7 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /** Reads the four bytes that name a new connection's format, and hands it over or refuses it. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -28,17 +27,17 @@ final class Doorway extends ByteToMessageDecoder {
   private final Guard guard;
   private final Outbox outbox;
   private final Runnable host;
-  private final Consumer<String> client;
+  private final Reception reception;
   private Scheduler.Timer patience = () -> {};
   private boolean refused;
+  private boolean welcomed;
 
-  /** {@code client} is given the caller's principal. */
-  Doorway(Loop loop, Guard guard, Outbox outbox, Runnable host, Consumer<String> client) {
+  Doorway(Loop loop, Guard guard, Outbox outbox, Runnable host, Reception reception) {
     this.loop = loop;
     this.guard = guard;
     this.outbox = outbox;
     this.host = host;
-    this.client = client;
+    this.reception = reception;
   }
 
   @Override
@@ -60,26 +59,27 @@ final class Doorway extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
     if (refused) {
       in.skipBytes(in.readableBytes());
-    } else if (in.readableBytes() >= FORMAT_BYTES) {
+    } else if (!welcomed && in.readableBytes() >= FORMAT_BYTES) {
       String format = in.readString(FORMAT_BYTES, StandardCharsets.US_ASCII);
       try {
         switch (format) {
           case Link.FORMAT -> {
             guard.admit(context.channel(), Set.of(Kind.HOST));
             host.run();
+            context.pipeline().remove(this);
           }
           case ClientConnection.FORMAT -> {
             Listener.of(context.channel()).requireRoom();
-            client.accept(guard.admit(context.channel(), Set.of(Kind.GAME_SERVER, Kind.OPERATOR)));
+            String principal =
+                guard.admit(context.channel(), Set.of(Kind.GAME_SERVER, Kind.OPERATOR));
+            welcomed = true;
+            reception.welcome(context.channel(), principal, () -> context.pipeline().remove(this));
           }
           case "GET ", "POST", "DELE" -> redirect(context);
           default -> throw unknown(format);
         }
       } catch (Refusal refusal) {
         refuse(context, format, refusal);
-      }
-      if (!refused) {
-        context.pipeline().remove(this);
       }
     }
   }

@@ -12,6 +12,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** A bound port. Connections wait in the kernel until the host is ready to {@link #accept} them. */
@@ -20,14 +21,13 @@ public final class Listener {
   private static final int USUAL_CALLERS = 16_384;
   private static final AttributeKey<Listener> LISTENER = AttributeKey.valueOf("listener");
 
-  private final Loop loop;
   private final int maxCallers;
   private final Gathering.Pool gathered = new Gathering.Pool();
   private final ByteBudget unread = new ByteBudget(128, "answers that are not yet read");
   private final Probe probe;
   private final Channel socket;
   private Consumer<Channel> setUp = Channel::close;
-  private int connections;
+  private final AtomicInteger connections = new AtomicInteger();
 
   /** Waits for the bind, so it is not called on the loop. */
   public Listener(Loop loop, Address address, Probe probe) throws IOException {
@@ -35,7 +35,6 @@ public final class Listener {
   }
 
   Listener(Loop loop, Address address, Probe probe, int maxCallers) throws IOException {
-    this.loop = loop;
     this.maxCallers = maxCallers;
     this.probe = probe;
     ChannelFuture bound =
@@ -76,15 +75,15 @@ public final class Listener {
 
   /** Refuses a new caller that is one too many. Other hosts are not asked. */
   public void requireRoom() {
-    if (connections > maxCallers) {
+    if (connections.get() > maxCallers) {
       probe.count("connection_refused_at_limit");
       throw new Refusal(
           ErrorCode.OVERLOADED, "this port has its limit of " + maxCallers + " connections", 1_000);
     }
   }
 
-  /** A handler for one connection, whose bound is shared with the port's others. */
-  public Gathering gathering(Guard guard) {
+  /** A handler for one connection, whose bound is shared with the port's others on that loop. */
+  public Gathering gathering(Loop loop, Guard guard) {
     return new Gathering(loop, guard, gathered);
   }
 
@@ -95,13 +94,13 @@ public final class Listener {
 
   private void admit(Channel connection) {
     // The extra quarter is for other hosts, and for telling callers why they are refused.
-    if (connections >= maxCallers + maxCallers / 4) {
+    if (connections.get() >= maxCallers + maxCallers / 4) {
       probe.count("connection_refused_at_limit");
       connection.close();
       return;
     }
-    connections++;
-    connection.closeFuture().addListener(_ -> connections--);
+    connections.incrementAndGet();
+    connection.closeFuture().addListener(_ -> connections.decrementAndGet());
     setUp.accept(connection);
   }
 }

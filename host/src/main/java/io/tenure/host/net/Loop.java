@@ -2,6 +2,7 @@ package io.tenure.host.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -16,6 +17,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.port.Scheduler;
+import io.tenure.host.os.PromptThreads;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -23,8 +25,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * The host's one thread. A turn handles whatever the sockets, timers and disk have ready, then the
- * work that was put off with {@link #soon}, and then flushes each connection once.
+ * One of a host's threads. A turn handles whatever the sockets, timers and disk have ready, then
+ * the work that was put off with {@link #soon}, and then flushes each connection once.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every task is guarded, so no future can fail.
 public final class Loop implements Scheduler, Executor, AutoCloseable {
@@ -33,6 +35,9 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   /** TCP doubles its wait at each retry, so after a long partition a new connection is quicker. */
   private static final int UNACKNOWLEDGED_MS = 10_000;
+
+  /** Longer than a usual turn. */
+  private static final long SLICE_NANOS = 300_000;
 
   private static final long GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -47,11 +52,16 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   /** {@code onBug} is given any exception that escapes the core, and must stop the process. */
   public Loop(Consumer<Throwable> onBug) {
+    this("core", onBug);
+  }
+
+  /** The thread starts with its first task. */
+  public Loop(String name, Consumer<Throwable> onBug) {
     this.onBug = onBug;
     group =
         new MultiThreadIoEventLoopGroup(
             1,
-            new DefaultThreadFactory("core"),
+            new PromptThreads(new DefaultThreadFactory(name), SLICE_NANOS),
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     thread = group.next();
   }
@@ -114,6 +124,28 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   void flushAtEndOfTurn(Outbox outbox) {
     unflushed.add(outbox);
     queueEndOfTurn();
+  }
+
+  /** Moves a connection to this loop, and reads nothing from it until {@code arrived} has run. */
+  void adopt(Channel connection, Runnable arrived) {
+    if (thread.equals(connection.eventLoop())) {
+      arrived.run();
+      return;
+    }
+    connection.config().setAutoRead(false);
+    connection
+        .deregister()
+        .addListener(
+            _ ->
+                thread
+                    .register(connection)
+                    .addListener(
+                        _ -> {
+                          if (connection.isActive()) {
+                            guard(arrived);
+                            connection.config().setAutoRead(true);
+                          }
+                        }));
   }
 
   ServerBootstrap server() {

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** What one connection has yet to send, packed so that a turn's frames cost one system call. */
@@ -32,7 +33,7 @@ final class Outbox {
   static final class Pool {
     private final Loop loop;
     private final Scratch scratch = new Scratch();
-    private long queuedBytes;
+    private final AtomicLong queuedBytes = new AtomicLong();
 
     Pool(Loop loop) {
       this.loop = loop;
@@ -42,7 +43,7 @@ final class Outbox {
   private final Pool pool;
   private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>(2);
   private @Nullable Channel channel;
-  private long queuedBytes;
+  private final AtomicLong queuedBytes = new AtomicLong();
   private int turnBytes = Integer.MAX_VALUE;
   private boolean flushDue;
 
@@ -61,9 +62,11 @@ final class Outbox {
     flushSoon();
   }
 
+  /** From any thread. */
   boolean isFull() {
-    return queuedBytes > MAX_BYTES
-        || (queuedBytes > ASSURED_BYTES && pool.queuedBytes > MAX_HOST_BYTES);
+    long queued = queuedBytes.get();
+    return queued > MAX_BYTES
+        || (queued > ASSURED_BYTES && pool.queuedBytes.get() > MAX_HOST_BYTES);
   }
 
   void add(MessageLite body) {
@@ -142,8 +145,9 @@ final class Outbox {
     }
   }
 
-  private void account(int bytes) {
-    queuedBytes += bytes;
-    pool.queuedBytes += bytes;
+  /** From any thread, so that what is on its way here can count too. */
+  void account(int bytes) {
+    queuedBytes.addAndGet(bytes);
+    pool.queuedBytes.addAndGet(bytes);
   }
 }

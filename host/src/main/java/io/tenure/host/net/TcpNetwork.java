@@ -11,7 +11,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.tenure.core.gateway.Gateway;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Lane;
 import io.tenure.core.port.Network;
@@ -68,7 +67,7 @@ public final class TcpNetwork implements Network {
   }
 
   /** Takes both hosts and clients on the one port. */
-  public void serve(Listener listener, Gateway gateway) {
+  public void serve(Listener listener, Reception reception) {
     listener.accept(
         connection -> {
           var outbox = new Outbox(outboxes);
@@ -81,9 +80,7 @@ public final class TcpNetwork implements Network {
                       guard,
                       outbox,
                       () -> attach(new Link(this, outbox, self, null, Lane.DATA), connection),
-                      principal ->
-                          new ClientConnection(loop, guard, gateway, outbox, connection, principal)
-                              .start()));
+                      reception));
         });
   }
 

@@ -1,5 +1,6 @@
 /**
- * The scheduler and network ports, and the binary client protocol. One thread runs every socket and
- * the core, so nothing here is locked and no request is handed between threads.
+ * The scheduler and network ports, and the binary client protocol. One thread runs the core and its
+ * links to other hosts. Game servers' connections may have a second: see {@link
+ * io.tenure.host.net.Reception}.
  */
 package io.tenure.host.net;

@@ -79,6 +79,7 @@ class TcpNetworkTest {
 
   private final class End implements Network.Receiver {
     final Loop loop = new Loop(bugs::add);
+    final Loop clients = new Loop("clients", bugs::add);
     final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
     final List<String> counted = new CopyOnWriteArrayList<>();
     final Peer self;
@@ -94,7 +95,12 @@ class TcpNetworkTest {
             network.listen(this);
             network.serve(
                 listener,
-                (_, request) -> Async.of(Response.newBuilder().setId(request.getId()).build()));
+                new Reception(
+                    loop,
+                    clients,
+                    Guard.NONE,
+                    (_, request) ->
+                        Async.of(Response.newBuilder().setId(request.getId()).build())));
           });
     }
 
@@ -131,6 +137,7 @@ class TcpNetworkTest {
 
   @AfterEach
   void stop() {
+    ends.forEach(end -> end.clients.close());
     ends.forEach(end -> end.loop.close());
     assertThat(bugs).isEmpty();
   }
@@ -230,6 +237,25 @@ class TcpNetworkTest {
       assertThat(Response.parseFrom(frame(socket)).getFailure().getCode())
           .isEqualTo(ErrorCode.TOO_LARGE);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void requestsSentWhileAConnectionChangesLoopsAreAllAnsweredInOrder() throws Exception {
+    var end = new End();
+    for (int connection = 0; connection < MAX_CALLERS; connection++) {
+      try (Socket socket = connect(end, "TNC1")) {
+        socket.setTcpNoDelay(true);
+        var out = new DataOutputStream(socket.getOutputStream());
+        for (int id = 1; id <= 500; id++) {
+          byte[] request = Request.newBuilder().setId(id).build().toByteArray();
+          out.writeInt(request.length);
+          out.write(request);
+        }
+        for (int id = 1; id <= 500; id++) {
+          assertThat(Response.parseFrom(frame(socket)).getId()).isEqualTo(id);
+        }
+      }
     }
   }
 

@@ -1,0 +1,43 @@
+package io.tenure.host.net;
+
+import io.netty.channel.Channel;
+import io.tenure.core.gateway.Gateway;
+
+/**
+ * Where game servers' connections are served. They are many and each carries little, so their
+ * system calls would be most of a turn of the core's, and a commit waits for a turn ten times.
+ */
+public final class Reception {
+  private static final int MAX_UNTAKEN_REQUEST_BYTES = 16 << 20;
+
+  private final Loop loop;
+  private final Guard guard;
+  private final Gateway gateway;
+  private final Outbox.Pool outboxes;
+  private final Relay requests;
+  private final Relay answers;
+
+  /** {@code loop} is for the connections, and may be the core's. */
+  public Reception(Loop core, Loop loop, Guard guard, Gateway gateway) {
+    this.loop = loop;
+    this.guard = guard;
+    this.gateway = gateway;
+    outboxes = new Outbox.Pool(loop);
+    requests = new Relay(loop, core, MAX_UNTAKEN_REQUEST_BYTES);
+    // The core waits for nobody. Answers are bounded by their outboxes, which they count against.
+    answers = new Relay(core, loop, Relay.NEVER_WAITS);
+  }
+
+  /** Takes a connection from the core's loop. {@code ready} runs once it can be read from. */
+  void welcome(Channel connection, String principal, Runnable ready) {
+    loop.adopt(
+        connection,
+        () -> {
+          var outbox = new Outbox(outboxes);
+          Gathering gathering = Listener.of(connection).gathering(loop, guard);
+          new ClientConnection(gateway, requests, answers, gathering, outbox, connection, principal)
+              .start();
+          ready.run();
+        });
+  }
+}
