@@ -13,6 +13,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -48,7 +49,7 @@ public final class Messenger {
   private final Map<Integer, Parser<? extends Message>> parsers = new HashMap<>();
   private final Map<Class<?>, Handler> handlers = new HashMap<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
-  private final ServedCalls served = new ServedCalls();
+  private final Map<Lane, ServedCalls> servedByLane = new EnumMap<>(Lane.class);
   private final List<Consumer<Address>> disconnectListeners = new ArrayList<>();
   private ObjLongConsumer<Peer> newerVersionListener = (peer, newer) -> {};
   private LongSupplier graceNanos = () -> 0;
@@ -208,13 +209,19 @@ public final class Messenger {
       }
       return;
     }
-    if (packet.call() > 0 && !served.isFirst(from.incarnation(), packet.call())) {
+    if (packet.call() > 0 && mayBeRepeat(from, packet)) {
       return;
     }
     Handler handler = handlers.get(packet.body().getClass());
     if (handler != null && (handler.scope() == Scope.GROUP || inThisCluster(from, packet))) {
       handler.action().accept(from, packet);
     }
+  }
+
+  /** Any number of one lane's requests may overtake a request in the other. */
+  private boolean mayBeRepeat(Peer from, Packet packet) {
+    var served = servedByLane.computeIfAbsent(Lane.of(packet.body()), _ -> new ServedCalls());
+    return !served.isFirst(from.incarnation(), packet.call());
   }
 
   private boolean inThisCluster(Peer from, Packet packet) {

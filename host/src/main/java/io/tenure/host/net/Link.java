@@ -166,7 +166,7 @@ final class Link extends Framed {
       lane = hello.getControl() ? Lane.CONTROL : Lane.DATA;
     }
     if (!parting) {
-      network.offer(this, peer);
+      network.offer(this, address, peer);
     }
   }
 

@@ -109,13 +109,13 @@ public final class TcpNetwork implements Network {
   }
 
   /**
-   * A link that has heard its peer's hello becomes the route to it, unless there is one to the same
-   * process.
+   * A link that has heard its peer's hello becomes the route to its address, unless there is one to
+   * the same process. That is the address dialled, which need not be the one advertised.
    */
-  void offer(Link link, Peer peer) {
+  void offer(Link link, Address address, Peer peer) {
     boolean restarted = false;
     for (Lane lane : Lane.values()) {
-      Link earlier = routes(lane).get(peer.address());
+      Link earlier = routes(lane).get(address);
       if (earlier == null) {
         continue;
       }
@@ -126,9 +126,9 @@ public final class TcpNetwork implements Network {
         restarted |= known != null;
       }
     }
-    routes(link.lane()).putIfAbsent(peer.address(), link);
+    routes(link.lane()).putIfAbsent(address, link);
     if (restarted) {
-      loop.guard(() -> receiver().disconnected(peer.address()));
+      loop.guard(() -> receiver().disconnected(address));
     }
   }
 

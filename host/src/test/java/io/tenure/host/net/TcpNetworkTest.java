@@ -197,6 +197,23 @@ class TcpNetworkTest {
   }
 
   @Test
+  void aPeerFirstDialledByAnotherNameIsStillReachedAfterItRestarts() throws Exception {
+    var a = new End();
+    var b = new End();
+    var alias = new Address(b.self.address().text().replace("127.0.0.1", "localhost"));
+    a.run(() -> a.network.send(alias, packet(1)));
+    b.events.take();
+    b.send(a, packet(2));
+    assertThat(a.events.take()).isEqualTo(new Got(b.self, packet(2)));
+    b.loop.close();
+    assertThat(a.events.take()).isEqualTo(alias);
+
+    var successor = new End(b.self.address().text());
+    a.send(successor, packet(3));
+    assertThat(successor.events.take()).isEqualTo(new Got(a.self, packet(3)));
+  }
+
+  @Test
   void anIdleLinkClosesWithoutLossOrReport() throws Exception {
     var a = new End();
     var b = new End();
