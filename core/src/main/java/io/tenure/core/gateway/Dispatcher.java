@@ -34,6 +34,7 @@ final class Dispatcher implements Gateway {
   private final ObjectCalls objectCalls;
   private final Intake intake;
   private final ByteBudget writing = new ByteBudget(16, "states being written");
+  private final ByteBudget waiting = new ByteBudget(4, "states waiting for a primary");
   private int openCalls;
 
   /** A client behind another host hears that an object is wanted when it renews its session. */
@@ -94,13 +95,13 @@ final class Dispatcher implements Gateway {
       case WRITE ->
           writing.spend(
               request.getWrite().getState().size(),
-              () -> intake.admit(request, () -> route(caller, request)));
+              () -> intake.admit(request, () -> route(caller, request, true)));
       case ACTIVATE, MINT, READ, RELEASE, DELETE ->
-          intake.admit(request, () -> route(caller, request));
+          intake.admit(request, () -> route(caller, request, true));
     };
   }
 
-  private Async<Response.Builder> route(Caller caller, Request request) {
+  private Async<Response.Builder> route(Caller caller, Request request, boolean mayWait) {
     Target target = Target.of(request, atlas);
     if (request.hasActivate() || request.hasMint()) {
       atlas.ownSeat();
@@ -112,7 +113,12 @@ final class Dispatcher implements Gateway {
     ShardId shard = desks.shardOf(objectClass.getTable(), Ids.hash(target.id()));
     Desk desk = desks.at(shard);
     if (desk == null) {
-      return forward(shard, caller, request);
+      Async<Done> interregnum = mayWait ? desks.interregnum(shard) : null;
+      return interregnum == null
+          ? forward(shard, caller, request)
+          : waiting
+              .spend(request.getWrite().getState().size(), () -> interregnum)
+              .then(over -> intake.admit(request, () -> route(caller, request, false)));
     }
     return Refusals.harmless(sessions.catchUp(target.session()))
         .then(caughtUp -> objectCalls.perform(caller, request, target, objectClass, desk));

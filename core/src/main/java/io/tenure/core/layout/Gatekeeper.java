@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class Gatekeeper implements HostPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(Gatekeeper.class);
   private static final long NOTICE_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_REFUSAL_NANOS = SECONDS.toNanos(16);
   // Whatever the rules say, copies leave this much of the disk for the writes of clients.
   private static final int FLOOR_PERCENT = 2;
   private static final long MAX_FLOOR_BYTES = 1L << 30;
@@ -50,6 +51,9 @@ final class Gatekeeper implements HostPolicy {
   private final TermJudge terms;
   // By table, the last copy that was turned away and would be again.
   private final Map<Integer, Long> refusedBytes = new TreeMap<>();
+  // A refusal that is soon followed by another stands for longer, or moves would go to and fro.
+  private long refusalNanos;
+  private long refusedAtNanos;
   private @Nullable Site self;
   private long reservedBytes;
   // The most that was free when the store had no room. Copies stay well clear of it.
@@ -125,6 +129,12 @@ final class Gatekeeper implements HostPolicy {
       reservedBytes += bytes;
       return true;
     }
+    if (refusedBytes.isEmpty()) {
+      long now = ports.scheduler().nowNanos();
+      boolean again = refusalNanos > 0 && now - refusedAtNanos < 4 * MAX_REFUSAL_NANOS;
+      refusalNanos = again ? Math.min(2 * refusalNanos, MAX_REFUSAL_NANOS) : NOTICE_NANOS;
+      refusedAtNanos = now;
+    }
     if (refusedBytes.put(table, bytes) == null) {
       ports.probe().count("layout_copy_turned_away");
       LOG.info("turning copies of table {} away: there is no room for {} more bytes", table, bytes);
@@ -180,9 +190,12 @@ final class Gatekeeper implements HostPolicy {
       exhaustedAtBytes = Math.max(exhaustedAtBytes, ports.disk().freeBytes());
       tables.all().forEach(table -> refusedBytes.putIfAbsent(table.number(), 0L));
     }
-    refusedBytes
-        .entrySet()
-        .removeIf(last -> fits(last.getKey(), last.getValue(), Terrain.HEADROOM));
+    if (refusalNanos <= NOTICE_NANOS
+        || ports.scheduler().nowNanos() - refusedAtNanos >= refusalNanos) {
+      refusedBytes
+          .entrySet()
+          .removeIf(last -> fits(last.getKey(), last.getValue(), Terrain.HEADROOM));
+    }
     Address leader = controller.leader();
     if (leader != null) {
       messenger.send(

@@ -15,11 +15,19 @@ final class MoveBudget {
 
   private final Map<String, Integer> busy = new HashMap<>();
   private final boolean open;
+  private final Iterable<ShardState> shards;
+  private boolean counted;
   private boolean exceeded;
 
   /** A budget that is not open allows nothing. */
   MoveBudget(Iterable<ShardState> shards, boolean open) {
     this.open = open;
+    this.shards = shards;
+  }
+
+  /** Not before a move is asked for, as it reads the whole map and a repair asks for none. */
+  private void countUnsettled() {
+    counted = true;
     for (ShardState shard : shards) {
       if (!Progress.settled(shard) && shard.getOpen().getNumber() != 0) {
         List<String> placed = shard.getPlacement().getHostsList();
@@ -34,6 +42,9 @@ final class MoveBudget {
 
   /** Charges the hosts that a change of layout touches, if all of them can afford it. */
   boolean take(List<String> from, List<String> to) {
+    if (!counted) {
+      countUnsettled();
+    }
     List<String> touched = touched(from, to);
     if (!open || touched.stream().anyMatch(host -> busy.getOrDefault(host, 0) >= PER_HOST)) {
       exceeded = true;

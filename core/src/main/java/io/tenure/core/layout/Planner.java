@@ -50,6 +50,8 @@ final class Planner {
   private static final long BREATH_NANOS = MILLISECONDS.toNanos(1);
   private static final int SHARDS_PER_TURN = 1_024;
   private static final int MAX_TURNS = 4;
+  private static final int FEW_SHARDS = 32;
+  private static final int MAX_PUT_OFF = 25;
 
   private final Ports ports;
   private final Controller controller;
@@ -68,6 +70,8 @@ final class Planner {
   private List<Object> diskVerdicts = List.of();
   private Scheduler.@Nullable Timer glance;
   private long plannedBy;
+  private int putOff;
+  private boolean mapChanged;
   private boolean followingUp;
 
   private boolean busy;
@@ -101,7 +105,11 @@ final class Planner {
     orders.onChange(this::planSoon);
     group.onChange(this::configurationChanged);
     surveyor.onNotice(this::checkDisks);
-    map.onChange(_ -> followUp());
+    map.onChange(
+        _ -> {
+          mapChanged = true;
+          followUp();
+        });
   }
 
   private void leadershipChanged() {
@@ -138,14 +146,24 @@ final class Planner {
     if (controller.leading() && !followingUp) {
       followingUp = true;
       long delay = Math.max(FOLLOW_UP_NANOS, FOLLOW_UP_NANOS_PER_SHARD * map.states().size());
-      ports
-          .scheduler()
-          .after(
-              delay,
-              () -> {
-                followingUp = false;
-                planSoon();
-              });
+      ports.scheduler().after(delay, this::followUpNow);
+    }
+  }
+
+  /**
+   * A pass holds up this thread, which terms and clients are waiting for, and while much is under
+   * way it finds no move that it can afford. So it waits for that to end, or to stand still.
+   */
+  private void followUpNow() {
+    followingUp = false;
+    if (mapChanged
+        && ++putOff < MAX_PUT_OFF
+        && map.states().stream().filter(Progress::underWay).count() > FEW_SHARDS) {
+      mapChanged = false;
+      followUp();
+    } else {
+      putOff = 0;
+      planSoon();
     }
   }
 
@@ -157,8 +175,11 @@ final class Planner {
   }
 
   private void markAllDue() {
-    tables.all().forEach(table -> due.add(table.number()));
-    tables.all().forEach(table -> turns.add(table.number()));
+    // The directory's turn is last, as only new and roaming names wait for it.
+    for (Table table : tables.all().reversed()) {
+      due.add(table.number());
+      turns.add(table.number());
+    }
   }
 
   private void planAfter(long delayNanos) {

@@ -26,6 +26,11 @@ final class Progress {
         && shard.getCompleteList().containsAll(placed);
   }
 
+  /** Whether a term is opening or a copy is being made. Cheap, unlike {@link #settled}. */
+  static boolean underWay(ShardState shard) {
+    return shard.hasNext() || shard.getCompleteCount() < shard.getOpen().getMembersCount();
+  }
+
   /** The hosts that are, or are meant to become, members. */
   static List<String> involved(ShardState shard) {
     return Stream.of(

@@ -89,10 +89,14 @@ final class TablePlan {
     var drafts = new ArrayList<Draft>();
     int at = from;
     for (; at < shards.size() && placer.effort() < effortLimit; at++) {
-      Draft draft =
-          (content(shards.get(at)) || beyondReach(shards.get(at))) ? null : draft(shards.get(at));
-      if (draft != null) {
-        drafts.add(draft);
+      ShardState shard = shards.get(at);
+      if (content(shard)) {
+        reviewAwaited(shard);
+      } else if (!beyondReach(shard)) {
+        Draft draft = draft(shard);
+        if (draft != null) {
+          drafts.add(draft);
+        }
       }
     }
     // The first shards chose before they could know which hosts the later ones must have. Evening
@@ -143,8 +147,18 @@ final class TablePlan {
     return now.getReplicas() == policy.replicas()
         && !now.getRelaxed()
         && now.getUnmet().isEmpty()
-        && now.getAwaitedCount() == 0
+        && (now.getAwaitedCount() == 0 || now.getAwaitedList().stream().noneMatch(terrain::usable))
         && placer.content(Progress.copies(shard, now.getHostsList()));
+  }
+
+  private void reviewAwaited(ShardState shard) {
+    ShardPlacement now = shard.getPlacement();
+    if (now.getAwaitedCount() > 0) {
+      List<String> awaited = awaited(shard, placed(shard));
+      if (!awaited.equals(now.getAwaitedList())) {
+        changes.put(now.getIndex(), now.toBuilder().clearAwaited().addAllAwaited(awaited).build());
+      }
+    }
   }
 
   /** Null if the shard gets no new layout, and then anything else about it has been recorded. */

@@ -6,6 +6,7 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.Primary;
 import io.tenure.core.shard.ShardId;
@@ -41,6 +42,11 @@ public final class Desks {
 
   public int shardCount() {
     return controller.shardCount();
+  }
+
+  /** See {@link Shards#interregnum}. */
+  public @Nullable Async<Done> interregnum(ShardId shard) {
+    return shards.interregnum(shard);
   }
 
   /** Null unless this host serves the shard. */

@@ -13,6 +13,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -37,7 +39,21 @@ final class Copier {
         public void release() {}
       };
 
-  private record Need(Replica replica, ShardState state, boolean urgent) {}
+  private record Need(int copies, long order, Replica replica) {}
+
+  /**
+   * Copies of one kind. A need that cannot be met when its turn comes is queued again each tick.
+   */
+  private static final class Pool {
+    final int size;
+    final Set<Replica> running = new HashSet<>();
+    final Queue<Need> queue =
+        new PriorityQueue<>(Comparator.comparingInt(Need::copies).thenComparingLong(Need::order));
+
+    Pool(int size) {
+      this.size = size;
+    }
+  }
 
   private final Ports ports;
   private final Messenger messenger;
@@ -47,13 +63,14 @@ final class Copier {
   private final Admission admission;
   private final Consumer<Replica> onCopied;
   private final Set<Replica> waiting = new LinkedHashSet<>();
-  private final Set<Replica> paced = new HashSet<>();
-  private final Set<Replica> urgent = new HashSet<>();
+  private final Pool paced = new Pool(PACED_COPIES);
+  private final Pool urgent = new Pool(URGENT_COPIES);
 
   /** Those whose last attempt failed, until the next tick. */
   private final Set<Replica> resting = new HashSet<>();
 
-  private boolean reviewDue;
+  private long needs;
+  private boolean startDue;
   private boolean ticking;
 
   Copier(
@@ -76,82 +93,99 @@ final class Copier {
   void consider(Replica replica) {
     if (!replica.complete()) {
       waiting.add(replica);
-      reviewSoon();
+      enqueue(replica);
+      startSoon();
     }
   }
 
-  private void reviewSoon() {
-    if (!reviewDue) {
-      reviewDue = true;
-      ports.scheduler().soon(this::review);
+  private void enqueue(Replica replica) {
+    ShardState state = map.state(replica.id);
+    if (state != null && !resting.contains(replica)) {
+      (leads(state) ? urgent : paced)
+          .queue.add(new Need(state.getCompleteCount(), ++needs, replica));
     }
   }
 
-  private void review() {
-    reviewDue = false;
-    waiting.removeIf(replica -> !isMember(replica) || replica.complete());
-    var needs = new ArrayList<Need>();
-    for (Replica replica : waiting) {
-      ShardState state = map.state(replica.id);
-      if (state != null && !resting.contains(replica)) {
-        needs.add(new Need(replica, state, Terms.is(Terms.primary(state), ports.self())));
+  private void startSoon() {
+    if (!startDue) {
+      startDue = true;
+      ports.scheduler().soon(this::startCopies);
+    }
+  }
+
+  private void startCopies() {
+    startDue = false;
+    for (Pool pool : List.of(urgent, paced)) {
+      while (pool.running.size() < pool.size && !pool.queue.isEmpty()) {
+        tryToStart(pool, pool.queue.remove().replica());
       }
     }
-    needs.sort(Comparator.comparingInt(need -> need.state().getCompleteCount()));
-    needs.forEach(this::tryToStart);
     if (!waiting.isEmpty() && !ticking) {
       ticking = true;
       ports.scheduler().after(TICK_NANOS, this::tick);
     }
   }
 
+  /** Only this looks at all that wait. After a rack's loss they are thousands, for a minute. */
   private void tick() {
     ticking = false;
     resting.clear();
-    review();
+    urgent.queue.clear();
+    paced.queue.clear();
+    waiting.removeIf(replica -> replica.complete() || !isMember(replica));
+    waiting.forEach(this::enqueue);
+    startCopies();
   }
 
-  private void tryToStart(Need need) {
-    Replica replica = need.replica();
-    if (urgent.contains(replica)) {
+  private void tryToStart(Pool pool, Replica replica) {
+    ShardState state = map.state(replica.id);
+    if (state == null
+        || urgent.running.contains(replica)
+        || resting.contains(replica)
+        || replica.complete()
+        || !isMember(replica)) {
       return;
     }
-    if (need.urgent()) {
-      if (urgent.size() < URGENT_COPIES) {
+    if (pool.equals(urgent)) {
+      if (leads(state)) {
         ports.probe().count("shard_primary_filling");
-        start(need, urgent, UNPACED);
+        start(pool, replica, state, UNPACED);
       }
-    } else if (paced.size() < PACED_COPIES && !paced.contains(replica) && !need.state().hasNext()) {
-      HostPolicy.Reservation reservation = admission.reserve(need.state(), replica.bytesToCome());
+    } else if (!leads(state) && !paced.running.contains(replica) && !state.hasNext()) {
+      HostPolicy.Reservation reservation = admission.reserve(state, replica.bytesToCome());
       if (reservation != null) {
-        start(need, paced, reservation);
+        start(pool, replica, state, reservation);
       }
     }
   }
 
-  private void start(Need need, Set<Replica> running, HostPolicy.Reservation reservation) {
-    Replica replica = need.replica();
-    running.add(replica);
+  private boolean leads(ShardState state) {
+    return Terms.is(Terms.primary(state), ports.self());
+  }
+
+  private void start(
+      Pool pool, Replica replica, ShardState state, HostPolicy.Reservation reservation) {
+    pool.running.add(replica);
     Async<Boolean> filled =
         new Copy(
                 messenger,
                 replica,
-                sources(need.state()),
+                sources(state),
                 reservation,
                 () ->
                     isMember(replica)
                         && admission.hasRoom()
-                        && (need.urgent() || !urgent.contains(replica)))
+                        && (pool.equals(urgent) || !urgent.running.contains(replica)))
             .run();
     filled.always(
         () -> {
-          running.remove(replica);
+          pool.running.remove(replica);
           ports.probe().count(filled.now() ? "shard_copy_finished" : "shard_copy_interrupted");
           if (!filled.now()) {
             resting.add(replica);
           }
           onCopied.accept(replica);
-          reviewSoon();
+          startSoon();
         });
   }
 
@@ -179,7 +213,6 @@ final class Copier {
     ShardState state = map.state(replica.id);
     return state == null
         || replica.promised() > Terms.latest(state).getNumber()
-        || Terms.latest(state).getMembersList().stream()
-            .anyMatch(member -> Terms.is(member, ports.self()));
+        || Terms.includes(Terms.latest(state), ports.self());
   }
 }

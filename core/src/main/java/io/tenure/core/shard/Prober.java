@@ -18,7 +18,10 @@ final class Prober {
    */
   private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final long PATIENCE_NANOS = 4 * TICK_NANOS;
+  private static final int PATIENCE_TICKS = 4;
+
+  /** Whoever is silent in a roll call has mostly been so throughout the election already. */
+  private static final int ROLL_CALL_TICKS = 2;
 
   /** Well past any wait, so that a call is refused in time only if its connection is. */
   private static final long CALL_NANOS = Duration.ofSeconds(30).toNanos();
@@ -42,6 +45,14 @@ final class Prober {
 
   /** Never refused. */
   Async<Finding> probe(Peer process) {
+    return probe(process, PATIENCE_TICKS);
+  }
+
+  Async<Finding> callName(Peer process) {
+    return probe(process, ROLL_CALL_TICKS);
+  }
+
+  private Async<Finding> probe(Peer process, int patienceTicks) {
     Async<Finding> shared = open.get(process);
     if (shared != null) {
       return shared;
@@ -59,15 +70,15 @@ final class Prober {
                         ? Finding.ANSWERS
                         : Finding.GONE),
             refusal -> finding.complete(Finding.GONE));
-    await(process, finding, 0);
+    countDown(process, finding, patienceTicks);
     return finding;
   }
 
-  private void await(Peer process, Async<Finding> finding, int ticks) {
-    if (ticks * TICK_NANOS >= PATIENCE_NANOS + controller.graceNanos(process.name())) {
+  private void countDown(Peer process, Async<Finding> finding, int ticks) {
+    if (ticks * TICK_NANOS + controller.graceNanos(process.name()) <= 0) {
       finding.complete(Finding.SILENT);
     } else if (!finding.isDone()) {
-      scheduler.after(TICK_NANOS, () -> await(process, finding, ticks + 1));
+      scheduler.after(TICK_NANOS, () -> countDown(process, finding, ticks - 1));
     }
   }
 }

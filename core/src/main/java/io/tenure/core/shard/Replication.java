@@ -5,6 +5,8 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardState;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One host's part in keeping the cluster's shards. */
 public final class Replication implements Shards {
   private static final long SWEEP_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long FAILOVER_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** A host that started thousands of terms in one go would seem silent meanwhile. */
   private static final int SHARDS_AT_A_TIME = 128;
@@ -31,6 +34,8 @@ public final class Replication implements Shards {
   private final Copier copier;
   private final Follower follower;
   private final Admission admission;
+  private final Interregnums interregnums;
+  private long rosterChangedNanos;
 
   public Replication(
       Ports ports, Messenger messenger, Controller controller, Roster roster, Store store) {
@@ -45,6 +50,9 @@ public final class Replication implements Shards {
     var complaints = new Complaints(ports.scheduler(), messenger, controller, roster);
     var outbox = new Outbox(ports, messenger, roster, store, complaints);
     leaders = new Leaders(ports, map, replicas, outbox, admission);
+    interregnums = new Interregnums(ports.scheduler());
+    rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;
+    roster.onChange(() -> rosterChangedNanos = ports.scheduler().nowNanos());
     copier =
         new Copier(ports, messenger, roster, map, replicas, admission, leaders::coverageChanged);
     follower =
@@ -104,6 +112,21 @@ public final class Replication implements Shards {
   }
 
   @Override
+  public @Nullable Async<Done> interregnum(ShardId shard) {
+    return betweenPrimaries(shard) ? interregnums.await(shard) : null;
+  }
+
+  private boolean betweenPrimaries(ShardId shard) {
+    Address address = primaryAddress(shard);
+    if (address == null) {
+      // In a lasting outage the caller is better told at once.
+      return ports.scheduler().nowNanos() - rosterChangedNanos < FAILOVER_NANOS;
+    }
+    ShardState state = map.state(shard);
+    return address.equals(ports.self().address()) && state != null && state.hasNext();
+  }
+
+  @Override
   public String whyUnavailable(ShardId shard) {
     return "shard %s of cluster %s is unavailable: %s"
         .formatted(
@@ -135,6 +158,9 @@ public final class Replication implements Shards {
 
   private void follow(ShardId shard) {
     leaders.follow(shard);
+    if (!betweenPrimaries(shard)) {
+      interregnums.end(shard);
+    }
     Replica replica = replicas.find(shard.packed());
     ShardState state = map.state(shard);
     if (replica == null || state == null) {

@@ -1,6 +1,8 @@
 package io.tenure.core.shard;
 
 import io.tenure.core.port.Address;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,12 @@ public interface Shards {
 
   /** Where the shard is served, or is about to be; null if nowhere. */
   @Nullable Address primaryAddress(ShardId shard);
+
+  /**
+   * Null unless the shard is between primaries: it has just lost one, or this host is about to
+   * serve it. Otherwise completes when that is over, or after a second.
+   */
+  @Nullable Async<Done> interregnum(ShardId shard);
 
   /** Why a shard has no primary, for an error message. */
   String whyUnavailable(ShardId shard);

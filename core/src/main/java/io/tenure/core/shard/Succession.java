@@ -83,6 +83,35 @@ final class Succession {
         .orElse(null);
   }
 
+  /**
+   * Whether the open term is plainly the one that the shard should have. Every change of a host has
+   * all shards looked at, and for most of them this is all that is asked.
+   */
+  static boolean stands(ShardState state, Hosts hosts) {
+    ShardTerm open = state.getOpen();
+    ShardPlacement placement = state.getPlacement();
+    if (state.hasNext()
+        || state.getRecovering()
+        || !state.hasOpen()
+        || open.getMembersCount() != placement.getHostsCount()
+        || open.getMembersCount() != placement.getReplicas()
+        || open.getReplicas() != placement.getReplicas()
+        || open.getRelaxed() != placement.getRelaxed()
+        || !open.getUnmet().equals(placement.getUnmet())) {
+      return false;
+    }
+    for (int at = 0; at < open.getMembersCount(); at++) {
+      ShardMember member = open.getMembers(at);
+      if (member.getLeaving()
+          || !hosts.stillRuns(member)
+          || !placement.getHostsList().contains(member.getHost())) {
+        return false;
+      }
+    }
+    String primary = open.getMembers(0).getHost();
+    return primary.equals(placement.getHosts(0)) && state.getCompleteList().contains(primary);
+  }
+
   /** The term that the shard should have, unnumbered; null if too few hosts are usable. */
   static @Nullable ShardTerm term(ShardState state, String primary, Hosts hosts) {
     ShardPlacement placement = state.getPlacement();

@@ -86,7 +86,8 @@ final class Suspicions implements HostHealth {
     if (controller.leading()) {
       List<Roster.Host> up = roster.hosts().stream().filter(Roster.Host::up).toList();
       yetToAnswer += up.size();
-      up.forEach(host -> checkReset(host.peer()).always(this::tried));
+      up.forEach(
+          host -> blameIfGone(host.peer(), prober.callName(host.peer())).always(this::tried));
     }
   }
 
@@ -103,7 +104,7 @@ final class Suspicions implements HostHealth {
     for (ShardMember member : complaint.getResetList()) {
       Peer accused = Terms.running(member, roster);
       if (accused != null && usable(accused.name())) {
-        checkReset(accused);
+        blameIfGone(accused, prober.probe(accused));
       }
     }
     hearOfSlow(reporter, complaint.getStuckList(), true);
@@ -123,8 +124,7 @@ final class Suspicions implements HostHealth {
     }
   }
 
-  private Async<Finding> checkReset(Peer accused) {
-    Async<Finding> finding = prober.probe(accused);
+  private Async<Finding> blameIfGone(Peer accused, Async<Finding> finding) {
     finding.always(
         () -> {
           if (finding.now() == Finding.GONE) {

@@ -73,7 +73,8 @@ final class TermIssuer implements Succession.Hosts {
   }
 
   private void reviewAll() {
-    if (controller.leading()) {
+    // The end of a roll call brings another review, and none could issue much before it.
+    if (controller.leading() && !health.callingRoll()) {
       substituteWaits.keySet().removeIf(health::usable);
       map.states().forEach(state -> backlog.add(ShardId.of(state.getPlacement())));
     }
@@ -98,6 +99,10 @@ final class TermIssuer implements Succession.Hosts {
   }
 
   private @Nullable TermIssue plan(ShardId shard, ShardState state) {
+    if (Succession.stands(state, this)) {
+      canvass.forget(shard);
+      return null;
+    }
     TermIssue.Builder issue = TermIssue.newBuilder();
     String primary = Succession.survivor(state, this);
     if (primary == null) {
@@ -105,8 +110,9 @@ final class TermIssuer implements Succession.Hosts {
     } else {
       canvass.forget(shard);
     }
-    ShardTerm term = primary == null ? null : Succession.term(state, primary, this);
-    if (term == null || isCurrent(state, term) || awaitsSubstitute(state)) {
+    ShardTerm term =
+        primary == null || awaitsSubstitute(state) ? null : Succession.term(state, primary, this);
+    if (term == null || isCurrent(state, term)) {
       return null;
     }
     return issue

@@ -37,6 +37,15 @@ final class Terms {
         && member.getHost().equals(peer.name());
   }
 
+  static boolean includes(ShardTerm term, Peer peer) {
+    for (int at = 0; at < term.getMembersCount(); at++) {
+      if (is(term.getMembers(at), peer)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The member's process, if the roster has it as up and not restarted since. */
   static @Nullable Peer running(@Nullable ShardMember member, Roster roster) {
     Roster.Host host = member == null ? null : roster.host(member.getHost());
