@@ -139,7 +139,7 @@ record Plan(
 
   /** So many that the planner must work in slices cost as much as dozens of usual runs. */
   private static int shards(Dice dice, int clusters) {
-    return clusters == 1 && dice.oneIn(100) ? 1024 : dice.pick(List.of(1, 2, 2, 4));
+    return clusters == 1 && dice.oneIn(400) ? 2100 : dice.pick(List.of(1, 2, 2, 4));
   }
 
   /** A few runs are long enough for the logs to be compacted again and again. */

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 
 /** One strand of a game server's work: it claims an object, uses it, lets it go, and repeats. */
 final class Player {
-  private static final int FLOOD = 6;
 
   private final Workload load;
   private final SimClient client;
@@ -33,12 +32,12 @@ final class Player {
     later(dice.millis(100, 4000).dividedBy(load.haste()), this::claim);
   }
 
-  /** Saves several large states at one moment, which is more than a shard lets wait. */
-  void flood(int padding) {
+  /** Mints objects at one moment, then saves them all at once, and deletes them. */
+  void flood(int objects, int padding) {
     String className = load.catalog().anyClass();
     Runnable burst =
         () ->
-            Async.all(Stream.generate(() -> client.mint(className)).limit(FLOOD).toList())
+            Async.all(Stream.generate(() -> client.mint(className)).limit(objects).toList())
                 .whenDone(
                     all ->
                         all.forEach(

@@ -31,8 +31,10 @@ final class Workload {
         launch(cluster);
       }
     }
-    if (plan.hasLargeStates() && dice.oneIn(3)) {
-      group.world().after(dice.millis(1000, 30_000), this::flood);
+    if (plan.hasLargeStates() && dice.oneIn(4)) {
+      flood(6, plan.largestState() - CopyWatch.STAMP_BYTES);
+    } else if (plan.shards() == 1 && dice.oneIn(150)) {
+      flood(4500, 0);
     }
     if (plan.allows(Trouble.GAME_SERVERS)) {
       harass();
@@ -58,8 +60,13 @@ final class Workload {
     }
   }
 
-  private void flood() {
-    new Player(this, dice.pick(servers)).flood(plan.largestState() - CopyWatch.STAMP_BYTES);
+  /** More bytes than a host lets wait, or more changes than a shard does. */
+  private void flood(int objects, int padding) {
+    group
+        .world()
+        .after(
+            dice.millis(1000, 30_000),
+            () -> new Player(this, dice.pick(servers)).flood(objects, padding));
   }
 
   private void harass() {

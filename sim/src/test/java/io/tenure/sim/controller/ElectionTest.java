@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.sim.controller.Rig.Host;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
@@ -15,6 +16,23 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ElectionTest {
+  /** The disks get room at one moment, so the voters all stand, and the first round fails. */
+  @Test
+  void aSyncThatWaitedForRoomDoesNotPutOffTheNextElection() {
+    Rig rig = Rig.formed(1, 3, 3);
+    rig.hosts.forEach(host -> host.disk().fillUntilFree(0));
+    rig.leader().get().write("waits for room".repeat(10_000));
+    rig.world.runFor(Duration.ofMinutes(2));
+    var undecided =
+        rig.world
+            .network()
+            .drop(flight -> flight.body() instanceof RaftEnvelope raft && raft.hasVoteRequest());
+    rig.hosts.forEach(host -> host.disk().unfill());
+    rig.world.runFor(Duration.ofSeconds(3));
+    undecided.heal();
+    assertThat(rig.timeUntil(() -> rig.leaders().size() == 1)).isLessThan(Duration.ofSeconds(5));
+  }
+
   @Test
   void aKilledLeaderIsReplacedAndMarkedDownWithinHalfASecond() {
     assertThat(failovers(Machine::kill).getLast()).isLessThan(Duration.ofMillis(500));

@@ -89,7 +89,7 @@ final class RaftLoop implements RaftNodeExecutor {
     long nanos = unit.toNanos(delay) / SPEED;
     if (task instanceof LeaderElectionTimeoutTask) {
       // An election takes a sync at the candidate and one at each voter, however slow those are.
-      nanos += 3 * log.lastSyncNanos() + grace() / 2;
+      nanos += 3 * log.usualSyncNanos() + grace() / 2;
       nanos += ports.random().nextLong(nanos);
     }
     ports.scheduler().after(nanos, () -> execute(task));

@@ -276,7 +276,7 @@ final class RaftMember {
     long now = ports.scheduler().nowNanos();
     if (envelope.getVoteGranted()) {
       // The library would stand at its next tick, against the candidate that it just backed.
-      quietUntilNanos = now + AFTER_VOTING_NANOS + log.lastSyncNanos() + loop.grace();
+      quietUntilNanos = now + AFTER_VOTING_NANOS + log.usualSyncNanos() + loop.grace();
     }
     boolean tooSoon = envelope.hasPreVoteRequest() && now - quietUntilNanos < 0;
     if (!stopped && !tooSoon && !belowFloor(envelope)) {
@@ -287,7 +287,7 @@ final class RaftMember {
   private final class Outbox implements Transport {
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
-      if (!target.equals(Voter.ABSENTEE)) {
+      if (!target.equals(Voter.ABSENTEE) && !log.backlogged()) {
         loop.emitAfterSync(() -> transmit((Voter) target, message));
       }
     }

@@ -9,6 +9,7 @@ import io.tenure.core.wire.VoterCheckpoint;
 import io.tenure.core.wire.VoterDelta;
 import io.tenure.core.wire.VoterRun;
 import io.tenure.core.wire.VoterSet;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class VoterLog {
   /** The snapshot that the entries follow; a new voter's is empty, and only names the voters. */
   record Snapshot(ControlMark mark, VoterSet voters, List<ByteString> chunks) {}
+
+  private static final long SLOWEST_SYNC_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final int MAX_WAITERS = 4_096;
 
   private record Waiter(long flush, Runnable action) {}
 
@@ -43,6 +47,7 @@ final class VoterLog {
   private long flushesDone;
   private boolean writing;
   private long lastSyncNanos;
+  private long priorSyncNanos;
 
   VoterLog(Ports ports, long disk) {
     this.ports = ports;
@@ -112,6 +117,16 @@ final class VoterLog {
 
   long lastSyncNanos() {
     return lastSyncNanos;
+  }
+
+  /** What to allow for the next sync. One that met a pause or a full disk says nothing of it. */
+  long usualSyncNanos() {
+    return Math.min(Math.min(lastSyncNanos, priorSyncNanos), SLOWEST_SYNC_NANOS);
+  }
+
+  /** Whether so much waits for a stalled disk that messages had better be lost. */
+  boolean backlogged() {
+    return waiters.size() >= MAX_WAITERS;
   }
 
   /** Gives up the present log, for another voter's. */
@@ -203,6 +218,7 @@ final class VoterLog {
   }
 
   private void synced(long flush, long began) {
+    priorSyncNanos = lastSyncNanos;
     lastSyncNanos = ports.scheduler().nowNanos() - began;
     flushesDone = flush;
     writing = flushesAsked > flush;
