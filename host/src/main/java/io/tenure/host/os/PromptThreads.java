@@ -38,7 +38,7 @@ public record PromptThreads(ThreadFactory threads, long sliceNanos) implements T
   private void ask() {
     Long set =
         SET_ATTRIBUTES.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
-    if (set == null) {
+    if (set == null || !Processors.areAmple()) {
       return;
     }
     Linker linker = Linker.nativeLinker();
