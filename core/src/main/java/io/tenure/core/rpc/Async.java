@@ -126,12 +126,10 @@ public final class Async<T> {
       action.run();
     } else if (earlier == null) {
       listener = action;
+    } else if (earlier instanceof Several several) {
+      several.add(action);
     } else {
-      listener =
-          () -> {
-            earlier.run();
-            action.run();
-          };
+      listener = new Several(earlier, action);
     }
   }
 
@@ -192,6 +190,34 @@ public final class Async<T> {
     listener = null;
     if (waiting != null) {
       waiting.run();
+    }
+  }
+
+  /** Listeners in a row, as thousands that were nested would overflow the stack. Two are usual. */
+  private static final class Several implements Runnable {
+    private final Runnable first;
+    private final Runnable second;
+    private @Nullable List<Runnable> rest;
+
+    Several(Runnable first, Runnable second) {
+      this.first = first;
+      this.second = second;
+    }
+
+    void add(Runnable action) {
+      if (rest == null) {
+        rest = new ArrayList<>(2);
+      }
+      rest.add(action);
+    }
+
+    @Override
+    public void run() {
+      first.run();
+      second.run();
+      if (rest != null) {
+        rest.forEach(Runnable::run);
+      }
     }
   }
 }
