@@ -6,6 +6,7 @@ import io.tenure.core.record.Courier;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.core.wire.KeeperList;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
@@ -65,7 +66,7 @@ public final class Directory {
    */
   public boolean isAtHand(String name) {
     Slot slot = slot(name);
-    return slot.earlier.isEmpty() && slot.current.getMembersList().stream().anyMatch(atlas::isOurs);
+    return isOn(slot.current) && slot.earlier.stream().allMatch(this::isOn);
   }
 
   /** The clusters that keep the name's entry. */
@@ -105,6 +106,10 @@ public final class Directory {
                               .forwardTo(again));
               return again;
             });
+  }
+
+  private boolean isOn(KeeperList list) {
+    return list.getMembersList().stream().anyMatch(atlas::isOurs);
   }
 
   private Slot slot(String name) {

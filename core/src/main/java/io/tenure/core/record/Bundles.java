@@ -91,9 +91,10 @@ final class Bundles {
       bundle.addRiders(rider.errand());
       bundle.setVersion(Math.max(bundle.getVersion(), rider.errand().getVersion()));
     }
+    pace.chargeStep();
     Async.attempt(() -> carrier.apply(bundle.build()))
         .whenDone(
-            answer -> pace.atOnce(() -> handOut(riders, answer)),
+            answer -> pace.finish(() -> handOut(riders, answer)),
             refusal -> riders.forEach(rider -> rider.result().refuse(refusal)));
   }
 

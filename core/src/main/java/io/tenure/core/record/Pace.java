@@ -23,8 +23,10 @@ public final class Pace {
   /** The rests after a quiet spell are so many times longer, since every host starts together. */
   private static final int SLOW_START = 40;
 
-  private static final long DOUBLING_NANOS = Duration.ofSeconds(6).toNanos();
-  private static final long QUIET_NANOS = Duration.ofSeconds(20).toNanos();
+  /** The pace doubles in so much time spent resting, and halves in so much with nothing to do. */
+  private static final double DOUBLING_NANOS = Duration.ofSeconds(6).toNanos();
+
+  private static final double HALVING_NANOS = Duration.ofSeconds(12).toNanos();
   private static final int REST_PER_WORK = 30;
   private static final int REST_PER_LATENESS = 4;
   private static final long BYTES_PER_SECOND = 8 << 20;
@@ -37,7 +39,7 @@ public final class Pace {
   private final Scheduler scheduler;
   private final int slowStart;
   private final LinkedHashSet<Runnable> waiting = new LinkedHashSet<>();
-  private long beganNanos;
+  private double slowness;
   private long paidUpNanos;
   private long heldUntilNanos;
   private boolean timerSet;
@@ -45,9 +47,9 @@ public final class Pace {
   private Pace(Scheduler scheduler, int slowStart) {
     this.scheduler = scheduler;
     this.slowStart = slowStart;
-    beganNanos = scheduler.nowNanos();
-    paidUpNanos = beganNanos - QUIET_NANOS;
-    heldUntilNanos = beganNanos;
+    slowness = slowStart;
+    paidUpNanos = scheduler.nowNanos();
+    heldUntilNanos = paidUpNanos;
   }
 
   public static Pace gentle(Scheduler scheduler) {
@@ -96,6 +98,22 @@ public final class Pace {
     run(step, 0);
   }
 
+  /** Runs the end of a step that is paid for already, and charges only the time that it takes. */
+  void finish(Runnable work) {
+    long start = scheduler.nowNanos();
+    work.run();
+    owe((scheduler.nowNanos() - start) * REST_PER_WORK);
+  }
+
+  /** Pays the least for a step, which may be one that this host gives to another. */
+  void chargeStep() {
+    long idleNanos = Math.max(0, scheduler.nowNanos() - paidUpNanos);
+    slowness = Math.min(slowStart, slowness * StrictMath.pow(2, idleNanos / HALVING_NANOS));
+    long restNanos = (long) (STEP_NANOS * slowness);
+    owe(restNanos);
+    slowness = Math.max(1, slowness / StrictMath.pow(2, restNanos / DOUBLING_NANOS));
+  }
+
   /** How long until the steps so far are paid for. */
   long debtNanos() {
     return Math.max(0, paidUpNanos - scheduler.nowNanos());
@@ -132,14 +150,9 @@ public final class Pace {
   }
 
   private void run(Runnable step, long lateNanos) {
-    long start = scheduler.nowNanos();
-    if (start - paidUpNanos >= QUIET_NANOS) {
-      beganNanos = start;
-    }
-    double slowness = slowStart / StrictMath.pow(2, (double) (start - beganNanos) / DOUBLING_NANOS);
-    owe((long) (STEP_NANOS * Math.max(1, slowness)));
-    step.run();
-    owe((scheduler.nowNanos() - start) * REST_PER_WORK + lateNanos * REST_PER_LATENESS);
+    chargeStep();
+    finish(step);
+    owe(lateNanos * REST_PER_LATENESS);
   }
 
   private void owe(long nanos) {
