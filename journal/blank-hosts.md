@@ -25,8 +25,9 @@ disaster, a replacement waited for a seed that would never return. The roster no
 Take a host whose only seed answers as a cluster of its name. Its settings and every packet that it gets
 are the same whether the operator meant that cluster or the address changed hands, so no rule can join in
 one case and wait in the other. The same holds whenever most of the seeds that count are in one foreign
-group. For that reason the hosts of a run with a stranger name two hosts of each other cluster, where
-other runs name one. The stranger itself is no longer held back.
+group. So in the runs where a stranger may meet a blank cluster, hosts name two hosts of each other
+cluster. The other half of its runs keep a single seed in each, and start once every cluster has its
+configuration. In both it meets blank hosts, under their own cluster's name.
 
 The price is that a list of one live seed and one that never existed no longer admits a new host. It
 looks the same as a stranger beside a seed that is down.

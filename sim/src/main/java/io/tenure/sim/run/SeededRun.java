@@ -121,7 +121,10 @@ public final class SeededRun {
               host.disk().capacity(capacity);
               host.disk().latency(plan.diskLatency());
             });
-    if (plan.allows(Trouble.STRANGER)) {
+    // A stranger meets either blank clusters, or configured ones whose only outside seed it takes.
+    boolean blankMeetsStranger =
+        plan.allows(Trouble.STRANGER) && (plan.allows(Trouble.REBUILD) || dice.oneIn(2));
+    if (blankMeetsStranger) {
       group.seedWidely();
     }
     group.init(plan.shards());
@@ -129,6 +132,12 @@ public final class SeededRun {
       FalseStart.make(group, dice);
     }
     group.found(plan.joined(), plan.classes());
+    if (plan.allows(Trouble.STRANGER) && !blankMeetsStranger) {
+      world.runUntil(
+          () ->
+              group.hosts().stream()
+                  .allMatch(host -> host.get().group().configuration().getVersion() > 0));
+    }
   }
 
   /**

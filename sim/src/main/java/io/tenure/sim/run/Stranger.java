@@ -13,7 +13,7 @@ import java.util.Map;
 /**
  * The one host of another group. It turns up at our hosts' addresses, with our hosts as its seeds.
  *
- * <p>Its cluster has the name of one of ours.
+ * <p>Its cluster mostly has the name of one of ours.
  */
 final class Stranger {
   private static final Address HOME = new Address("stranger:7400");
@@ -27,7 +27,7 @@ final class Stranger {
   Stranger(SimGroup group, Dice dice, Plan plan) {
     this.group = group;
     world = group.world();
-    String cluster = dice.pick(plan.exposed());
+    String cluster = dice.oneIn(4) ? "other" : dice.pick(plan.exposed());
     machine =
         world.machine(
             cluster,
