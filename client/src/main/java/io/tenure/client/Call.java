@@ -80,6 +80,10 @@ abstract class Call {
     return deadline - context.now() > delayNanos && needed();
   }
 
+  final boolean claims() {
+    return kind == Request.CallCase.ACTIVATE || kind == Request.CallCase.MINT;
+  }
+
   final void giveUp() {
     if (unsure) {
       conclude(Failures.response(Failures.afterUnknown(last)));
@@ -135,9 +139,9 @@ abstract class Call {
   private void repeat() {
     if (!worthRepeating(0)) {
       giveUp();
-    } else if (context.budget().trySpend()) {
+    } else if (context.budget().trySpend(this)) {
       attempt();
-    } else if (!unsure && (kind == Request.CallCase.ACTIVATE || kind == Request.CallCase.MINT)) {
+    } else if (!unsure && claims()) {
       // New work is shed first, so that owners can still save and release.
       giveUp();
     } else {

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 /**
  * Keeps repeats to a fifth of first attempts, plus a trickle, so that a struggling cluster is never
  * offered much more than a healthy one. Calls that must not be dropped wait their turn here.
+ * Owners' calls go first, and may overdraw by a burst: a write that runs out of time costs its
+ * object.
  */
 final class RetryBudget {
   private static final double BURST = 5_000;
@@ -15,7 +17,8 @@ final class RetryBudget {
   private static final long DRAIN_NANOS = 50_000_000L;
 
   private final ClientPorts ports;
-  private final ArrayDeque<Call> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Call> owners = new ArrayDeque<>();
+  private final ArrayDeque<Call> claims = new ArrayDeque<>();
   private double tokens = BURST;
   private long refilledAt;
   private boolean draining;
@@ -30,21 +33,25 @@ final class RetryBudget {
   }
 
   /** Spends a token, if one is free and no earlier call waits for it. */
-  boolean trySpend() {
-    return waiting.isEmpty() && spend();
+  boolean trySpend(Call call) {
+    return queueOf(call).isEmpty() && spend(call);
   }
 
   /** Repeats the call once there is a token, or gives it up at its deadline. */
   void await(Call call) {
-    waiting.add(call);
+    queueOf(call).add(call);
     drainLater();
   }
 
-  private boolean spend() {
+  private ArrayDeque<Call> queueOf(Call call) {
+    return call.claims() ? claims : owners;
+  }
+
+  private boolean spend(Call call) {
     long now = ports.nowNanos();
     tokens = Math.min(BURST, tokens + (now - refilledAt) * PER_SECOND / 1e9);
     refilledAt = now;
-    if (tokens < 1) {
+    if (tokens < (call.claims() ? 1 : 1 - BURST)) {
       return false;
     }
     tokens--;
@@ -60,12 +67,14 @@ final class RetryBudget {
 
   private void drain() {
     draining = false;
-    var calls = new ArrayList<>(waiting);
-    waiting.clear();
+    var calls = new ArrayList<>(owners);
+    calls.addAll(claims);
+    owners.clear();
+    claims.clear();
     for (Call call : calls) {
       if (!call.worthRepeating(0)) {
         call.giveUp();
-      } else if (spend()) {
+      } else if (spend(call)) {
         call.attempt();
       } else {
         await(call);

@@ -30,6 +30,20 @@ class LeaseTest {
   }
 
   @Test
+  void aSlowRenewalCountsThoughAnotherWasSentMeanwhile() {
+    Holding holding = rig.hold("p", 1);
+    rig.renewing = false;
+    Rig.Sent slow = rig.next(RENEW);
+    rig.pass(4_000);
+    rig.next(RENEW);
+    slow.answer(Response.newBuilder().setLease(rig.lease));
+    rig.freeze(5_990);
+    assertThat(holding.isOwned()).isTrue();
+    rig.freeze(10);
+    assertThat(holding.isOwned()).isFalse();
+  }
+
+  @Test
   void aLapsedLeaseIsNotRevivedButReplaced() {
     Holding holding = rig.hold("p", 1);
     holding.onLost(losses::add);

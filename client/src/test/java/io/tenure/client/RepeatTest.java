@@ -126,6 +126,25 @@ class RepeatTest {
   }
 
   @Test
+  void aWriteIsNotKeptWaitingByActivationsOfUnknownOutcome() {
+    Holding holding = rig.hold("p", 1);
+    for (int i = 0; i < 20_000; i++) {
+      rig.activate("q" + i, Claim.FAIL);
+    }
+    rig.pass(1);
+    List<Rig.Sent> arrived = List.copyOf(rig.unanswered);
+    rig.unanswered.clear();
+    arrived.forEach(sent -> sent.refuse(ErrorCode.UNKNOWN));
+    rig.pass(100);
+    rig.unanswered.clear();
+
+    var write = rig.write(holding, "x");
+    rig.next(WRITE).refuse(ErrorCode.UNAVAILABLE);
+    rig.next(WRITE).succeed();
+    assertThat(write.value).isNotNull();
+  }
+
+  @Test
   void anActivationThatEndsUnknownIsFoundAndReleased() {
     var result = rig.activate("p", Claim.WAIT.orCreate());
     Rig.Sent first = rig.next(ACTIVATE);
