@@ -29,7 +29,11 @@ class Operator:
         sleep_until(began)
         seen: dict[str, Any] = event._asdict()
         if event.kind in ("add", "retire"):
-            body = {"clusters": [event.what]} | ({"strand": True} if event.kind == "retire" else {})
+            body: dict[str, Any] = {"clusters": [event.what]}
+            if event.kind == "retire":
+                # The heir is where the load sends the retired cluster's players.
+                names = list(self.http)
+                body |= {"strand": True, "heir": names[(names.index(event.what) + 1) % len(names)]}
             answer = self._ask("use", f"/v1/config/{event.kind}", body)
             seen |= {"answeredS": round(time.time() - began, 2), "version": answer.get("version")}
             if seen["version"] is None:

@@ -56,7 +56,8 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--servers", nargs="+", required=True, help="the machines that run hosts")
     add("--drivers", nargs="+", required=True, help="the machines that offer load")
     add("--hosts", type=int, required=True, help="in all clusters together")
-    add("--least", type=int, default=3, help="the hosts of the smallest cluster; default 3")
+    add("--unit", type=int, default=1, help="racks are multiples of so many hosts, as on a machine")
+    add("--least", type=int, default=1, help="the units of the smallest rack; default 1")
     add("--clusters", type=int, default=15, help="up to 15, the default; the last is a spare")
     add("--no-spare", action="store_true", help="join the last cluster too")
     add("--ratio", type=float, default=0.845, help="of a cluster's traffic to the one before")
@@ -74,17 +75,19 @@ def apportion(total: int, shares: list[float], least: int) -> list[int]:
     return counts
 
 
-def clusters(shares: dict[str, float], hosts: int, least: int) -> dict[str, Any]:
-    """Large clusters get more racks, so that no rack is too much for one machine."""
-    weights = list(shares.values())
-    all_racks = min(hosts, RACKS_PER_CLUSTER * len(shares))
-    # The floor is for the directory and the standby copies, which do not follow a cluster's size.
-    hosts_of = [least + more for more in apportion(hosts - least * len(shares), weights, 0)]
-    sizes = zip(shares, hosts_of, apportion(all_racks, weights, 3), strict=True)
-    return {
-        name: {"hosts": size, "rack-sizes": apportion(size, [0.96**i for i in range(racks)], 1)}
-        for name, size, racks in sizes
-    }
+def clusters(shares: dict[str, float], hosts: int, least: int, unit: int) -> dict[str, Any]:
+    """Large clusters get more racks, of unequal sizes. With only three, each holds everything."""
+    all_racks = min(hosts // unit, RACKS_PER_CLUSTER * len(shares))
+    racks = [
+        (name, shares[name] / count * (0.96 if count > 3 else 1) ** (rack - (count - 1) / 2))
+        for name, count in zip(shares, apportion(all_racks, list(shares.values()), 3), strict=True)
+        for rack in range(count)
+    ]
+    sizes: dict[str, list[int]] = {name: [] for name in shares}
+    units = apportion(hosts // unit, [weight for _, weight in racks], least)
+    for (name, _), count in zip(racks, units, strict=True):
+        sizes[name].append(count * unit)
+    return {name: {"hosts": sum(each), "rack-sizes": each} for name, each in sizes.items()}
 
 
 def parts(traffic: dict[str, float], drivers: list[str]) -> dict[str, list[str]]:
@@ -104,7 +107,7 @@ def parts(traffic: dict[str, float], drivers: list[str]) -> dict[str, list[str]]
 def write(args: argparse.Namespace) -> int:
     rules = ["at most 1 per rack", "host != use/h17", f"freedisk > {THRESHOLD_MIB}MiB"]
     shares = {name: args.ratio**place for place, name in enumerate(CLUSTERS[: args.clusters])}
-    sized = clusters(shares, args.hosts, args.least)
+    sized = clusters(shares, args.hosts, args.least, args.unit)
     lab = {
         "clusters": sized,
         "joined": list(sized) if args.no_spare else list(sized)[:-1],

@@ -16,7 +16,7 @@ final class Preload {
   private static final long PAUSE_NANOS = 500_000_000L;
 
   /** Creating a name waits for other regions, so it takes many at once to fill a cluster. */
-  private static final int MOST_AT_ONCE = 8_192;
+  private static final int MOST_AT_ONCE = 2_048;
 
   private static final int FEWEST_AT_ONCE = 32;
 
