@@ -221,6 +221,11 @@ final class Search {
     if (hint.generation() > blocked.generation()) {
       return follow(hint);
     }
+    // Clients repeat such a claim every half second, and each survey costs every cluster.
+    if (refusal.code() == ErrorCode.UNAVAILABLE
+        && parts.survey().wasJustInVain(desk.table(), claim.getId(), nowNanos())) {
+      throw refusal;
+    }
     surveyed = true;
     parts.ports().probe().count("search_surveyed_seats");
     return parts
@@ -230,6 +235,7 @@ final class Search {
             sightings -> {
               Lead best = sightings.lead().orLater(hint);
               if (best.generation() <= blocked.generation()) {
+                parts.survey().noteInVain(desk.table(), claim.getId(), nowNanos());
                 throw refusal;
               }
               return follow(best);
@@ -279,12 +285,16 @@ final class Search {
     return grant.map(granted -> Visit.granted(granted.setContended(contended)));
   }
 
+  private long nowNanos() {
+    return parts.ports().scheduler().nowNanos();
+  }
+
   /** The claim with what is left of its wait. */
   private Activate claimNow() {
     if (hops == 0 || claim.getIfOwned() == IfOwned.FAIL) {
       return claim;
     }
-    long spentMs = TimeUnit.NANOSECONDS.toMillis(parts.ports().scheduler().nowNanos() - beganNanos);
+    long spentMs = TimeUnit.NANOSECONDS.toMillis(nowNanos() - beganNanos);
     return claim.toBuilder().setWaitMs((int) Math.max(1, claim.getWaitMs() - spentMs)).build();
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.core.move;
 
+import io.tenure.core.directory.Directory;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Courier;
@@ -14,7 +15,9 @@ import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.HostNote;
 import io.tenure.core.wire.Peek;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -26,10 +29,16 @@ public final class Survey {
       Comparator.comparingLong(Head::getGeneration)
           .thenComparing(head -> head.getKind() != Head.Kind.MOVED);
 
+  private static final long FRESH_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final int MAX_REMEMBERED = 50_000;
+
   private final Atlas atlas;
   private final Courier courier;
   private final Owners owners;
   private final Function<ShardId, Async<List<HostNote>>> placement;
+
+  /** When each name was last looked for in vain, the earliest first. */
+  private final LinkedHashMap<String, Long> inVain = new LinkedHashMap<>();
 
   /** One seat's answer, or why there is none. */
   public record Sighting(int seat, ErrandAnswer answer, @Nullable Refusal refusal) {
@@ -81,6 +90,19 @@ public final class Survey {
 
   Async<Sightings> ask(int table, String id) {
     return ask(table, id, Peek.getDefaultInstance());
+  }
+
+  void noteInVain(int table, String id, long nowNanos) {
+    inVain.putLast(Directory.name(table, id), nowNanos);
+    while (inVain.size() > MAX_REMEMBERED
+        || nowNanos - inVain.firstEntry().getValue() > FRESH_NANOS) {
+      inVain.pollFirstEntry();
+    }
+  }
+
+  boolean wasJustInVain(int table, String id, long nowNanos) {
+    Long then = inVain.get(Directory.name(table, id));
+    return then != null && nowNanos - then <= FRESH_NANOS;
   }
 
   private Async<Sighting> ask(Errand.Builder errand) {

@@ -41,6 +41,18 @@ class MoveTest {
   }
 
   @Test
+  void retriesForAnObjectInADarkClusterDoNotEachAskEverySeat() {
+    stage.put("a", "inventory", "p", "sword");
+    var cut = stage.darken("a");
+    var claim = stage.client("b").activate("inventory", "p", Claim.FAIL);
+    stage.run(12);
+    assertThat(stage.world.probe("search_surveyed_seats")).isBetween(1L, 3L);
+
+    cut.heal();
+    assertThat(Stage.text(stage.await(claim))).isEqualTo("sword");
+  }
+
+  @Test
   void aNameIsCreatedInOneRoundTrip() {
     stage.put("a", "inventory", "warm", "");
     long began = stage.world.nowNanos();
