@@ -18,14 +18,24 @@ import java.util.function.Supplier;
  * spares the host the writes and the release that would have followed it.
  */
 final class Intake {
-  /** A few milliseconds of work, counted in small calls. */
-  private static final int SLICE = 256;
+  /**
+   * A millisecond or two of small calls, whose data is still in the cache when they are sent on.
+   */
+  private static final int SLICE = 128;
 
   /** So many bytes of state cost about as much as a small call. */
   private static final int BYTES_PER_CALL = 8 << 10;
 
   /** Long enough to ride out a pause, and short enough that the queue is gone soon after a rush. */
   private static final long PATIENCE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /**
+   * For this long after shedding, a short queue is enough to turn activations away as they come. A
+   * refusal after a wait costs several times as much, as the call outlives cache and collections.
+   */
+  private static final long RUSH_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final long RUSH_PATIENCE_NANOS = Duration.ofMillis(25).toNanos();
 
   private static final int MAX_WAITING = 50_000;
   private static final int MAX_WAITING_BYTES = 48 << 20;
@@ -47,12 +57,15 @@ final class Intake {
   private int sliceLeft = SLICE;
   private int waitingBytes;
   private boolean queueing;
+  private long rushEndsNanos;
+  private boolean closed;
 
   /** {@code replicasBehind} is true while the queue is at the disks and not at this thread. */
   Intake(Scheduler scheduler, Probe probe, BooleanSupplier replicasBehind) {
     this.scheduler = scheduler;
     this.probe = probe;
     this.replicasBehind = replicasBehind;
+    rushEndsNanos = scheduler.nowNanos();
   }
 
   /** Does the request's work now or later, or refuses it as {@code OVERLOADED}, untouched. */
@@ -60,7 +73,7 @@ final class Intake {
     boolean claim = request.hasActivate() || request.hasMint();
     int bytes = request.getWrite().getState().size();
     Queue<Waiting<?>> queue = claim ? claimants : owners;
-    if ((claim && replicasBehind.getAsBoolean())
+    if ((claim && (closed || replicasBehind.getAsBoolean()))
         || queue.size() >= MAX_WAITING
         || waitingBytes + bytes > MAX_WAITING_BYTES) {
       return Async.refused(shed());
@@ -81,7 +94,8 @@ final class Intake {
 
   private void nextSlice() {
     long now = scheduler.nowNanos();
-    while (!claimants.isEmpty() && now - claimants.element().sinceNanos() > PATIENCE_NANOS) {
+    boolean overdue = longestWaitNanos(now) > PATIENCE_NANOS;
+    while (longestWaitNanos(now) > PATIENCE_NANOS) {
       claimants.remove().result().refuse(shed());
     }
     sliceLeft = SLICE;
@@ -91,10 +105,18 @@ final class Intake {
       spend(call.bytes());
       call.start();
     }
+    closed = now - rushEndsNanos < 0 && longestWaitNanos(now) > RUSH_PATIENCE_NANOS;
+    if (overdue || closed) {
+      rushEndsNanos = now + RUSH_NANOS;
+    }
     queueing = hasWaiting();
     if (queueing) {
       scheduler.after(0, this::nextSlice);
     }
+  }
+
+  private long longestWaitNanos(long now) {
+    return claimants.isEmpty() ? 0 : now - claimants.element().sinceNanos();
   }
 
   private boolean hasWaiting() {

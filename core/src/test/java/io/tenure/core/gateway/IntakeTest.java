@@ -37,10 +37,10 @@ class IntakeTest {
   void aFloodGivesTheThreadBackAndOwnersOvertakeIt() {
     offer(ACTIVATE, 1_000);
     offer(RELEASE, 1);
-    assertThat(started).hasSize(256);
+    assertThat(started).hasSize(128);
 
     turns.next(1);
-    assertThat(started).hasSize(512).element(256).isEqualTo(RELEASE);
+    assertThat(started).hasSize(256).element(128).isEqualTo(RELEASE);
     turns.finish(1);
     assertThat(started).hasSize(1_001);
     assertThat(refusals).isEmpty();
@@ -58,6 +58,28 @@ class IntakeTest {
     assertThat(refusals.getFirst().failure().getRetryAfterMs()).isPositive();
     offer(ACTIVATE, 1);
     assertThat(started.getLast()).isEqualTo(ACTIVATE);
+  }
+
+  @Test
+  void inARushActivationsAreRefusedAsTheyComeAndAfterItMayWaitAgain() {
+    offer(RELEASE, 2_000);
+    offer(ACTIVATE, 1);
+    turns.next(300);
+    offer(ACTIVATE, 1);
+    turns.next(30);
+    assertThat(refusals).hasSize(1);
+    offer(ACTIVATE, 100);
+    assertThat(refusals).hasSize(101);
+    turns.finish(1);
+    assertThat(started).hasSize(2_001);
+
+    offer(RELEASE, 2_000);
+    turns.next(300);
+    offer(ACTIVATE, 1);
+    turns.next(30);
+    offer(ACTIVATE, 100);
+    turns.finish(1);
+    assertThat(refusals).hasSize(101);
   }
 
   @Test
