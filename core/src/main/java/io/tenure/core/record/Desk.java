@@ -30,12 +30,14 @@ public final class Desk {
   /** The keys that are taken, each with the work that waits for it, if any has come. */
   private final Map<ByteString, @Nullable ArrayDeque<Runnable>> turns = new HashMap<>();
 
+  private final int table;
   private final long leastVersion;
   private long stamps;
 
   Desk(Primary primary, Scheduler scheduler) {
     this.primary = primary;
     this.scheduler = scheduler;
+    table = primary.shard().table();
     leastVersion = mark(SHARD_MARK).getVersion();
   }
 
@@ -61,7 +63,7 @@ public final class Desk {
   }
 
   public int table() {
-    return primary.shard().table();
+    return table;
   }
 
   public int index() {

@@ -20,6 +20,7 @@ final class Backup {
   final ShardMember member;
   final Leader leader;
   private final Link link;
+  private final long shard;
   private final long term;
   private final long startsAfter;
   private @Nullable TermStart unsentStart;
@@ -39,6 +40,7 @@ final class Backup {
     this.link = link;
     this.member = member;
     this.term = term;
+    shard = leader.replica().id.packed();
     unsentStart = start;
     startsAfter = start.getLast();
     sent = start.getCommitted();
@@ -99,7 +101,7 @@ final class Backup {
     queued = false;
     Tail tail = leader.tail();
     toldCommitted = tail.committed();
-    run.setShard(leader.replica().id.packed()).setTerm(term).setCommitted(toldCommitted);
+    run.setShard(shard).setTerm(term).setCommitted(toldCommitted);
     if (unsentStart != null) {
       run.setStart(unsentStart);
       unsentStart = null;

@@ -2,6 +2,7 @@ package io.tenure.core.shard;
 
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Prefetcher;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.RunRemark;
@@ -34,6 +35,7 @@ final class Follower {
   private final Store store;
   private final MapLedger map;
   private final Replicas replicas;
+  private final Lookahead lookahead;
   private final Leaders leaders;
   private final Admission admission;
   private final Consumer<Replica> onJoined;
@@ -51,6 +53,7 @@ final class Follower {
     this.ports = ports;
     this.messenger = messenger;
     this.store = store;
+    lookahead = new Lookahead(store);
     this.map = map;
     this.replicas = replicas;
     this.leaders = leaders;
@@ -72,11 +75,12 @@ final class Follower {
       ports.probe().count("shard_batch_for_earlier_process");
       return;
     }
-    prefetch(batch);
+
     ShardBatchAck.Builder ack = ShardBatchAck.newBuilder().setId(batch.getId());
     // An empty batch asks whether earlier ones were lost, so its answer must not overtake theirs.
     boolean needsSync = batch.getRunsCount() == 0;
     for (int index = 0; index < batch.getRunsCount(); index++) {
+      Prefetcher.ahead(batch.getRunsList(), index, runs -> lookahead.forFollowing(runs, replicas));
       ShardRun run = batch.getRuns(index);
       needsSync |= run.hasStart() || run.getEntriesCount() > 0;
       RunRemark remark = take(run);
@@ -88,15 +92,6 @@ final class Follower {
       store.sync(() -> messenger.send(from.address(), ack.build()));
     } else {
       messenger.send(from.address(), ack.build());
-    }
-  }
-
-  private void prefetch(ShardBatch batch) {
-    for (int index = 0; index < batch.getRunsCount(); index++) {
-      Replica replica = replicas.find(batch.getRuns(index).getShard());
-      if (replica != null) {
-        replica.disk().prefetchCommit();
-      }
     }
   }
 
@@ -174,7 +169,7 @@ final class Follower {
     }
     disk.commit(run.getCommitted());
     replica.raiseHorizon(run.getHorizon());
-    String objection = admission.objection(replica.id.table());
+    String objection = admission.objection(ShardId.unpack(run.getShard()).table());
     if (objection.isEmpty() && replica.complete()) {
       return RunRemark.getDefaultInstance();
     }

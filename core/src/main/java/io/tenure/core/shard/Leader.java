@@ -92,6 +92,10 @@ final class Leader {
     return open;
   }
 
+  int backupCount() {
+    return backups.size();
+  }
+
   long questions() {
     return questions;
   }
@@ -203,15 +207,8 @@ final class Leader {
     return new SyncMark(this, term.getNumber(), tail.last());
   }
 
-  /** Advances each, once all that their commits need has been asked of the memory together. */
-  static void advanceAll(List<Leader> leaders) {
-    for (Leader leader : leaders) {
-      if (leader.open && leader.tail.committed() < leader.syncedEverywhere()) {
-        leader.tail.prefetchCommit();
-        leader.replica.disk().prefetchCommit();
-      }
-    }
-    leaders.forEach(Leader::advance);
+  boolean canCommit() {
+    return open && tail.committed() < syncedEverywhere();
   }
 
   /** Commits, confirms and starts serving as far as the members' answers allow. */
@@ -299,7 +296,7 @@ final class Leader {
     }
   }
 
-  private long syncedEverywhere() {
+  long syncedEverywhere() {
     long everywhere = synced;
     for (Backup backup : backups) {
       everywhere = Math.min(everywhere, backup.synced());

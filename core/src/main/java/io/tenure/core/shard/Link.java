@@ -1,6 +1,7 @@
 package io.tenure.core.shard;
 
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Prefetcher;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.RunRemark;
@@ -54,6 +55,7 @@ final class Link {
   private final ShardMember peer;
   private final @Nullable Address address;
   private final Messenger messenger;
+  private final Lookahead lookahead;
   private final Consumer<Link> onReady;
   private final Queue<Backup> waiting = new ArrayDeque<>();
   private final List<Flight> flights = new ArrayList<>(WINDOW);
@@ -71,11 +73,13 @@ final class Link {
       @Nullable Address address,
       long lastBatch,
       Messenger messenger,
+      Lookahead lookahead,
       Consumer<Link> onReady) {
     this.peer = peer;
     this.address = address;
     this.lastBatch = lastBatch;
     this.messenger = messenger;
+    this.lookahead = lookahead;
     this.onReady = onReady;
   }
 
@@ -129,7 +133,7 @@ final class Link {
         answered.add(sent.backup().leader);
       }
     }
-    Leader.advanceAll(answered);
+    Prefetcher.inGroups(answered, lookahead::forAdvancing, Leader::advance);
     if (!flight.early) {
       flights.remove(flight);
       quietTicks = 0;
@@ -187,6 +191,7 @@ final class Link {
     var runs = new ArrayList<Backup.Sent>(waiting.size());
     int room = BATCH_BYTES;
     while (room > 0 && !waiting.isEmpty()) {
+
       Backup backup = waiting.remove();
       if (!backup.retired()) {
         ShardRun.Builder builder = ShardRun.newBuilder();

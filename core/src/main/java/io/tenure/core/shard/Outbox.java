@@ -3,6 +3,7 @@ package io.tenure.core.shard;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Prefetcher;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.PeerComplaint;
@@ -27,6 +28,7 @@ final class Outbox {
   private final Messenger messenger;
   private final Roster roster;
   private final Store store;
+  private final Lookahead lookahead;
   private final Complaints complaints;
   private final Map<PeerKey, Link> links = new LinkedHashMap<>();
   private final List<Link> ready = new ArrayList<>();
@@ -40,6 +42,7 @@ final class Outbox {
     this.messenger = messenger;
     this.roster = roster;
     this.store = store;
+    lookahead = new Lookahead(store);
     this.complaints = complaints;
     messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);
   }
@@ -55,6 +58,7 @@ final class Outbox {
               host == null ? null : host.peer().address(),
               ports.random().nextLong(1L << 62),
               messenger,
+              lookahead,
               this::ready);
         });
   }
@@ -95,7 +99,7 @@ final class Outbox {
       store.sync(
           () -> {
             marks.forEach(Leader.SyncMark::reached);
-            Leader.advanceAll(leaders);
+            Prefetcher.inGroups(leaders, lookahead::forAdvancing, Leader::advance);
           });
     }
   }

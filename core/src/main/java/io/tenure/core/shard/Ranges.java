@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 record Ranges(List<PositionRange> list) {
   static final Ranges NONE = new Ranges(List.of());
 
+  /** Nearly all are empty, and the one {@link #NONE} stays in the processor's cache. */
+  static Ranges of(List<PositionRange> list) {
+    return list.isEmpty() ? NONE : new Ranges(list);
+  }
+
   static PositionRange range(long after, long through) {
     return PositionRange.newBuilder().setAfter(after).setThrough(through).build();
   }
@@ -54,7 +59,7 @@ record Ranges(List<PositionRange> list) {
       }
     }
     result.add(before, range(low, high));
-    return new Ranges(result);
+    return of(result);
   }
 
   Ranges minus(long after, long through) {
@@ -70,7 +75,7 @@ record Ranges(List<PositionRange> list) {
         result.add(range(Math.max(through, range.getAfter()), range.getThrough()));
       }
     }
-    return new Ranges(result);
+    return of(result);
   }
 
   Ranges minus(Ranges other) {

@@ -50,7 +50,7 @@ final class Replica {
     term = meta.getTerm();
     promised = term;
     history = new History(meta.getHistoryList());
-    gaps = new Ranges(meta.getGapsList());
+    gaps = Ranges.of(meta.getGapsList());
     horizon = meta.getHorizon();
     if (horizon > 0) {
       disk.forgetTombstones(horizon);

@@ -2,7 +2,6 @@ package io.tenure.core.shard;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,10 +70,6 @@ final class Tail {
   private final List<Change> changes = new ArrayList<>();
   private long committed;
 
-  /** Keeps the compiler from dropping the reads of {@link #prefetchCommit}. */
-  @SuppressWarnings("UnusedVariable")
-  private boolean fetched;
-
   Tail(Budget shared, long committed) {
     this.shared = shared;
     this.committed = committed;
@@ -125,10 +120,9 @@ final class Tail {
     }
   }
 
-  /** See {@link Store.Replica#prefetchCommit}. */
-  void prefetchCommit() {
-    Async<Done> result = changes.getFirst().result;
-    fetched = own.spent() || (result != null && result.isDone());
+  /** For {@link Lookahead}. */
+  int peek() {
+    return changes.isEmpty() ? 0 : changes.getFirst().size;
   }
 
   /** Returns what the first entry's caller waits on, if anyone still does. */

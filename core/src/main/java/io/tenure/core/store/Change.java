@@ -5,27 +5,36 @@ import io.tenure.core.wire.ShardEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A logged entry on its way into the index. All that its row needs is worked out as it is logged.
- * By the commit the entry has left the processor's cache, and each of its parts would be a wait.
+ * A logged entry on its way into the index. All that its row needs is worked out as it is logged,
+ * and kept in this one object. By the commit each other one would be a wait for memory.
  */
 final class Change {
-  final Logged logged;
-  final Digest key;
-  final ShardEntry.Kind kind;
+  final long high;
+  final long low;
   final long position;
+  final long address;
   final int frontBytes;
   final int bytes;
+  final ShardEntry.Kind kind;
+  final boolean bodyLost;
+  private final ShardEntry entry;
 
   /** The one after it in a replica's tail. */
   @Nullable Change next;
 
-  Change(Logged logged, KeyHash hash) {
-    ShardEntry entry = logged.entry();
-    this.logged = logged;
-    key = hash.of(entry.getKey());
+  Change(Logged logged, Digest key) {
+    entry = logged.entry();
+    address = logged.address();
+    bodyLost = logged.bodyLost();
+    high = key.high();
+    low = key.low();
     kind = entry.getKind();
     position = entry.getPosition();
     frontBytes = FrameCodec.frontBytes(entry);
     bytes = FrameCodec.bytes(entry);
+  }
+
+  Logged logged() {
+    return new Logged(entry, address, bodyLost);
   }
 }

@@ -48,12 +48,13 @@ final class Index {
 
   /** Makes an entry its record's latest change. A head for no record leaves the body lost. */
   void apply(Change change) {
-    int number = rows.find(change.key);
-    long address = change.logged.address();
+    var key = new Digest(change.high, change.low);
+    int number = rows.find(key);
+    long address = change.address;
     long bodyAt = Row.NONE;
     int bodyBytes = 0;
     if (change.kind == ShardEntry.Kind.PUT) {
-      bodyAt = change.logged.bodyLost() ? Row.LOST : address;
+      bodyAt = change.bodyLost ? Row.LOST : address;
       bodyBytes = change.bytes;
     } else if (change.kind == ShardEntry.Kind.HEAD && number == RowTable.ABSENT) {
       bodyAt = Row.LOST;
@@ -62,13 +63,12 @@ final class Index {
       bodyAt = old.isTombstone() ? Row.LOST : old.bodyAt();
       bodyBytes = old.bodyBytes();
     }
-    put(
-        number,
-        new Row(change.key, change.position, address, bodyAt, change.frontBytes, bodyBytes));
+    put(number, new Row(key, change.position, address, bodyAt, change.frontBytes, bodyBytes));
   }
 
-  void prefetch(Digest key) {
-    rows.prefetch(key);
+  /** For {@link Lookahead}. */
+  RowTable table() {
+    return rows;
   }
 
   void put(Row row) {

@@ -29,6 +29,11 @@ final class KeyHash {
     return new KeyHash(in.getLong(), in.getLong());
   }
 
+  /** For {@link Lookahead}. */
+  long peek() {
+    return k0;
+  }
+
   ByteString secret() {
     return ByteString.copyFrom(ByteBuffer.allocate(2 * Long.BYTES).putLong(k0).putLong(k1).flip());
   }

@@ -22,6 +22,9 @@ final class Log {
 
   private static final long UNAWAITED_NANOS = 50_000_000;
 
+  /** One being written, one that ends its segment and one that begins the next. */
+  private static final int SPARE_BUFFERS = 3;
+
   private record Waiter(long end, Runnable synced) {}
 
   private final Ports ports;
@@ -206,7 +209,7 @@ final class Log {
     Batch batch = unsynced.removeFirst();
     syncedEnd = batch.end();
     writing = false;
-    if (spareBuffers.size() < 2) {
+    if (spareBuffers.size() < SPARE_BUFFERS) {
       spareBuffers.push(batch.buffer());
     }
     pump();

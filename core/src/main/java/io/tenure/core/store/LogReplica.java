@@ -66,11 +66,6 @@ final class LogReplica implements Store.Replica {
   }
 
   @Override
-  public void prefetchCommit() {
-    state.prefetchCommit();
-  }
-
-  @Override
   public List<ShardEntry> tail() {
     var entries = new ArrayList<ShardEntry>();
     var latest = new HashMap<ByteString, ShardEntry>();

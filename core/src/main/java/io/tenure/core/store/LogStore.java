@@ -27,6 +27,7 @@ public final class LogStore implements Store {
   private final Log log;
   private final Long2ObjectMap<LogReplica> replicas = new Long2ObjectLinkedOpenHashMap<>(4);
   private final RecentHeads recent = new RecentHeads();
+  private final Lookahead lookahead = new Lookahead();
   private final Compactor compactor;
   private final RollCall rollCall;
   private final Scrub scrub;
@@ -80,6 +81,11 @@ public final class LogStore implements Store {
   @Override
   public void onDamage(Consumer<Replica> listener) {
     damageListeners.add(listener);
+  }
+
+  @Override
+  public void prefetchCommits(List<Replica> some) {
+    lookahead.forCommits(some);
   }
 
   private void recover() {

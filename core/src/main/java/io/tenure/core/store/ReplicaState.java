@@ -64,7 +64,7 @@ final class ReplicaState {
   List<Logged> tail() {
     var tail = new ArrayList<Logged>(tailSize);
     for (Change change = first; change != null; change = change.next) {
-      tail.add(change.logged);
+      tail.add(change.logged());
     }
     return tail;
   }
@@ -75,10 +75,9 @@ final class ReplicaState {
     return recent;
   }
 
-  void prefetchCommit() {
-    if (first != null) {
-      index.prefetch(first.key);
-    }
+  /** The change that commits next. */
+  @Nullable Change oldest() {
+    return first;
   }
 
   void commit(long position) {
@@ -167,10 +166,10 @@ final class ReplicaState {
   }
 
   private Change change(Logged logged) {
-    var change = new Change(logged, hash);
+    KeyHash.Digest key = hash.of(logged.entry().getKey());
     if (read) {
-      recent.update(change.key, logged.address(), logged.entry().getHead());
+      recent.update(key, logged.address(), logged.entry().getHead());
     }
-    return change;
+    return new Change(logged, key);
   }
 }

@@ -30,29 +30,35 @@ final class RowTable {
   private long[][] pages = new long[0][];
   private int size;
 
-  /** Keeps the compiler from dropping the reads of {@link #prefetch}. */
-  @SuppressWarnings("UnusedVariable")
-  private int fetched;
-
   int size() {
     return size;
   }
 
   int find(Digest key) {
-    int row = size == 0 ? ABSENT : first(bucket(key.low()));
+    int row = firstFor(key.low());
     while (row != ABSENT && (word(row, LOW) != key.low() || word(row, HIGH) != key.high())) {
       row = next(row);
     }
     return row;
   }
 
-  /** Reads the key's bucket and its first row, with no branch that waits for either. */
-  void prefetch(Digest key) {
-    if (size > 0) {
-      int first = first(bucket(key.low()));
-      int row = first - (first >> 31);
-      fetched = (int) word(row, HIGH) + next(row);
+  int pageCount() {
+    return pages.length;
+  }
+
+  /** The first row in the bucket of the keys with this low half. */
+  int firstFor(long low) {
+    return size == 0 ? ABSENT : first(bucket(low));
+  }
+
+  /** The same row if it matches, or else the next. No branch waits for the row to be read. */
+  int toward(long low, int row) {
+    if (row == ABSENT) {
+      return ABSENT;
     }
+    long difference = word(row, LOW) ^ low;
+    int differs = (int) ((difference | -difference) >> 63);
+    return (next(row) & differs) | (row & ~differs);
   }
 
   Row get(int row) {

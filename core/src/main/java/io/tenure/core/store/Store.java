@@ -35,6 +35,9 @@ public interface Store {
   /** Told, never from inside a call to the store, when a replica has a newly damaged record. */
   void onDamage(Consumer<Replica> listener);
 
+  /** A hint that each is about to commit, which changes nothing. */
+  default void prefetchCommits(List<Replica> replicas) {}
+
   /**
    * Committed records, each with the position of its latest change, and a tail of entries that may
    * yet be replaced. Reads throw an {@code UNAVAILABLE} refusal when they meet damage.
@@ -62,12 +65,6 @@ public interface Store {
      * the record its own position. Needs no write of its own.
      */
     void commit(long position);
-
-    /**
-     * Changes nothing, but brings what the next {@link #commit} needs into the processor's cache.
-     * Called for many replicas in a tight loop, their waits for memory overlap.
-     */
-    default void prefetchCommit() {}
 
     /** The tail, with each {@code HEAD} entry turned into a {@code PUT} of the whole record. */
     List<ShardEntry> tail();
