@@ -63,7 +63,8 @@ added, about one seed in 700 failed.
 | A power cut during `init` left `init` saying to recover, and `recover` saying to init | No leader after healing |
 | A founder that died having sent more than it had synced took its own disk for a restored one | No leader after healing |
 | One sync that met a pause made a voter wait minutes before asking again | No leader after healing |
-| A restarted primary resigned for good on meeting a member that knew of a later commit than its own disk did | `FULL_SERVICE`, in 1 of 72,000 seeds. Two attempts to script it missed the race |
+| A restarted primary resigned for good on meeting a member that knew of a later commit than its own disk did | `FULL_SERVICE`, in 1 of 72,000 seeds. Its scenario holds a copy request back until the primary has restarted |
+| After a sync that had waited 38 s for room, a split vote was not retried for minutes | No leader after healing, in 1 of the first 4,000 seeds in which full disks stall |
 | A restarted voter counted its own answer, and a leader dropped itself, on hearing something meant for the last host at its address | `CONTROLLER_NEVER_FORKS`; no leader. Both need addresses to be laxer than a real network's |
 
 Two more came from reading, and from writing a test for an older bug. An heir gave up on a class's
@@ -71,17 +72,38 @@ untouched objects if the class had been protected before the abandonment. A dire
 members dark never heard which ballot to beat, and so drew from the lowest round each time.
 
 One failure was left. A host with an empty folder joined another group's cluster of the same name, which
-had taken a seed's address. It has nothing to tell the two apart by, short of TLS, so the limit is
-documented and the run avoids it. `ONLY_THE_ABANDONED_ARE_LOST` raised false alarms twice: over a claim
+had taken a seed's address. The run was first narrowed to avoid that, which was wrong:
+[the host could know better](blank-hosts.md). `ONLY_THE_ABANDONED_ARE_LOST` raised false alarms twice: over a claim
 still under way, and over claimants that died before their calls were recorded.
 
 Seeds that once found a bug were at first kept as tests. They drift with every change to the code or the
 faults, and pass whether or not the bug is back, so scripted scenarios took their place.
 
+## Paths that no seed reached
+
+| Path | What it took |
+|---|---|
+| A lapsed founding consent | A founding that fails before the real one |
+| A foreign configuration ignored | The stranger at full strength |
+| A sliced plan | 2,100 shards. The first guess, 1,024, stayed under the planner's limit. Such a seed takes up to 40 s |
+| An overloaded shard | 4,500 mints at once. Six 4 MiB writes did not do it, since the gateway's own byte budget refuses them first |
+| A forked shard | Not added. It takes two rolled-back disks, which is past the promises, so the history would rightly fail |
+
+## What a seed costs
+
+A seed is about 120,000 events, and the profile is flat: no method has 5% of the samples, and the simulator's
+own queue, network and checks have about a sixth in all. Fewer events would mean a weaker run.
+
+| Tried | Result |
+|---|---|
+| A process for each core | Compiling costs each JVM over a minute of CPU, so one process with threads is better |
+| Only the first compiler tier | 1.5 s a seed over the first 60, against 0.8 to 1.1 s, which goes on to fall to 0.3 to 0.5 |
+| The parallel collector and a larger heap, in place of a host's options | 1,000 seeds on two cores, side by side on a busy machine: 167 s against 200 s. Kept |
+
 ## Would it find more?
 
-`experiments/planted-bugs` plants 51 wrong rules: the 18 simpler ones that the design rejected (in 21
-forms), 12 other guards taken out, and the bugs above put back, but for the draining host and the primary that resigned. All are caught. These are left to the
+`experiments/planted-bugs` plants 56 wrong rules: the 18 simpler ones that the design rejected (in 21
+forms), 12 other guards taken out, and the bugs above put back, but for the draining host. All are caught. These are left to the
 seeded run, with the first seed that failed on the code of the day:
 
 | Planted | Seed | Caught by |
