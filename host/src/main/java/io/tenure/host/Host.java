@@ -23,7 +23,6 @@ import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
 import io.tenure.host.net.Reception;
 import io.tenure.host.net.TcpNetwork;
-import io.tenure.host.os.Processors;
 import io.tenure.host.tls.CertificateWatch;
 import io.tenure.host.tls.TlsGuard;
 import io.tenure.protocol.tls.CertificateFile;
@@ -49,6 +48,9 @@ public final class Host implements AutoCloseable {
   /** The exit status of a host that met a bug or a failed disk. */
   public static final int CRASHED = 70;
 
+  /** With fewer, a second loop would only add wake-ups to the same processors' work. */
+  private static final int PROCESSORS_FOR_TWO_LOOPS = 3;
+
   private static final Logger log = LoggerFactory.getLogger(Host.class);
 
   private final HostSpec spec;
@@ -64,7 +66,8 @@ public final class Host implements AutoCloseable {
 
   private Host(HostSpec spec, Consumer<Throwable> onBug) throws IOException {
     loop = new Loop(onBug);
-    clients = Processors.areAmple() ? new Loop("clients", onBug) : loop;
+    boolean roomy = Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_TWO_LOOPS;
+    clients = roomy ? new Loop("clients", onBug) : loop;
     this.spec = spec;
     guard = spec.tls() == null ? Guard.NONE : secure(spec.tls());
     listener = new Listener(loop, spec.listen(), counters);

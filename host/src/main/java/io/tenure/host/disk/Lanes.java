@@ -1,6 +1,5 @@
 package io.tenure.host.disk;
 
-import io.tenure.host.os.PromptThreads;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -21,13 +20,9 @@ final class Lanes implements AutoCloseable {
     void run() throws IOException;
   }
 
-  /** Shorter than a loop's, so that a write does not wait for the turn that asked for it to end. */
-  private static final long SLICE_NANOS = 100_000;
-
   private final Executor core;
   private final ExecutorService threads =
-      Executors.newCachedThreadPool(
-          new PromptThreads(Thread.ofPlatform().name("disk-", 0).daemon().factory(), SLICE_NANOS));
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-", 0).daemon().factory());
   private final Map<String, Queue<Job>> busy = new HashMap<>();
   private volatile boolean stopped;
 

@@ -17,7 +17,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.port.Scheduler;
-import io.tenure.host.os.PromptThreads;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -35,9 +34,6 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   /** TCP doubles its wait at each retry, so after a long partition a new connection is quicker. */
   private static final int UNACKNOWLEDGED_MS = 10_000;
-
-  /** Longer than a usual turn. */
-  private static final long SLICE_NANOS = 300_000;
 
   private static final long GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -61,7 +57,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     group =
         new MultiThreadIoEventLoopGroup(
             1,
-            new PromptThreads(new DefaultThreadFactory(name), SLICE_NANOS),
+            new DefaultThreadFactory(name),
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     thread = group.next();
   }

@@ -2,6 +2,7 @@ package io.tenure.host.net;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 
 /** Passes work from one loop to another in order, a turn's worth with one wake-up. */
@@ -21,7 +22,10 @@ final class Relay {
   private List<Runnable> bundle = new ArrayList<>();
   private int bundleBytes;
 
-  /** The first loop stands still while the second is more than {@code maxBytes} behind it. */
+  /**
+   * The first loop stands still while the second is more than {@code maxBytes} or two turns behind
+   * it. Further turns would start no work sooner, and each costs system calls.
+   */
   Relay(Loop from, Loop to, int maxBytes) {
     this.from = from;
     this.to = to;
@@ -35,32 +39,34 @@ final class Relay {
       return;
     }
     if (bundle.isEmpty()) {
-      from.soon(this::send);
+      from.soon(() -> send(maxBytes / 2));
     }
     bundle.add(task);
     bundleBytes += TASK_BYTES + bytes;
     if (bundleBytes >= BUNDLE_BYTES) {
-      send();
+      send(0);
     }
   }
 
-  private void send() {
+  private void send(int leastBytes) {
     if (bundle.isEmpty()) {
       return;
     }
     List<Runnable> tasks = bundle;
-    int bytes = Math.min(bundleBytes, maxBytes);
+    int bytes = Math.clamp(bundleBytes, leastBytes, maxBytes);
     bundle = new ArrayList<>();
     bundleBytes = 0;
     room.acquireUninterruptibly(bytes);
-    // A stream of tasks would keep the other loop from its sockets; a timer waits for their turn.
-    to.execute(
-        () ->
-            to.after(
-                0,
-                () -> {
-                  room.release(bytes);
-                  tasks.forEach(Runnable::run);
-                }));
+    Runnable work =
+        () -> {
+          room.release(bytes);
+          tasks.forEach(Runnable::run);
+        };
+    try {
+      // A stream of tasks would keep the other loop from its sockets; a timer waits for their turn.
+      to.execute(() -> to.after(0, work));
+    } catch (RejectedExecutionException hostIsClosing) {
+      room.release(bytes);
+    }
   }
 }
