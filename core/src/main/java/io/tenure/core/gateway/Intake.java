@@ -4,6 +4,8 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Errand;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import java.time.Duration;
@@ -71,7 +73,15 @@ final class Intake {
   /** Does the request's work now or later, or refuses it as {@code OVERLOADED}, untouched. */
   <T> Async<T> admit(Request request, Supplier<Async<T>> work) {
     boolean claim = request.hasActivate() || request.hasMint();
-    int bytes = request.getWrite().getState().size();
+    return admit(claim, request.getWrite().getState().size(), work);
+  }
+
+  /** Many clusters can send errands at once. Those to the directory serve claims, as a rule. */
+  <T> Async<T> admit(Errand errand, Supplier<Async<T>> work) {
+    return admit(errand.getTable() == ShardId.DIRECTORY, errand.getSerializedSize(), work);
+  }
+
+  private <T> Async<T> admit(boolean claim, int bytes, Supplier<Async<T>> work) {
     Queue<Waiting<?>> queue = claim ? claimants : owners;
     if ((claim && (closed || replicasBehind.getAsBoolean()))
         || queue.size() >= MAX_WAITING
@@ -96,7 +106,9 @@ final class Intake {
     long now = scheduler.nowNanos();
     boolean overdue = longestWaitNanos(now) > PATIENCE_NANOS;
     while (longestWaitNanos(now) > PATIENCE_NANOS) {
-      claimants.remove().result().refuse(shed());
+      Waiting<?> late = claimants.remove();
+      waitingBytes -= late.bytes();
+      late.result().refuse(shed());
     }
     sliceLeft = SLICE;
     while (sliceLeft > 0 && hasWaiting()) {

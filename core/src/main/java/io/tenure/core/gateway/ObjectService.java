@@ -68,7 +68,8 @@ public final class ObjectService implements Gateway {
     var atlas = new Atlas(group, controller, ports.self().cluster());
     var desks = new Desks(ports, messenger, controller, group, shards);
     var pace = Pace.gentle(ports.scheduler());
-    var courier = new Courier(ports.scheduler(), messenger, atlas, desks, pace);
+    var intake = new Intake(ports.scheduler(), ports.probe(), shards::behind);
+    var courier = new Courier(ports.scheduler(), messenger, atlas, desks, pace, intake::admit);
     var records =
         new SeatRecords(atlas, courier, new Heir(ports.probe(), settings, atlas, courier));
     new Standby(atlas).serve(courier);
@@ -112,7 +113,7 @@ public final class ObjectService implements Gateway {
             sessions,
             new RouteTable(controller, roster, group, shards),
             new ObjectCalls(sessions, owners, grants, activations, ownerCalls),
-            new Intake(ports.scheduler(), ports.probe(), shards::behind));
+            intake);
   }
 
   public void start() {

@@ -16,6 +16,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +39,23 @@ public final class Courier {
   private final Map<Errand.KindCase, BiFunction<Desk, Errand, Async<ErrandAnswer>>> handlers =
       new EnumMap<>(Errand.KindCase.class);
 
-  public Courier(Scheduler scheduler, Messenger messenger, Atlas atlas, Desks desks, Pace pace) {
+  /** Starts an errand from another host when this one has time for it, or refuses it. */
+  public interface Gate {
+    Async<ErrandAnswer> admit(Errand errand, Supplier<Async<ErrandAnswer>> work);
+  }
+
+  public Courier(
+      Scheduler scheduler, Messenger messenger, Atlas atlas, Desks desks, Pace pace, Gate gate) {
     this.scheduler = scheduler;
     this.messenger = messenger;
     this.atlas = atlas;
     this.group = atlas.group();
     this.desks = desks;
     bundles = new Bundles(scheduler, pace, desks, this::carry);
-    messenger.serve(Errand.class, Messenger.Scope.GROUP, (from, errand) -> receive(errand));
+    messenger.serve(
+        Errand.class,
+        Messenger.Scope.GROUP,
+        (from, errand) -> gate.admit(errand, () -> receive(errand)));
   }
 
   public static Errand.Builder errand(int table, int subject, String id) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Errand;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -102,6 +103,25 @@ class IntakeTest {
     assertThat(started).hasSize(2);
     turns.finish(1);
     assertThat(started).hasSize(14);
+  }
+
+  @Test
+  void errandsTakeTheirTurnsTooAndOnlyTheDirectorysAreShed() {
+    var done = new ArrayList<Errand>();
+    Errand standby = Errand.newBuilder().setTable(1).build();
+    Errand directory = Errand.newBuilder().setId("n".repeat(4 << 10)).build();
+    for (Errand errand : List.of(standby, directory)) {
+      for (int i = 0; i < 12_000; i++) {
+        intake.admit(errand, () -> Async.of(errand)).whenDone(done::add, refusals::add);
+      }
+    }
+    assertThat(done).hasSize(128);
+    turns.finish(10);
+    assertThat(done).hasSize(12_000).containsOnly(standby);
+    assertThat(refusals).hasSize(12_000);
+
+    offer(LARGE_WRITE, 10);
+    assertThat(refusals).as("the room of those that were shed is free again").hasSize(12_000);
   }
 
   private void offer(Request request, int times) {
