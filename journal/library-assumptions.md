@@ -57,6 +57,8 @@ first step grows with the log's age; we did not time that.
 | Netty frees what is written to a closed channel, and calls its listener | Holds, and the outbox's accounting rests on it |
 | Netty logs a task's exception and goes on | Yes. Timers, tasks, deliveries and HTTP calls are all guarded |
 | A timer set for now waits for a poll of the sockets; a cancelled one never runs | `runAllTasks` fetches due timers once, at its start, and each checks for cancellation as it runs |
+| A connection can move to another loop, TLS and all | `deregister` then `register`, which clears the handlers' cached executors. Reading is off meanwhile, and `TcpNetworkTest` sends across the move |
+| A stream of tasks lets a loop poll its sockets | No: it runs them for up to a second. So work relayed between loops starts from a timer |
 | A dead peer's connection ends | By `TCP_USER_TIMEOUT`, the idle sweep, or the next process's hello. The protocols have their own timeouts |
 | A broken connection means a dead process | No: a failed look-up or a timeout is reported alike. It marks a host down early, which costs time; terms and leases fence it |
 | TLS checks whom it reached | The client checks the address, and only hosts' certificates may serve. Hosts check each other's role but not the name, as the manual says |

@@ -13,7 +13,7 @@ for each message would take much of the budget before any work is done.
 | Netty's I/O threads, and a core thread behind a queue | one in, one out | Parsing and encoding use other cores |
 | One event loop that runs both | none | A host uses about one core; slow work in the core delays the sockets |
 
-Only the second was built, on the count above. A larger machine runs several hosts, which the design
+At first only the second was built, on the count above. A larger machine runs several hosts, which the design
 has to be good at anyway. The one hand-off left is to the disk writer.
 
 A turn reads every ready socket, runs what the core put off with `soon`, and then flushes each
@@ -38,3 +38,23 @@ At 31,000 cycles a second on three hosts, the network layer and the encoding tha
 In the first lab (12 cold hosts on 4 cores), opening 3,072 shards at once kept a host's one thread
 from answering in time. Its peers reported it, and the planner placed every shard again, twice. Long
 work in the core has to be cut into slices.
+
+## A second thread, for game servers
+
+[Timing every stage](speed-tail.md) showed the price. A host has few peers and many clients, each with
+a request or two a turn, so the clients' system calls set the length of a turn, and a commit waits for
+about ten turns. Their connections now move to a second loop once they have said what they are. Links
+between hosts stay with the core, so replication has no hand-off. Requests and answers cross a turn's
+worth at a time.
+
+| 13,000 activations a second, one run each | Local p50, ms | p99 | Cores, three hosts |
+|---|---|---|---|
+| One thread | 3.3 | 9.4 | 4.2 |
+| Two | 2.2 | 8.6 | 5.7 |
+
+The wait matters more than the cores, where there are cores. A host with fewer than three processors
+keeps one thread, by the same code with both loops the same.
+
+Wrong guess: that the second thread would batch by itself under load, as the first does. It was never
+the busy one, so flat out it woke for every few bytes and cost 13 µs of a 68 µs cycle. It now stands
+still while the core has two of its turns untaken.
