@@ -6,7 +6,7 @@ import signal
 import threading
 from collections.abc import Callable, Iterator
 
-from . import disks, group
+from . import cpu, disks, group
 from .crew import together, until
 from .lab import Host, Lab, LabError
 from .record import Demand, Record, Tampering, now
@@ -55,7 +55,7 @@ class ClusterFaults(Lane):
     def faults(self) -> list[Fault]:
         targets = (self._leader, self._two, self._rack, lambda: self._hosts)
         stops = [self._aimed(act, aim) for act in (self._kill, self._pause) for aim in targets]
-        return [*stops, *[self._wipe, self._roll_back, self._corrupt] * 2]
+        return [*stops, self._starve, *[self._wipe, self._roll_back, self._corrupt] * 2]
 
     @staticmethod
     def _aimed(act: Callable[[list[Host]], None], aim: Callable[[], list[Host]]) -> Fault:
@@ -84,6 +84,13 @@ class ClusterFaults(Lane):
         self._linger()
         together(lambda host: self._lab.command("resume", str(host)), hosts)
         self._record.note(f"resume {_names(hosts)}")
+
+    def _starve(self) -> None:
+        """Harder than any owner is promised to outlast."""
+        self._record.note(f"starve {_names(self._hosts)}")
+        with cpu.starved([[host] for host in self._hosts], 3, self._dice):
+            self._linger()
+        self._record.note(f"feed {_names(self._hosts)}")
 
     def _wipe(self) -> None:
         def wipe() -> str:
@@ -139,9 +146,21 @@ class ClusterFaults(Lane):
         self._record.note(f"started {host}")
 
 
+class Restarts(Lane):
+    """Kills some hosts of the group, and leaves their disks alone."""
+
+    def faults(self) -> list[Fault]:
+        return [self._restart]
+
+    def _restart(self) -> None:
+        hosts = self._dice.sample(self._lab.hosts, self._dice.randint(1, 2))
+        restart(self._lab, self._record, hosts, self._linger)
+
+
 class NetworkFaults(Lane):
     def faults(self) -> list[Fault]:
-        return [self._isolate, self._split, self._pair, self._cut_hosts]
+        divisible = all(len(self._lab.of(cluster)) > 1 for cluster in self._lab.clusters)
+        return [self._isolate, self._split, self._pair, *([self._cut_hosts] if divisible else [])]
 
     def _isolate(self) -> None:
         first, *others = self._clusters()
@@ -162,7 +181,7 @@ class NetworkFaults(Lane):
         self._cut(hosts[:size], hosts[size:])
 
     def _clusters(self) -> list[str]:
-        return self._dice.sample(list(group.CLUSTERS), len(group.CLUSTERS))
+        return self._dice.sample(self._lab.clusters, len(self._lab.clusters))
 
     def _cut(self, one: list[str], other: list[str]) -> None:
         sides = self._dice.sample([",".join(one), ",".join(other)], 2)
@@ -215,6 +234,17 @@ class QuotaFault(Lane):
         session.close()
         if len(holdings) * group.MIB > group.SMALL_QUOTA:
             self._stopping.wait(60)
+
+
+def restart(
+    lab: Lab, record: Record, hosts: list[Host], meanwhile: Callable[[], object] = lambda: None
+) -> None:
+    demand_alive(record, hosts)
+    record.note(f"kill {_names(hosts)}")
+    lab.kill(hosts)
+    meanwhile()
+    together(lab.start, hosts)
+    record.note(f"started {_names(hosts)}")
 
 
 def demand_alive(record: Record, hosts: list[Host]) -> None:

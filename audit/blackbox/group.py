@@ -30,7 +30,7 @@ def classes(mail_replicas: int = 3, mail_survives: str = "rack", avoid: str = "h
     }
 
 
-def topology(tls: bool) -> Json:
+def topology() -> Json:
     return {
         "clusters": {name: {"hosts": h, "racks": r} for name, (h, r) in CLUSTERS.items()},
         "joined": FOUNDERS,
@@ -39,4 +39,16 @@ def topology(tls: bool) -> Json:
         "hosts": {SMALL: {"quota": f"{SMALL_QUOTA // MIB}MiB"}},
         "java-options": ["-XX:TieredStopAtLevel=1"],
         "classes": classes(),
-    } | ({"tls": True} if tls else {})
+    }
+
+
+def plain(hosts: dict[str, int], replicas: int = REPLICAS) -> Json:
+    """A drill's group: every cluster joined, a rack for each host, and no rule but the spread."""
+    rules = {"replicas": replicas, "rules": ["at most 1 per rack"]}
+    survives = {"inventory": "rack", "escrow": "cluster", "mail": "rack"}
+    return topology() | {
+        "clusters": {name: {"hosts": count} for name, count in hosts.items()},
+        "joined": list(hosts),
+        "hosts": {},
+        "classes": {name: rules | {"survive": kind} for name, kind in survives.items()},
+    }

@@ -12,7 +12,6 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import group
 from .api import Answer, Api, Json
 
 TENURE = Path(__file__).resolve().parents[2] / "bin" / "tenure"
@@ -27,6 +26,7 @@ class Host:
     cluster: str
     name: str
     rack: str
+    address: str
     url: str
     data: Path
     pid: int
@@ -52,16 +52,26 @@ class Lab:
     def __init__(self, folder: Path, tls: bool) -> None:
         self.folder = folder
         self.hosts: list[Host] = []
-        self._tls = tls
+        self.tls = tls
+        self.prefix: list[str] = []  # What its commands run under.
 
-    def up(self) -> None:
+    def up(self, topology: Json) -> None:
         file = self.folder.with_suffix(".yaml")
-        file.write_text(json.dumps(group.topology(self._tls)))
+        file.write_text(json.dumps(topology | ({"tls": True} if self.tls else {})))
         self.command("up", str(file))
         self.hosts = [
-            Host(h["cluster"], h["name"], h["rack"], h["http"], Path(h["data"]), h["pid"])
+            Host(
+                h["cluster"],
+                h["name"],
+                h["rack"],
+                h["address"],
+                h["http"],
+                Path(h["data"]),
+                h["pid"],
+            )
             for h in self._listed()
         ]
+        self.clusters = list(topology["clusters"])
         self.operator = self._api("operator")
         self.game_server = self._api("game-server")
 
@@ -71,10 +81,24 @@ class Lab:
             self.command("down")
 
     def command(self, *words: str) -> None:
-        line = [str(TENURE), "lab", *words, "--dir", str(self.folder)]
-        done = subprocess.run(line, capture_output=True, text=True, check=False)
+        done = self.tenure("lab", *words, "--dir", str(self.folder))
         if done.returncode:
             raise LabError(f"lab {' '.join(words)}: {done.stderr.strip()[-600:]}")
+
+    def operate(self, host: Host, *words: str) -> tuple[int, str]:
+        """Runs an operator's command, and gives its exit status and all that it printed."""
+        tls = ["--tls", str(self.folder / "certs" / "operator-lab.pem")] if self.tls else []
+        done = self.tenure(*words, "--host", host.url, *tls)
+        return done.returncode, done.stdout + done.stderr
+
+    def tenure(self, *words: str) -> subprocess.CompletedProcess[str]:
+        line = [*self.prefix, str(TENURE), *words]
+        return subprocess.run(line, capture_output=True, text=True, check=False)
+
+    def count(self, event: str) -> int:
+        """How often the running hosts have met it."""
+        running = (host for host in self.hosts if not host.killed)
+        return sum(self.get(host, "/v1/counters").body.get(event, 0) for host in running)
 
     def of(self, cluster: str) -> list[Host]:
         return [host for host in self.hosts if host.cluster == cluster]
@@ -109,7 +133,7 @@ class Lab:
         return listed
 
     def _api(self, role: str) -> Api:
-        if not self._tls:
+        if not self.tls:
             return Api(None)
         file = self.folder / "certs" / f"{role}-lab.pem"
         context = ssl.create_default_context(cafile=file)

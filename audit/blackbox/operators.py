@@ -38,20 +38,23 @@ class Operators:
     def add(self, at: str, cluster: str) -> Answer:
         return self._change(at, f"add {cluster}", "/v1/config/add", {"clusters": [cluster]})
 
-    def retire(self, at: str, cluster: str) -> Answer:
-        body = {"clusters": [cluster], "strand": True}
+    def retire(self, at: str, cluster: str, heir: str = "") -> Answer:
+        body = {"clusters": [cluster], "strand": True} | ({"heir": heir} if heir else {})
         return self._change(at, f"retire {cluster}", "/v1/config/retire", body)
+
+    def abandon(self, at: str, cluster: str) -> Answer:
+        return self._change(at, f"abandon {cluster}", "/v1/config/abandon", {"cluster": cluster})
 
     def change_classes(self, at: str, classes: Json) -> Answer:
         return self._change(at, "classes", "/v1/classes", {"classes": classes})
 
-    def meddle(self, dice: random.Random) -> None:
+    def meddle(self, dice: random.Random, classes_too: bool = True) -> None:
         """Tries one change, at any cluster, and leaves at least two joined."""
         seen = self.latest
         joined = list(seen.clusters)
-        spare = [cluster for cluster in group.CLUSTERS if cluster not in joined]
-        at, roll = dice.choice(list(group.CLUSTERS)), dice.random()
-        if roll < 0.25:
+        spare = [cluster for cluster in self._lab.clusters if cluster not in joined]
+        at, roll = dice.choice(self._lab.clusters), dice.random()
+        if classes_too and roll < 0.25:
             survives = "cluster" if seen.version > 9 else "rack"
             classes = group.classes(dice.choice((2, 3)), survives, dice.choice(("h1", "h2")))
             self.change_classes(at, classes)

@@ -32,6 +32,7 @@ class Call:
     state: str = ""
     request: int = 0
     needs_standing: bool = False
+    accept_loss: bool = False
     owner: str = ""
     ttl: float = 0
     standing: float = 0
@@ -97,6 +98,25 @@ class Tampering:
 
 
 @dataclass(frozen=True)
+class SlowDisk:
+    """Each sync of a host, which no write could do without, took at least `delay`."""
+
+    host: str
+    start: float
+    end: float
+    delay: float
+
+
+@dataclass(frozen=True)
+class Abandonment:
+    """From asking for the `config abandon` that was accepted, to its answer."""
+
+    cluster: str
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
 class Copy:
     cluster: str
     rack: str
@@ -142,6 +162,8 @@ class Record:
     history: list[Configuration] = field(default_factory=list)
     changes: list[Change] = field(default_factory=list)
     tamperings: list[Tampering] = field(default_factory=list)
+    slow_disks: list[SlowDisk] = field(default_factory=list)
+    abandonments: list[Abandonment] = field(default_factory=list)
     searches: list[Search] = field(default_factory=list)
     steady: list[Steady] = field(default_factory=list)
     demands: list[Demand] = field(default_factory=list)

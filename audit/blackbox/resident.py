@@ -16,7 +16,8 @@ def name(cluster: str) -> str:
 class Resident:
     """Keeps one object of each `survive` kind and saves it often; takes a third and lets it go."""
 
-    def __init__(self, lab: Lab, record: Record, cluster: str) -> None:
+    def __init__(self, lab: Lab, record: Record, cluster: str, searches: bool) -> None:
+        self._searches = searches
         self._lab = lab
         self._record = record
         self._cluster = cluster
@@ -33,7 +34,7 @@ class Resident:
             if not self.session.open().ok:
                 time.sleep(0.5)
                 return
-        search = next(self._rounds) % 4 == 0
+        search = self._searches and next(self._rounds) % 4 == 0
         done = [self._keep(f"{kind}/{name(self._cluster)}", search) for kind in disks.STANDBYS]
         if self._visit() and all(done):
             self.settled_at = start
@@ -47,7 +48,7 @@ class Resident:
                 return False
             self._kept[key] = held(grant)
         holding = self._kept[key]
-        unfit = disks.unfit(self._lab)
+        unfit = disks.unfit(self._lab) if search else set()
         write = self.session.save(holding)
         if write.ok and search:
             self._record.searches.append(disks.search(self._lab, self._cluster, write, unfit))

@@ -12,7 +12,7 @@ from .session import Holding, Session, held
 
 CLASSES = ("inventory", "escrow", "mail")
 NAMES = ("alice", "bob", "a b+c", "50%/é?", "雪", "p6", "p7", "p8", "p9", "p10")
-SIZES = (16, 16, 64, 1024, 1024, 20_000)
+SIZES = (16, 16, 64, 1024, 1024, 20_000, 70_000)  # The last is too large for a scout.
 OUTSTAY = 14  # Seconds: longer than a session's lease, and than a `take`.
 
 

@@ -89,7 +89,8 @@ class Service:
         self._record.history.extend(map(parse, versions))
 
     def _joined_host(self) -> Host:
-        return random.choice(self._lab.of(self._operators.latest.clusters[0]))
+        joined = (c for c in self._operators.latest.clusters if c in self._lab.clusters)
+        return random.choice(self._lab.of(next(joined)))
 
 
 def _use(session: Session, grant: Call) -> Call:

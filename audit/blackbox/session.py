@@ -59,6 +59,7 @@ class Session:
     def activate(self, key: str, request: int = 0, **options: object) -> Call:
         """A key without an id mints. A request number makes it a repeat."""
         call = Call("activate", 0, 0, key=key, request=request or next(self._requests))
+        call = replace(call, accept_loss=bool(options.get("acceptLoss")))
         self.keys.add(key)
         wait = options.get("waitMs", 0)
         assert isinstance(wait, int)

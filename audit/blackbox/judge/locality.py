@@ -8,6 +8,8 @@ from ..record import Call, Record, Steady
 from .leases import lease_end
 from .tally import Tally, grouped
 
+# In these spans the resident's own cluster is at fault. It only has to keep its objects.
+MAY_STALL = {"restarts": "RESTART_EVICTS_NOBODY", "starved": "STARVING_EVICTS_NOBODY"}
 LONGEST_STALL = 5.0
 # The machine is shared with the hosts, so "full speed" is judged loosely.
 SLOWDOWN, SLACK = 2, 0.010
@@ -23,10 +25,9 @@ def judge(record: Record, tally: Tally) -> None:
     ]
     for span in record.steady:
         calls = _within(span, servers[span.resident])
-        restarts = span.during == "restarts"
-        rule = "RESTART_EVICTS_NOBODY" if restarts else "NO_EVICTION"
+        rule = MAY_STALL.get(span.during, "NO_EVICTION")
         _judge_eviction(rule, span, servers[span.resident], tally)
-        if restarts:
+        if span.during in MAY_STALL:
             continue
         writes = grouped((c for c in calls if c.op == "write"), lambda call: call.key)
         tally.check("WORK_GOES_ON", writes, span, "has no write")

@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 from ..record import UNKNOWN, Call, Record
+from . import losses
 from .tally import Tally, grouped
 
 EMPTY = (0, "")
@@ -20,7 +21,11 @@ def judge(record: Record, tally: Tally) -> None:
             first = reigns[0].grant
             tally.check("ONLY_WRITES_APPEAR", _shown(first) == EMPTY, "first grant", first)
         for earlier, later in pairwise(reigns):
-            _judge_succession(earlier, later.grant, tally)
+            if losses.forfeited(record, earlier.grant, later.grant):
+                fresh = later.grant.accept_loss and _shown(later.grant) == EMPTY
+                tally.check("RESTARTS_ONLY_BY_CONSENT", fresh, earlier.grant, later.grant)
+            else:
+                _judge_succession(earlier, later.grant, tally)
         _judge_real_time(calls, grants, tally)
 
 

@@ -1,7 +1,7 @@
 """The promises, each with its rules."""
 
 from ..record import OK, Record
-from . import configurations, leases, locality, objects, placement
+from . import configurations, leases, locality, losses, objects, placement
 from .tally import Tally
 
 PROMISES = {
@@ -60,7 +60,7 @@ STATUSES = {
     200: [OK],
     404: ["NOT_FOUND"],
     409: ["OWNED", "STALE_EPOCH", "WRONG_VERSION"],
-    410: ["SESSION_EXPIRED"],
+    410: ["SESSION_EXPIRED", "LOST"],
     429: ["OVERLOADED"],
     503: ["UNAVAILABLE", "NOT_JOINED", "STRANDED", "RULES_UNMET"],
     504: ["UNKNOWN"],
@@ -70,7 +70,7 @@ SHOWN = 3  # Breaches of each rule.
 
 def judge(record: Record) -> Tally:
     tally = Tally()
-    for part in (placement, objects, leases, configurations, locality):
+    for part in (placement, objects, losses, leases, configurations, locality):
         part.judge(record, tally)
     for demand in record.demands:
         tally.check(demand.rule, not demand.failure, f"{demand.what}:", demand.failure)
@@ -81,11 +81,13 @@ def judge(record: Record) -> Tally:
     return tally
 
 
-def report(record: Record) -> tuple[list[str], bool]:
+def report(record: Record, promises: dict[str, list[str]] = PROMISES) -> tuple[list[str], bool]:
     """A line for each promise, and whether all were kept. A rule never tried is no pass."""
     tally = judge(record)
     lines, kept = [], True
-    for promise, rules in PROMISES.items():
+    named = {rule for rules in promises.values() for rule in rules}
+    others = sorted(set(tally.checked) - named)
+    for promise, rules in (promises | ({"Every other rule": others} if others else {})).items():
         broken = [rule for rule in rules if rule in tally.broken]
         untried = [rule for rule in rules if not tally.checked[rule]]
         word = "BROKEN" if broken else "UNTRIED" if untried else "kept"

@@ -1,0 +1,101 @@
+"""What every part of the audit has: a lab of its own, a record, operators and game servers."""
+
+import random
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from typing import ClassVar
+
+from . import resident
+from .api import Answer, Json
+from .crew import Crew, together
+from .faults import demand_alive
+from .lab import Lab
+from .operators import Operators
+from .record import Demand, Record, Steady, now
+from .resident import Resident
+from .roamer import Market, Roamer
+from .service import HANDOVER, RECOVERY, Service
+
+ROAMERS = 4  # In each cluster.
+
+
+class Stage:
+    topology: ClassVar[Json]
+    promises: ClassVar[dict[str, list[str]]]  # The rules that it must try. Any rule may fail it.
+    searches = False  # Whether residents look for their writes on the disks.
+
+    def __init__(self, lab: Lab, record: Record, seed: int, seconds: float) -> None:
+        self.lab = lab
+        self.record = record
+        self.seconds = seconds
+        self.dice: Callable[[str], random.Random] = lambda use: random.Random(f"{seed} {use}")
+        self.operators = Operators(lab, record)
+        self.service = Service(lab, record, self.operators)
+        self.residents = {c: Resident(lab, record, c, self.searches) for c in lab.clusters}
+
+    def play(self) -> None:
+        raise NotImplementedError
+
+    def run(self) -> None:
+        with Crew() as watchers:
+            for host in self.lab.hosts:
+                watchers.repeat(partial(self.operators.watch, host), 0.15)
+            self.play()
+            self.service.fetch_history()
+            demand_alive(self.record, [host for host in self.lab.hosts if not host.killed])
+
+    def expect(self, rule: str, holds: object, *evidence: object) -> None:
+        what = " ".join(map(str, evidence))
+        self.record.demands.append(Demand(rule, f"at {now():.1f}", "" if holds else what or "no"))
+
+    @contextmanager
+    def load(self) -> Iterator[None]:
+        market = Market()
+        with Crew() as crew:
+            roamers = [
+                Roamer(self.lab, self.record, c, self.dice(f"{c} {n}"), market, crew.stopping)
+                for c in self.lab.clusters
+                for n in range(ROAMERS)
+            ]
+            servers: list[Roamer | Resident] = [*roamers, *self.residents.values()]
+            for server in servers:
+                crew.repeat(server.step, 0.05)
+            yield
+            # Ending the sessions first cuts short those that wait for an object.
+            crew.stopping.set()
+            together(lambda server: server.session.close(), servers)
+        together(lambda server: server.session.close(), servers)
+
+    def change(self, change: Callable[[], Answer]) -> None:
+        before = self.operators.latest.version
+
+        def attempt() -> str:
+            if self.operators.latest.version > before:
+                return ""  # An attempt that was answered UNKNOWN went through.
+            answer = change()
+            return "" if answer.ok else f"{answer.outcome} {answer.message}"
+
+        self.service.demand("CHANGE_ACCEPTED", f"version {before + 1}", attempt, now() + RECOVERY)
+
+    def await_handover(self, what: str) -> None:
+        deadline = now() + RECOVERY + HANDOVER
+        self.service.demand("HANDOVER_FINISHES", what, self.service.unfinished, deadline)
+
+    def await_residents(self, clusters: Iterable[str]) -> None:
+        since = now()
+
+        def unsettled() -> str:
+            return ",".join(c for c in clusters if self.residents[c].settled_at < since)
+
+        self.service.demand("FULL_SERVICE", "residents can work", unsettled, since + RECOVERY)
+
+    @contextmanager
+    def steady(self, during: str, clusters: Iterable[str]) -> Iterator[None]:
+        self.await_residents(clusters)
+        self.record.note(f"phase: {during}")
+        start = now()
+        yield
+        # An eviction shows only at the owner's next call.
+        self.await_residents(clusters)
+        self.record.steady += [Steady(during, resident.name(c), start, now()) for c in clusters]
