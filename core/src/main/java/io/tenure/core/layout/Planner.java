@@ -69,7 +69,7 @@ final class Planner {
   private final SequencedSet<Integer> turns = new LinkedHashSet<>();
   private List<Object> diskVerdicts = List.of();
   private Scheduler.@Nullable Timer glance;
-  private long plannedBy;
+  private long plannedEdition;
   private int putOff;
   private boolean mapChanged;
   private boolean followingUp;
@@ -125,8 +125,8 @@ final class Planner {
   }
 
   private void configurationChanged() {
-    // The group also reports finished lists, many times in a handover; those change no rule.
-    if (group.configuration().getVersion() != plannedBy) {
+    // The group also reports finished lists and changes of clusters; those change no rule.
+    if (tables.edition() != plannedEdition) {
       planSoon();
     }
   }
@@ -215,7 +215,7 @@ final class Planner {
     if (version > orders.plannedVersion()) {
       return orders.commit(LayoutCommand.newBuilder().setPlannedVersion(version));
     }
-    plannedBy = version;
+    plannedEdition = tables.edition();
     List<ShardPlacement> changes = changes(surveyor.survey());
     return changes.isEmpty() ? Async.DONE : map.place(changes);
   }

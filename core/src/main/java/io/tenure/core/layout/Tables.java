@@ -3,6 +3,7 @@ package io.tenure.core.layout;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.placement.Policy;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class Tables {
   private final Roster roster;
   private @Nullable List<Table> tables;
   private long version;
+  private List<ObjectClass> classes = List.of();
   private long edition;
 
   Tables(Group group, Roster roster) {
@@ -37,13 +39,21 @@ final class Tables {
 
   /** Empty until there is a configuration. */
   List<Table> all() {
-    if (tables == null || version != group.configuration().getVersion()) {
-      version = group.configuration().getVersion();
+    Configuration configuration = group.configuration();
+    if (version != configuration.getVersion()) {
+      // Adding or retiring a cluster changes no rule, and every shard would be judged again.
+      if (version == 0 || !classes.equals(configuration.getClassesList())) {
+        tables = null;
+      }
+      version = configuration.getVersion();
+      classes = configuration.getClassesList();
+    }
+    if (tables == null) {
       edition++;
       tables = new ArrayList<>();
       if (version > 0) {
         tables.add(directory());
-        tables.addAll(group.configuration().getClassesList().stream().map(Table::of).toList());
+        tables.addAll(classes.stream().map(Table::of).toList());
       }
     }
     return tables;
