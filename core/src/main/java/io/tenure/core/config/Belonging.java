@@ -1,5 +1,6 @@
 package io.tenure.core.config;
 
+import io.tenure.core.config.change.Change;
 import io.tenure.core.gossip.SeedPoll;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -8,6 +9,7 @@ import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +65,22 @@ final class Belonging {
               }
               return Done.DONE;
             });
+  }
+
+  /** A blank host that has met a group may never follow it, so "try again" is not enough to say. */
+  void requireNoneAhead(ChangeRequest request, Survey survey) {
+    if (survey.replies().values().stream().allMatch(reply -> reply.getVersion() == 0)) {
+      return;
+    }
+    boolean founding =
+        (request.change() instanceof Change.Found || request.change() instanceof Change.Inject)
+            && Objects.requireNonNullElse(request.after(), 0L) == 0;
+    throw founding
+        ? alreadyFounded("some clusters that answer")
+        : new Refusal(
+            ErrorCode.UNAVAILABLE,
+            "this host has no configuration yet; try again, or ask at a host of a joined cluster",
+            1_000);
   }
 
   private Refusal alreadyFounded(String witnesses) {

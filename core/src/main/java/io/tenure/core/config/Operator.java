@@ -106,6 +106,9 @@ public final class Operator {
 
   private Async<ChangeOutcome> plan(ChangeRequest request, Survey survey) {
     Configuration current = parts.held().get();
+    if (current.getVersion() == 0) {
+      belonging.requireNoneAhead(request, survey);
+    }
     requireLatest(request.after(), current, survey);
     Configuration base =
         current.getVersion() > 0

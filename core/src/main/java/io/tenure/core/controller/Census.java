@@ -85,6 +85,9 @@ final class Census {
   private Async<HostReport> report(Peer from, HostQuery query) {
     boolean ours = query.getCluster().equals(ports.self().cluster());
     long now = ports.scheduler().nowNanos();
+    if (query.getClusterId() != 0 && query.getClusterId() == identity.clusterId()) {
+      contacts.heard(from.address());
+    }
     if (ours && !query.getFounder().isEmpty()) {
       if (founder.isEmpty()
           || founder.equals(query.getFounder())

@@ -18,6 +18,7 @@ import io.tenure.core.wire.RosterHost;
 import io.tenure.core.wire.RosterResult;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ final class HostWatch {
   private final Function<RosterCommand, Async<RosterResult>> commit;
   private final Map<String, Watched> watched = new HashMap<>();
   private long sweptNanos;
+  private long beckoned;
   private Scheduler.Timer earlySweep = () -> {};
 
   HostWatch(
@@ -289,6 +291,19 @@ final class HostWatch {
       ports.probe().count("controller_leader_paused");
     }
     voters.review();
+    beckon();
+  }
+
+  /**
+   * Shows itself to one host that is down, in turn. A restarted host knows only its seeds and a few
+   * past leaders, and those may all be as lost as it is.
+   */
+  private void beckon() {
+    List<Roster.Host> down = roster.hosts().stream().filter(host -> !host.up()).toList();
+    if (!down.isEmpty()) {
+      Address next = down.get((int) (beckoned++ % down.size())).peer().address();
+      messenger.send(next, HostQuery.newBuilder().setClusterId(identity.clusterId()).build());
+    }
   }
 
   private void markDown(Roster.Host host, String reason) {

@@ -146,6 +146,9 @@ final class LeaderLink {
       beat(leader);
     } else {
       contacts.some().forEach(this::tryOnce);
+      consensus.voterAddresses().stream()
+          .filter(voter -> !voter.equals(ports.self().address()))
+          .forEach(this::tryOnce);
     }
     onBeat.forEach(Runnable::run);
   }

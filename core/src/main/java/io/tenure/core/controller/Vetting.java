@@ -140,9 +140,12 @@ final class Vetting {
 
     private Refusal refusal() {
       String why =
-          ("has found a cluster named %s at %s, but not most of its --join addresses lead there:"
-                  + " %s lead elsewhere, and %s do not answer. Start those, or correct --join")
-              .formatted(leader.getCluster(), leader.getAddress(), elsewhere, silent);
+          "has found a cluster named %s at %s, but not most of its --join addresses lead there%s%s. Start the right hosts, or correct --join"
+              .formatted(
+                  leader.getCluster(),
+                  leader.getAddress(),
+                  elsewhere.isEmpty() ? "" : "; " + elsewhere + " lead elsewhere",
+                  silent.isEmpty() ? "" : "; " + silent + " do not answer");
       if (!why.equals(doubt)) {
         LOG.warn("{} {}", ports.self(), why);
       }

@@ -113,7 +113,11 @@ public final class SeededRun {
       group.addCluster(site.name(), site.hosts(), site.racks());
     }
     // On a small disk the store's segments are small too, so that a short run compacts them.
-    long capacity = (plan.hasLargeStates() ? 1024 : dice.pick(List.of(16L, 32L, 1024L))) << 20;
+    long capacity =
+        (plan.hasLargeStates() || plan.shards() > 4
+                ? 1024
+                : dice.pick(List.of(4L, 4L, 4L, 16L, 32L, 1024L)))
+            << 20;
     group
         .hosts()
         .forEach(

@@ -33,7 +33,9 @@ final class Workload {
     }
     if (plan.hasLargeStates() && dice.oneIn(4)) {
       flood(6, plan.largestState() - CopyWatch.STAMP_BYTES);
-    } else if (plan.shards() == 1 && dice.oneIn(150)) {
+    } else if (plan.shards() == 1
+        && group.hosts().getFirst().disk().capacityBytes() >= 16 << 20
+        && dice.oneIn(75)) {
       flood(4500, 0);
     }
     if (plan.allows(Trouble.GAME_SERVERS)) {

@@ -36,6 +36,7 @@ class BelongingTest {
     ours.world.runFor(ofSeconds(30));
     assertThat(ours.hosts("n")).allMatch(BelongingTest::blank);
 
+    ours.assertRefused("n", found("n"), ErrorCode.CONFLICT, "are in a group already");
     ours.change("a", add("n"));
     ours.converge();
     assertThat(ours.allActive("abn")).isTrue();

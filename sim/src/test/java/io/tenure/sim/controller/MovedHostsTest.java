@@ -7,10 +7,49 @@ import io.tenure.core.wire.VoterQuestion;
 import io.tenure.sim.controller.Rig.Host;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A host hears something about its own address that was meant for the last one there. */
+/** Hosts that come back at other addresses, or to a cluster that has moved on. */
 class MovedHostsTest {
+
+  @Test
+  void seedsThatRestartTogetherFindTheLeaderThatOnlyTheirLogsName() {
+    Rig rig = outgrown();
+    List<Machine<Host>> seeds = rig.hosts.subList(0, 3);
+    seeds.forEach(seed -> seed.moveTo(new Address("new-" + seed.name() + ":7400")));
+    rig.seeds.clear();
+    seeds.forEach(seed -> rig.seeds.add(seed.address()));
+    seeds.forEach(Machine::start);
+    rig.settle();
+  }
+
+  @Test
+  void aLeaderShowsItselfToSeedsThatKnowOnlyEachOther() {
+    Rig rig = outgrown();
+    rig.hosts.subList(0, 3).forEach(seed -> seed.disk().corrupt("controller.raft"));
+    rig.hosts.forEach(Machine::start);
+    rig.settle();
+  }
+
+  /** The seeds are down, and stopped before any of the later hosts had led. */
+  private static Rig outgrown() {
+    Rig rig = Rig.formed(1, 3, 3);
+    IntStream.rangeClosed(4, 8).forEach(n -> rig.add("h" + n, "r" + n).start());
+    rig.settle();
+    Machine<Host> first = rig.leader();
+    for (Machine<Host> seed : rig.hosts.subList(0, 3)) {
+      if (!seed.equals(first)) {
+        seed.kill();
+        rig.world.runFor(Duration.ofSeconds(10));
+      }
+    }
+    first.kill();
+    rig.settle();
+    rig.world.runFor(Duration.ofSeconds(10));
+    return rig;
+  }
 
   @Test
   void aVoterDoesNotCountItsOwnAnswerToALateQuestion() {

@@ -83,6 +83,11 @@ public final class Consensus {
     }
   }
 
+  /** Where the voters in this host's log were last known to be. */
+  public List<Address> voterAddresses() {
+    return hasLog() ? Voter.of(log.voters()).stream().map(runs::addressOf).toList() : List.of();
+  }
+
   public boolean hasLog() {
     return log.self() != null;
   }
