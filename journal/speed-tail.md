@@ -117,6 +117,17 @@ from run to run as the compiler finished; the table of stages is its first and w
 machine, whose own processors were contended and whose syncs took up to twice as long, nearly the same
 code had a p99 of 15 to 22 ms.
 
+The benchmark itself offers half of whatever a build sustains, so a faster build is asked for more.
+`bench/run --quick --only latency`, one run each on a fifth machine, with other work of that day included:
+
+| | Greatest load | Local p50, ms | p99 | Times the floor |
+|---|---|---|---|---|
+| `c69bad9` | 21,700 | 11.0 | 31.7 | 36 |
+| `c5261cc` | 29,400 | 3.2 | 10.4 | 9.5 |
+
+That machine was contended too, three times as much in the first run, which overstates the gain: on a
+quiet one the older code had a p99 of 20 ms.
+
 ## More wrong guesses
 
 - **Short time slices.** A thread woken on a busy processor can wait 4 ms for the clock's tick, and from
