@@ -75,5 +75,46 @@ What is left, in the last run after a kill:
 | 2.0 s | Terms open. Each report takes up to a few hundred ms to commit, and the planner, still following up, has a third of the leader's thread |
 | 2.7 s | The slowest write. Not traced; the client's back-off is up to 0.5 s by then |
 
-Not tried: warming the planner on voters, holding its follow-ups while terms open, and sparing a new leader
-from blame for the lateness that its own work causes. That blame came in both runs with a frozen rack.
+In both runs with a frozen rack the new leader blamed itself. [Grace](busy-or-slow.md) ended that.
+
+## Getting the leader's thread back
+
+Timing each step on the leader showed that most of its work found nothing to do.
+
+| Found | Change |
+|---|---|
+| Four reviews of all 3,072 shards before the first plan, 150 ms | None during the roll call, and a short cut for a shard whose term plainly stands |
+| Follow-up plans back to back, 30 to 100 ms each, while every commit waited for them | They wait while many shards are under way and the map is changing |
+| Each host sorted all its waiting copies at every change: 13% of all hosts' threads | A queue, refilled four times a second |
+| Calls were refused, came back, and were backing off when their shard opened | They wait at the host for up to 1 s |
+| 400 ms for a silent rack-mate that had been silent through the election | 200 ms |
+| The directory was planned first | Last |
+
+Eight hosts at 8,000 activations a second on a quiet 32-core machine, two runs each, before the last of
+those changes. The figures before are the benchmark's, from an earlier day.
+
+| Slowest write | Before | After | Leader elected | Terms issued | Terms open |
+|---|---|---|---|---|---|
+| Killed | 1.8 s | 0.91 and 1.00 s | 0.1 s | 0.6 s | 0.9 s |
+| Frozen | 4.1 s | 2.02 and 2.26 s | 1.0 s | 1.6 to 1.7 s | 2.0 to 2.1 s |
+
+Half of the frozen case is the election's timeout. It was left at 1 s, since a shorter one deposes more leaders
+that have only stalled. At first a call waited for any shard without a primary; in a lasting outage that turned
+`UNAVAILABLE` into `UNKNOWN` at the client's deadline, so it waits only just after a change of the roster.
+
+**Lowering the compiler's priority did nothing.** On five cores its threads took half the machine after a
+kill, but in a lab each host has its own scheduling group, so the priority only ranks a host against itself.
+
+## The p99 during repair
+
+It still misses 1.5 times steady. On the quiet machine the three seconds of copying had p99s of 19 to 64 ms,
+against about 8. On five cores at 1,250 activations a second, with the wait for the lost hosts cut to 15 s:
+
+| | p99 of the first second | Of the following ones |
+|---|---|---|
+| As it was, two runs | 168 and 196 ms | 22 to 83 ms, for 2 or 3 s |
+| Starting at an eighth of the pace, one run | 176 ms | 14 to 52 ms, for 8 s. Dropped |
+| A drain in the rehearsal for the ahead-of-time cache, two runs | 114 and 129 ms | 11 to 41 ms. Kept |
+
+So the pace is not the cause. The worst second is the first, when the leader plans three tables, at 20 ms each,
+and every host runs the copying code for the first time.

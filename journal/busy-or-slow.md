@@ -22,3 +22,53 @@ replacements fell from 70 to none.
 The load generator had its share of the blame. Its preload kept 1,024 creations open for each cluster
 and thread, and a creation is a write in five clusters. It now starts with 32, and widens only while
 objects take under 600 ms.
+
+## Hosts short of CPU
+
+That rule was not enough. With a rack silent on a crowded machine, owners lost up to 37,000 objects, and at
+3,000 hosts two clusters lost sessions in another's retirement. Two cases reproduced it on five cores:
+
+- **Starved:** eight hosts at 4,000 activations a second beside 20 spinning processes, and then the leader's rack frozen.
+- **Heavy:** 32 claimants on 96 objects of 1 MiB in a retiring cluster, with TLS and the first compiler tier only.
+
+No single queue was the cause. Every wait was fixed, and whatever outlasted its wait was done again.
+
+| Found | Change |
+|---|---|
+| A renewal was given up after 1 s by its host and 2 s by the client, though its lease had 7.5 s left. Once every trip took over 1 s, none counted | Calls wait longer under strain. The client asks again but takes either answer |
+| Beats and Raft queued behind megabytes on one socket, and one turn encrypted all that waited | A second connection; 512 KiB of TLS for each connection and turn |
+| Hosts that were only late were marked down or replaced, and leaders deposed | Each host measures its own lag, and those waits [grow with it](../docs/controller.md#hosts-short-of-cpu) |
+| A queued 1 MiB batch was sent again every 0.8 s | An empty batch goes first, and the large one only if that overtakes it |
+| Errands from other clusters bypassed the intake. On 68 hosts a flood of them cost hosts their leases | They take their turn with clients' calls. Not measured again by itself |
+| Writes queued for the client's retry budget behind activations, until their 15 s were up | Owners' calls go first |
+| A nearly full host was given copies, turned them away, and was given them again, every 2 s | A repeated refusal stands for up to 16 s |
+
+| Other option | Why not |
+|---|---|
+| Longer fixed waits | Every real failure would take that long to mend |
+| The controller on a thread of its own | Shards, routes and sessions read its ledgers on every request. Not built |
+| Never replace a host that says it is strained | One with a noisy neighbour would slow its shards for good. It gets 15 s |
+
+Each figure is one run. The last rows also have other speed work that was done meanwhile.
+
+| Heavy | Full service | Healthy hosts replaced | Renewals that failed for want of an answer |
+|---|---|---|---|
+| Before | 50 s | 13 | 57 |
+| Grace for hosts, and the second connection | 62 s | 6 | 0 |
+| Empty batches first; a dispute must last four graces | 51 s | 0 | |
+| Grace for every call; an empty batch is answered after the sync | 19 s | 0 | |
+| All of the above | 14 and 18 s | 0 | |
+
+| Starved | Objects lost | Of those, with a session | Hosts replaced; two were frozen | Granted a second |
+|---|---|---|---|---|
+| Before | 6,178 | 3,788 | 10 times | 1,223 |
+| Without the changes to the retry budget and errands | 276 | 0 | The frozen | 2,255 |
+| All | 0 | 0 | The frozen | 3,051 |
+
+The first guess was that stopping the blame would cure the heavy case. It made it no faster: hosts still
+sent 510 MB of repeated batches and 660 MB of answers to errands, for 96 MB of objects. The empty batch had been
+answered at once, ahead of the real one's sync, and so reported a loss each time.
+
+The price is slower failover under strain. In `StarvedHostsTest`, with stalls of up to 0.6 s, a first version
+took 5.8 s to elect a leader and the session lapsed; candidates were giving up sooner than a vote could return. A
+host's first long stall still looks like a death, since it has had no chance to say otherwise.

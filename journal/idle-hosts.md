@@ -34,3 +34,8 @@ build was also a quarter of an hour older in other ways.
 A third lab of the new build had a leader at 1.22% in its tenth minute, a fifth of it compiling. So
 the leader still misses the goal, and with huge pages misses 200 MiB too. Other hosts meet both. What
 is left is mostly the two heartbeats, Raft's and the roster's; a voter could send one for both.
+
+A later look, at four hosts on five otherwise quiet cores in their second minute, found a leader at 1.42% and
+181 MiB, with 26 wakes a second. Its profile was flat: Raft a quarter, beats and the sweep a quarter. Fewer
+beats in a large cluster would cut its leader's cost, but where hosts have few shards and little traffic, beats
+are what finds a silent one. So that was left.

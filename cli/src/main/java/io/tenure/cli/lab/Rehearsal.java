@@ -53,6 +53,11 @@ public final class Rehearsal {
     run("config", "add", "usw", "--host", url);
     run("config", "retire", "can", "--heir=use", "--wait", "--wait-limit=20s", "--host", url);
     play(staying, "sleeper");
+    // The same goes for a repair. Of two hosts, at least one has a replica to move.
+    for (String host : List.of("h2", "h3")) {
+      run("drain", host, "--wait", "--host", url);
+      run("undrain", host, "--host", url);
+    }
     run("status", "--host", url);
     run("config", "show", "--host", url);
     run("lab", "--help");

@@ -1,5 +1,5 @@
 clusters:
-  use: {hosts: 3}
+  use: {hosts: 4}
   usc: {hosts: 1}
   can: {hosts: 1}
   usw: {hosts: 1}
