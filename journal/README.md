@@ -22,7 +22,7 @@ models are not in this repository.
 | [blank-hosts](blank-hosts.md) | What is blank goes with most of its seeds, or waits for an operator |
 | [losing-a-cluster](losing-a-cluster.md) | Each class chooses whether it outlives its cluster, and only an operator gives data up |
 | [reading-a-list](reading-a-list.md) | An heir reads the old holder alone, or else all its standbys |
-| [pacing-handover](pacing-handover.md) | Bulk handover is paced by bytes, and not by calls |
+| [pacing-handover](pacing-handover.md) | Handover goes in bundles, at the pace of the host that receives them |
 | [forgetting-minted-ids](forgetting-minted-ids.md) | A deleted minted id leaves nothing behind, and that rests on no clock |
 | [minted-ids-name-the-group](minted-ids-name-the-group.md) | Minted ids name their group, so that a backup can be restored into another |
 

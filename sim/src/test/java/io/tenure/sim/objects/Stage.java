@@ -18,8 +18,10 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.OpenSession;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.SessionRef;
 import io.tenure.protocol.wire.Write;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -135,9 +137,26 @@ final class Stage {
     return await(client(cluster).raw(group.hosts(cluster).getFirst(), request));
   }
 
-  /** A grant that the client library knows nothing of, and so never lets go. */
+  /** A grant that the client library knows nothing of, and so lets go only if it is wanted. */
   Hold holdPastTheLibrary(String cluster, String className, String id) {
-    long session = await(client(cluster).session());
+    return holdAs(await(client(cluster).session()), cluster, className, id);
+  }
+
+  /** A grant whose owner keeps its session alive, and does not hear that it is wanted. */
+  Hold holdDeaf(String cluster, String className, String id) {
+    var open = Request.newBuilder().setOpenSession(OpenSession.newBuilder().setLabel("deaf"));
+    long session = raw(cluster, open).getLease().getSession();
+    keepRenewing(cluster, session);
+    return holdAs(session, cluster, className, id);
+  }
+
+  private void keepRenewing(String cluster, long session) {
+    var renew = Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(session));
+    client(cluster).raw(group.hosts(cluster).getFirst(), renew);
+    world.after(Duration.ofSeconds(2), () -> keepRenewing(cluster, session));
+  }
+
+  private Hold holdAs(long session, String cluster, String className, String id) {
     var claim =
         Activate.newBuilder()
             .setClassName(className)

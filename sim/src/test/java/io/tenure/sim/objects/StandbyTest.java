@@ -29,7 +29,7 @@ class StandbyTest {
 
   @Test
   void aRetiredHolderThatStillReachesItsStandbysIsRefusedOnceTheHeirHasReadThem() {
-    Hold proof = stage.holdPastTheLibrary("a", "escrow", "e");
+    Hold proof = stage.holdDeaf("a", "escrow", "e");
     stage.drop(Errand.KindCase.RECALL, (from, to) -> true);
     stage.drop(Errand.KindCase.ADOPT, (from, to) -> true);
     stage.retire("b", "a", "b");
