@@ -35,7 +35,7 @@ final class Follower {
   private final Store store;
   private final MapLedger map;
   private final Replicas replicas;
-  private final Lookahead lookahead;
+  private final ShardLookahead lookahead;
   private final Leaders leaders;
   private final Admission admission;
   private final Consumer<Replica> onJoined;
@@ -53,7 +53,7 @@ final class Follower {
     this.ports = ports;
     this.messenger = messenger;
     this.store = store;
-    lookahead = new Lookahead(store);
+    lookahead = new ShardLookahead(store);
     this.map = map;
     this.replicas = replicas;
     this.leaders = leaders;
@@ -75,7 +75,6 @@ final class Follower {
       ports.probe().count("shard_batch_for_earlier_process");
       return;
     }
-
     ShardBatchAck.Builder ack = ShardBatchAck.newBuilder().setId(batch.getId());
     // An empty batch asks whether earlier ones were lost, so its answer must not overtake theirs.
     boolean needsSync = batch.getRunsCount() == 0;

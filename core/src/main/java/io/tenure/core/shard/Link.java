@@ -55,7 +55,7 @@ final class Link {
   private final ShardMember peer;
   private final @Nullable Address address;
   private final Messenger messenger;
-  private final Lookahead lookahead;
+  private final ShardLookahead lookahead;
   private final Consumer<Link> onReady;
   private final Queue<Backup> waiting = new ArrayDeque<>();
   private final List<Flight> flights = new ArrayList<>(WINDOW);
@@ -73,7 +73,7 @@ final class Link {
       @Nullable Address address,
       long lastBatch,
       Messenger messenger,
-      Lookahead lookahead,
+      ShardLookahead lookahead,
       Consumer<Link> onReady) {
     this.peer = peer;
     this.address = address;
@@ -191,7 +191,6 @@ final class Link {
     var runs = new ArrayList<Backup.Sent>(waiting.size());
     int room = BATCH_BYTES;
     while (room > 0 && !waiting.isEmpty()) {
-
       Backup backup = waiting.remove();
       if (!backup.retired()) {
         ShardRun.Builder builder = ShardRun.newBuilder();

@@ -28,7 +28,7 @@ final class Outbox {
   private final Messenger messenger;
   private final Roster roster;
   private final Store store;
-  private final Lookahead lookahead;
+  private final ShardLookahead lookahead;
   private final Complaints complaints;
   private final Map<PeerKey, Link> links = new LinkedHashMap<>();
   private final List<Link> ready = new ArrayList<>();
@@ -42,7 +42,7 @@ final class Outbox {
     this.messenger = messenger;
     this.roster = roster;
     this.store = store;
-    lookahead = new Lookahead(store);
+    lookahead = new ShardLookahead(store);
     this.complaints = complaints;
     messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);
   }

@@ -120,7 +120,7 @@ final class Tail {
     }
   }
 
-  /** For {@link Lookahead}. */
+  /** For {@link ShardLookahead}. */
   int peek() {
     return changes.isEmpty() ? 0 : changes.getFirst().size;
   }

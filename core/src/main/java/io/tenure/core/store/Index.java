@@ -66,7 +66,7 @@ final class Index {
     put(number, new Row(key, change.position, address, bodyAt, change.frontBytes, bodyBytes));
   }
 
-  /** For {@link Lookahead}. */
+  /** For {@link RowLookahead}. */
   RowTable table() {
     return rows;
   }

@@ -29,7 +29,7 @@ final class KeyHash {
     return new KeyHash(in.getLong(), in.getLong());
   }
 
-  /** For {@link Lookahead}. */
+  /** For {@link RowLookahead}. */
   long peek() {
     return k0;
   }

@@ -27,7 +27,7 @@ public final class LogStore implements Store {
   private final Log log;
   private final Long2ObjectMap<LogReplica> replicas = new Long2ObjectLinkedOpenHashMap<>(4);
   private final RecentHeads recent = new RecentHeads();
-  private final Lookahead lookahead = new Lookahead();
+  private final RowLookahead lookahead = new RowLookahead();
   private final Compactor compactor;
   private final RollCall rollCall;
   private final Scrub scrub;

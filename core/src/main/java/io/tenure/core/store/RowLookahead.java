@@ -4,7 +4,7 @@ import io.tenure.core.port.Prefetcher;
 import java.util.List;
 
 /** The steps from many replicas to the row that each commits next, for a {@link Prefetcher}. */
-final class Lookahead {
+final class RowLookahead {
   /** Nine keys of ten are among the first so many of their bucket. */
   private static final int ROWS = 3;
 

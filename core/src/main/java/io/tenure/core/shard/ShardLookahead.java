@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The steps through the objects of many shards, for a {@link Prefetcher}. */
-final class Lookahead {
+final class ShardLookahead {
   private final Prefetcher fetch = new Prefetcher();
   private final Store store;
 
-  Lookahead(Store store) {
+  ShardLookahead(Store store) {
     this.store = store;
   }
 
