@@ -16,7 +16,7 @@ full service took 68 s.
 objects outside it: with 32 claimants on 96 such objects, on a machine with twice as much work as cores and
 the first compiler tier only, five runs took 26 to 73 s.
 
-**By calls too, at the sender:** 256 records or 64 names a second. At 18 hosts the retirement was 3.2, 4.4 and
+**[By calls too](../experiments/handover-by-calls), at the sender:** 256 records or 64 names a second. At 18 hosts the retirement was 3.2, 4.4 and
 6.2 times steady, against 3.5, 6.2 and 6.4, and so the directory was wrongly cleared of blame. A small group
 could not show it: its clusters are of one size, and cold code hides the rest.
 
