@@ -50,6 +50,7 @@ models are not in this repository.
 | [store-damage](store-damage.md) | A replica that may have lost a frame is dropped, not rolled back |
 | [full-disk](full-disk.md) | A write that finds no room spends a reserve, and then waits |
 | [one-thread](one-thread.md) | One thread runs the core and its links; a second, game servers' connections |
+| [speed-cycles](speed-cycles.md) | Where a cycle's CPU time goes; prefetching, small slices and the collector's threshold |
 | [speed-overload](speed-overload.md) | Calls queue in the core, and activations are shed first |
 | [speed-tail](speed-tail.md) | Where the slowest requests lose their time |
 | [speed-unsynced-grants](speed-unsynced-grants.md) | Grants and releases still wait for a sync |

@@ -69,4 +69,28 @@ they make smaller batches. Side by side on a busy machine, twice, with the cores
 | 2,048 | 19,000; 15,500 | 65; 87 ms |
 
 That is 2 to 10%, less than the two rounds differ by, and a longer slice holds up renewals for longer.
-It stayed at 256. The rest of the loss is unexplained.
+It stayed at 256 then. A [finer measurement](speed-cycles.md) later favoured 128, and found another cause.
+
+## Refusing at the door
+
+The benchmark's 69% was mostly its slow recovery, since the calm seconds at half load count until the p99 is
+normal. But the burst had a waste too. Hosts shed about as many calls as they served, each after
+250 ms in the queue, by when it had left the cache and been copied by the collector. So once a host has
+shed for waiting, a wait of 25 ms is enough to refuse new activations as they come, until there has been no
+such wait for 250 ms. A lone pause is still ridden out.
+
+| Single runs, with the other speed work between them | Before | After |
+|---|---|---|
+| Busy machine, 37,500 a second offered: granted in the burst | 15,100; 14,400 | 16,500 |
+| The same: seconds until normal | 5; 3 | 3 |
+| Quiet machine: granted in the burst | 23,900 of 80,000 | 29,100 of 66,400 |
+
+In the last run the greatest load was 26,600, so the burst was served at 109%. **The goal is still missed, at
+78% and 11 s.** The queues were gone within two seconds, when the p99 was 36 ms, but it then stayed at 100 to 290 ms
+for eight more. The collector's longest pause in them was 12 ms, and the hosts used less CPU than before the
+burst. No sweep had finished in the burst's last six seconds, and one finished in each of these. So the likely
+cause is the one disk, while three stores catch up and delete their surplus files. That was not confirmed.
+
+The first second of a burst still admits twice the capacity, and owners' calls then queue for up to a second,
+with collection pauses of up to 80 ms. Preventing that means refusing activations while the thread has time for
+them, on a guess at their future writes. It was not built.

@@ -76,4 +76,4 @@ Preallocating gains little, and would make each of a lab's hundreds of idle host
   idle store on a tiny disk swept for ever. The model test found it. A sweep must now free more than it
   can waste.
 
-What remains is the sync. At 30 changes to a sync, a change costs four times what it does at 256.
+[What a cycle costs](speed-cycles.md) has later measurements. What remains is the sync. At 30 changes to a sync, a change costs four times what it does at 256.
