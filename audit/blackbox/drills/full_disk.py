@@ -121,8 +121,9 @@ class FullDisk(Stage):
 
             def move() -> None:
                 for host in self.lab.hosts:
-                    (host.data / "RESERVE").unlink()
-                    shutil.copytree(host.data, self._disk(host), dirs_exist_ok=True)
+                    # The reserve was sized for the larger disk.
+                    ignore = shutil.ignore_patterns("RESERVE")
+                    shutil.copytree(host.data, self._disk(host), ignore=ignore, dirs_exist_ok=True)
 
             enter = ["nsenter", "--user", "--mount", "--preserve-credentials"]
             self.lab.prefix = [*enter, f"--target={mounter.pid}"]
