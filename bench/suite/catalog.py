@@ -8,6 +8,7 @@ from suite.sections import change, cycles, interfaces, latency, memory, regions,
 SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "cycles": cycles.tenure,
     "tls": cycles.with_tls,
+    "one-thread": cycles.one_thread,
     "etcd": cycles.etcd,
     "jraft": cycles.jraft,
     "batched-peers": cycles.batched_peers,

@@ -40,6 +40,12 @@ def with_tls(bench: Bench) -> Json:
         return cycle(lab, {}, warmup=WARM_UP, seconds=bench.seconds(15, 30))
 
 
+def one_thread(bench: Bench) -> Json:
+    """The same, with hosts told that they have two processors, too few for a second thread."""
+    with three_servers(bench, "-XX:ActiveProcessorCount=2") as lab:
+        return cycle(lab, {}, warmup=WARM_UP, seconds=bench.seconds(15, 30))
+
+
 def etcd(bench: Bench) -> Json:
     """The same cycles on etcd 3.5, one object a transaction."""
     return peers.cycles(bench, "etcd", 3)
