@@ -15,6 +15,9 @@ behaviour, not on a reading of their source. No real power cut or failing disk w
 | Chunks filed under one index are of one snapshot | A voter that has part of a leader's snapshot can reach that index from the log, under the next leader. The library then takes its own without deleting the part. Our images of one index differ, so chunks of both could be saved as a checkpoint. It takes an image over 1 MiB | Taking a snapshot drops the part first (`SnapshotChunksTest`). Starting afresh at chunk 0 was the first idea, and wrong: the library asks for missing chunks in rotation |
 | The client's loop can go on after a callback throws | The exception left the connection's buffer half read. Later answers were not delivered, or were framed wrongly | Each answer's callback is guarded (`ThrowingListenerTest`) |
 | A folder that exists has a durable name | A host killed between making `files` and syncing its parent never synced it later | Every start syncs it. No test can show this |
+| One sender's requests arrive nearly in order, so one that 32 have overtaken may be dropped as a repeat | Not over two connections. A starved host reads either socket first, and dropped renewals and probes | Each lane has its own window (`LanesTest`). A host of 0.1.0 still has one, so during an upgrade it may drop a request, which is then asked again |
+| A peer advertises the address that was dialled | Not when `--join` has another name for it. The link was filed under one and removed under the other, so that peer was never reached again | A link is filed under the address dialled (`TcpNetworkTest`) |
+| The stack has room for all of an `Async`'s listeners | They were nested, and every call that waits for a shard's new primary listens to the same one. Enough of them would have stopped the host | They run in a row (`AsyncTest`) |
 
 The first also blinded the tests: a check that failed inside a follower's ledger could be swallowed.
 
@@ -44,6 +47,7 @@ first step grows with the log's age; we did not time that.
 | Reads and writes may be short | Both loop |
 | An interrupt closes a channel | Nothing interrupts the core or disk threads |
 | After a failed sync, another may succeed and lie | The file's lane stops for good, and the host exits. Linux may still serve the lost pages to the next process. The controller rewrites its checkpoint after each start; the store seals that segment, so a later hole is damage and the replica is copied again |
+| A write that found no room can be made again | Yes, at the same offset. A small file is written afresh, so no second sync stands for bytes that the first lost |
 | A recycled file's old bytes are not frames | Each use has a new salt, and each frame's tag includes its offset |
 | Rewriting a sector leaves its unchanged bytes alone, even in a power cut | Assumed, as SQLite does by default: a batch shares its first sector with the one before. Now stated in the manual |
 | Damage shows as a bad checksum | Not always: a read error stops the host, at each start. That is safe, and now stated |
@@ -53,7 +57,7 @@ first step grows with the log's age; we did not time that.
 
 | We assume | Finding |
 |---|---|
-| A parsed message does not alias the socket's buffer | Protobuf copies unless aliasing is turned on, and it never is. HTTP bodies are copied before they are wrapped |
+| A parsed message does not alias the socket's buffer | Protobuf copies unless aliasing is turned on, and it never is. Frames are parsed from one reused array, and `TcpNetworkTest` compares messages that went through it in turn. HTTP bodies are copied before they are wrapped |
 | Netty frees what is written to a closed channel, and calls its listener | Holds, and the outbox's accounting rests on it |
 | Netty logs a task's exception and goes on | Yes. Timers, tasks, deliveries and HTTP calls are all guarded |
 | A timer set for now waits for a poll of the sockets; a cancelled one never runs | `runAllTasks` fetches due timers once, at its start, and each checks for cancellation as it runs |

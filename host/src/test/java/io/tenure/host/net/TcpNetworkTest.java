@@ -30,6 +30,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -341,8 +342,11 @@ class TcpNetworkTest {
     }
   }
 
+  /** Each size has bytes of its own, so a packet that shared a reused buffer would show it. */
   private static Packet packet(int size) {
-    var body = Contents.newBuilder().setState(ByteString.copyFrom(new byte[size])).build();
+    var state = new byte[size];
+    new Random(size).nextBytes(state);
+    var body = Contents.newBuilder().setState(ByteString.copyFrom(state)).build();
     return new Packet(-1, 2, size, -size, body);
   }
 
