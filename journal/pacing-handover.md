@@ -33,7 +33,7 @@ host gets 4, and the largest cluster's leader up to 850 at 1,000 hosts and 350 a
 | The same, dark | 3,950 | 29,400 | 86 | 440 |
 
 "After" leaves out the second in which the configuration spreads, which is the same as for an add. The handover
-took 7 s before and 30 s after.
+took 7 s before and 30 s after. "After" was counted while the pace still rose with time.
 
 Over 95% was the directory. Each of five old members decided each name again, in up to five rounds among five
 clusters, one message for each name and hop. The objects themselves hardly showed. Three smaller costs did: every
@@ -57,8 +57,8 @@ One more came only with clients. Every retry of a claim on a dark cluster's obje
   cluster's hosts under 300 messages a second, whether the retired cluster has 12 hosts or 48.
 - **The pace rises with backlog.** At first it rose with time, and the clearing up, which came later, began at full speed.
 
-The price is time. Four single hosts with 120,000 names had inherited 27,800 objects after 121 s and carried half
-of the names after about 210 s, using 4.5% of a core each (one run, on a busy machine).
+The price is time. Four single hosts with 120,000 names had inherited 27,800 objects after 121 s and carried all
+the names after 258 s, using 4.5% of a core each (one run, on a busy machine).
 
 ## Cold code
 
@@ -73,14 +73,18 @@ retirement was 2.4 and 2.0 times steady with them, and 2.2 and 3.2 without, so t
 ## On real hosts
 
 The scenario of `bench/run --quick --only change`, on a quiet 32-core virtual machine. The rows were run at
-different times, and steady p99 varied from 8 to 18 ms.
+different times, and steady p99 varied from 8 to 22 ms.
 
 | | Worst 5 s of the retirement, over steady | The same for an add | Retire to grant, s |
 |---|---|---|---|
 | Paced by bytes | 3.5, 6.2, 6.4 | 1.2, 1.5, 2.0 | 1.07 to 1.15 |
 | Bundles and the rehearsal | 1.7, 2.2, 2.3, 3.2 | 1.2, 1.2, 1.4, 1.6 | 0.51 to 0.62 |
+| And no planning again | 1.9, 2.4 | 1.0, 1.1 | 0.55, 0.68 |
 
-A run with the first compiler tier only gave 3.8, from one stall of all hosts 16 s in; the machine was short of
+The last row's machine was less quiet, with a steady p99 of 12 and 22 ms, which flatters a ratio. There one run of
+`outage` gave 1.8 while the cluster was dark and 1.8 in its retirement; it had been 1.4 and 4.3. No run evicted an owner.
+
+An earlier run with the first compiler tier only gave 3.8, from one stall of all hosts 16 s in; the machine was short of
 processors during it.
 
 The goal of 1.2 is missed. What is left lies in the first 5 s, when the sweeps have hardly begun: the second in
