@@ -87,54 +87,26 @@ public record Call(
   }
 
   public Call in(String cluster) {
-    return new Call(
-        op,
-        object,
-        session,
-        cluster,
-        epoch,
-        version,
-        state,
-        take,
-        acceptLoss,
-        startUs,
-        endUs,
-        outcome);
+    return about(cluster, epoch, take, acceptLoss);
   }
 
   public Call asking(boolean take, boolean acceptLoss) {
-    return new Call(
-        op,
-        object,
-        session,
-        cluster,
-        epoch,
-        version,
-        state,
-        take,
-        acceptLoss,
-        startUs,
-        endUs,
-        outcome);
+    return about(cluster, epoch, take, acceptLoss);
   }
 
   public Call under(long epoch) {
-    return new Call(
-        op,
-        object,
-        session,
-        cluster,
-        epoch,
-        version,
-        state,
-        take,
-        acceptLoss,
-        startUs,
-        endUs,
-        outcome);
+    return about(cluster, epoch, take, acceptLoss);
   }
 
   public Call with(long version, long state) {
+    return resulting(version, state, endUs, outcome);
+  }
+
+  public Call ended(long endUs, String outcome) {
+    return resulting(version, state, endUs, outcome);
+  }
+
+  private Call about(String cluster, long epoch, boolean take, boolean acceptLoss) {
     return new Call(
         op,
         object,
@@ -150,7 +122,7 @@ public record Call(
         outcome);
   }
 
-  public Call ended(long endUs, String outcome) {
+  private Call resulting(long version, long state, long endUs, String outcome) {
     return new Call(
         op,
         object,
