@@ -65,6 +65,7 @@ added, about one seed in 700 failed.
 | One sync that met a pause made a voter wait minutes before asking again | No leader after healing |
 | A restarted primary resigned for good on meeting a member that knew of a later commit than its own disk did | `FULL_SERVICE`, in 1 of 72,000 seeds. Its scenario holds a copy request back until the primary has restarted |
 | After a sync that had waited 38 s for room, a split vote was not retried for minutes | No leader after healing, in 1 of the first 4,000 seeds in which full disks stall |
+| All of a cluster's seeds restarted while a later host led, and knew only each other | No leader after healing, in 1 of about 16,000 seeds |
 | A restarted voter counted its own answer, and a leader dropped itself, on hearing something meant for the last host at its address | `CONTROLLER_NEVER_FORKS`; no leader. Both need addresses to be laxer than a real network's |
 
 Two more came from reading, and from writing a test for an older bug. An heir gave up on a class's
@@ -89,6 +90,9 @@ faults, and pass whether or not the bug is back, so scripted scenarios took thei
 | An overloaded shard | 4,500 mints at once. Six 4 MiB writes did not do it, since the gateway's own byte budget refuses them first |
 | A forked shard | Not added. It takes two rolled-back disks, which is past the promises, so the history would rightly fail |
 
+Reach can also be lost. When the store began to allow a small log more garbage, the seeds that compacted
+one fell from 47% to 11%, and nothing failed. Smaller simulated disks brought it back to 41%.
+
 ## What a seed costs
 
 A seed is about 120,000 events, and the profile is flat: no method has 5% of the samples, and the simulator's
@@ -102,7 +106,7 @@ own queue, network and checks have about a sixth in all. Fewer events would mean
 
 ## Would it find more?
 
-`experiments/planted-bugs` plants 56 wrong rules: the 18 simpler ones that the design rejected (in 21
+`experiments/planted-bugs` plants 58 wrong rules: the 18 simpler ones that the design rejected (in 21
 forms), 12 other guards taken out, and the bugs above put back, but for the draining host. All are caught. These are left to the
 seeded run, with the first seed that failed on the code of the day:
 
