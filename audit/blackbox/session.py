@@ -91,10 +91,13 @@ class Session:
                 break
         return done
 
+    def renew(self, timeout: float) -> tuple[Call, Answer]:
+        return self._send(Call("renew", 0, 0), f"/v1/sessions/{self._id}/renew", {}, timeout)
+
     def _keep_alive(self) -> None:
         rest = 1.0
         while not self._silent.wait(rest):
-            call, answer = self._send(Call("renew", 0, 0), f"/v1/sessions/{self._id}/renew", {}, 2)
+            call, answer = self.renew(2)
             rest = 1.0 if call.ok else 0.2
             self.wanted = call.wanted
             for key, epoch in call.wanted + _grants(answer.body.get("doubted", [])):

@@ -43,6 +43,10 @@ class OneOwnerTest(JudgeTest):
         self.breaks([*first, grant(14, "b", 2)], "OWNERS_NEVER_OVERLAP")
         self.passes([*first, grant(15, "b", 2)])
 
+    def test_an_overtaken_renewal_does_not_shorten_the_lease(self) -> None:
+        first = [renew(0, "a"), grant(1, "a", 1), renew(2, "a", end=6), renew(5, "a")]
+        self.breaks([*first, grant(14, "b", 2)], "OWNERS_NEVER_OVERLAP")
+
     def test_an_owner_stops_when_revoked_or_out_of_standing(self) -> None:
         revoked = renew(5, "a", revoked=(("inventory/p", 1),))
         self.passes([renew(0, "a"), grant(1, "a", 1), revoked, grant(6, "b", 2)])

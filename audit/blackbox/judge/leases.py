@@ -25,14 +25,15 @@ def judge(record: Record, tally: Tally) -> None:
 
 def lease_end(grant: Call, session: list[Call]) -> float:
     """When the session's calls first left its owner without a right to act on the grant."""
-    end = -math.inf
+    end = sent = -math.inf
     for call in session:
         if call.end > max(end, grant.end):
             break
         if (grant.key, grant.epoch) in call.revoked or call.outcome == "SESSION_EXPIRED":
             end = min(end, call.end)
             break
-        if call.ok and call.op in ("open", "renew"):
+        if call.ok and call.op in ("open", "renew") and call.start >= sent:
+            sent = call.start  # An answer that was overtaken takes nothing back.
             end = call.start + (min(call.ttl, call.standing) if grant.needs_standing else call.ttl)
     return min([end, *(call.start for call in session if call.op == "close")])
 
