@@ -58,6 +58,7 @@ models are not in this repository.
 | [java-options](java-options.md) | The collector, and an ahead-of-time cache |
 | [busy-or-slow](busy-or-slow.md) | Widespread lateness is load, and replaces no host |
 | [growing-the-group](growing-the-group.md) | What broke on the way to 3,000 hosts |
+| [carrying-the-load](carrying-the-load.md) | What capped 90 million objects at 250,000 activations a second |
 | [idle-hosts](idle-hosts.md) | An idle host's cost follows how often it wakes |
 | [watching-cheaply](watching-cheaply.md) | Monitoring gathers nothing until someone asks |
 | [certificates](certificates.md) | One file for each holder, and refusals after the handshake |

@@ -1,6 +1,7 @@
 # What broke on the way to 3,000 hosts
 
-The figures are in [Scale](../docs/scale.md). No answer was wrong at any size.
+These were runs of the first release, at up to 8,000 activations a second. No answer was wrong at any size.
+[Later ones](carrying-the-load.md) had more load.
 
 | Size | What broke | Why | Change |
 |---|---|---|---|
@@ -9,7 +10,7 @@ The figures are in [Scale](../docs/scale.md). No answer was wrong at any size.
 | 300 | One machine had over twice the mean of hosts | Four racks in every cluster make the largest rack 5% of the group | Large clusters get more racks |
 | 1,000 | `zaf` stalled for 14 s during a retirement, and its hosts lost their leases | It is the smallest cluster, so it got the smallest machines, but it keeps directory slots | None in the product; see below |
 | 3,000, up to 76 on a machine | The cluster of 505 took over a minute to open its shards | 240 hosts missed their heartbeats while they started, and came back at four a second | Longer patience, and fewer pushes |
-| 3,000, under load | Each retirement took the others' p99 to seconds, and one ended sessions in two clusters | Not established. Handover is paced by host, not by cluster. Late hosts were replaced from 2 s in | None yet |
+| 3,000, under load | Each retirement took the others' p99 to seconds, and one ended sessions in two clusters | Not established. Handover is paced by host, not by cluster. Late hosts were replaced from 2 s in | [Handover is paced by its receiver](pacing-handover.md). The worst p99s went from 3.2 and 6.8 s to 63 and 89 ms |
 
 ## Coming back at four a second
 
@@ -32,7 +33,7 @@ The next start served 70 s after it began, against about 135 s. It also had 88 m
 Slots go to clusters by distance alone, and every creation writes to five of them. So a small, remote
 cluster can carry as many directory writes as the largest. Its hosts held twice the bytes of the
 largest cluster's. In the first try at 3,000 hosts, with `zaf` on three machines of 2 cores, the
-preload made it go dark. Weighing slots by a cluster's hosts is the likely remedy, and was not tried.
+preload made it go dark. Slots are [now weighed](carrying-the-load.md#sharing-the-directory-by-size) by a cluster's hosts.
 
 ## A wrong guess: that cost follows the load
 

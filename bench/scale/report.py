@@ -20,21 +20,26 @@ def show(out: Path, name: str, plot: Path | None, detail: bool) -> int:
     everyone = _merge(out, name, [])
     struck = {event["what"] for event in events}
     stayed = [each for each in everyone["clusters"] if each not in struck]
-    others = _merge(out, name, stayed)
+    touched = {who.partition("/")[0] for what in struck for who in what.split(",")}
+    series = {
+        "all": everyone["series"],
+        "stayed": _merge(out, name, stayed)["series"],
+        "untouched": _merge(out, name, [each for each in stayed if each not in touched])["series"],
+    }
     print(json.dumps({key: everyone["total"][key] for key in ("waits", "incidents")}))
     for cluster, seen in everyone["clusters"].items():
         if seen["incidents"]:
             print(cluster, json.dumps(seen["incidents"]))
     traces = [json.loads(gzip.decompress(f.read_bytes())) for f in out.glob(f"*/{name}.trace.gz")]
     apart = {each: _merge(out, name, [each])["series"] for each in everyone["clusters"] if detail}
-    _phases(run, everyone["series"], others["series"], apart, traces)
+    _phases(run, series, apart, traces)
     _disks(run, traces)
     _changes(run, [log for logs in _gather(out, f"{name}.logs") for log in logs])
     _slowest_writes(out, name, run)
     if plot:
         from scale.plot import draw  # Only this needs matplotlib.
 
-        draw(run, everyone["series"], others["series"], plot)
+        draw(run, series, plot)
     print("wrong answers:", everyone["wrongAnswers"], flush=True)
     return _check(out, stayed) or len(everyone["wrongAnswers"])
 
@@ -64,18 +69,17 @@ def _costs(phase: str, machines: list[Any]) -> None:
         print(f"  {key} {spread([host[key] for host in hosts])}; use {largest}; zaf {smallest}")
 
 
-def _phases(run: Any, everyone: list[Any], others: list[Any], apart: Any, traces: Any) -> None:
-    """A phase runs from one event to the next. Its p99 leaves out the clusters that events name."""
+def _phases(run: Any, series: Any, apart: Any, traces: Any) -> None:
+    """A phase runs from one event to the next. Untouched clusters stayed, and lost no rack."""
     starts = [(0, "steady")] + [(e["second"], f"{e['kind']} {e['what']}") for e in run["events"]]
     ends = [second for second, _ in starts[1:]] + [run["seconds"]]
     for phase, ((start, label), end) in enumerate(zip(starts, ends, strict=True)):
         span = range(run["from"] + start, run["from"] + end)
-        points = [point for point in everyone if point["epochSecond"] in span]
+        points = [point for point in series["all"] if point["epochSecond"] in span]
         granted = sum(point["granted"] for point in points) // max(1, len(span))
         refused = sum(point["refused"] for point in points)
-        print(
-            f"{start:4} s {label}: {granted}/s, {refused} refused, 5 s p99 {_p99(others, span)} ms"
-        )
+        p99s = "; ".join(f"{key} {_p99(series[key], span)}" for key in ("stayed", "untouched"))
+        print(f"{start:4} s {label}: {granted}/s, {refused} refused, 5 s p99 in ms: {p99s}")
         if apart:
             phases.show(traces, phase, span, {name: _p99(apart[name], span) for name in apart})
 
