@@ -90,18 +90,23 @@ class Session:
         return await repeat(self.hosts, request, name, self.timeout + wait, self.valid)
 
     async def keep_alive(self) -> None:
-        """Returns when the session has ended."""
-        while self.valid():
-            await asyncio.sleep(self._renewal_gap * random.uniform(0.5, 1))
-            sent_at = time.monotonic()
-            renew = wire.Request(renew=wire.SessionRef(session=self.id))
-            response = await self.hosts.call(renew, None, min(ATTEMPT_SECONDS, self._ttl / 4))
-            if response.HasField("lease") and self.valid():
-                self._renewed(response.lease, sent_at)
-            elif response.failure.code == wire.SESSION_EXPIRED:
-                self._ended = True
-            else:
-                self._renewal_gap = 0.1
+        """Returns when the session has ended. A slow renewal is joined by another."""
+        async with asyncio.TaskGroup() as renewals:
+            while self.valid():
+                await asyncio.sleep(self._renewal_gap * random.uniform(0.5, 1))
+                self._renewal_gap = 0.1  # Until one succeeds.
+                renewal = renewals.create_task(self._renew())
+                await asyncio.wait([renewal], timeout=min(ATTEMPT_SECONDS, self._ttl / 4))
+
+    async def _renew(self) -> None:
+        """The answer is awaited for as long as it could extend the lease."""
+        sent_at = time.monotonic()
+        renew = wire.Request(renew=wire.SessionRef(session=self.id))
+        response = await self.hosts.call(renew, None, self._ttl)
+        if response.HasField("lease") and self.valid() and sent_at >= self._extended_from:
+            self._renewed(response.lease, sent_at)
+        elif response.failure.code == wire.SESSION_EXPIRED:
+            self._ended = True
 
     async def close(self) -> None:
         """Until the cluster is told, or its lease runs out there, the objects stay owned."""
@@ -165,6 +170,7 @@ class Session:
 
     def _extend(self, lease: wire.Lease, sent_at: float) -> None:
         self._ttl, standing = lease.ttl_ms / 1000, lease.standing_ms / 1000
+        self._extended_from: float = sent_at
         self._lease_end = sent_at + self._ttl
         self._standing_end = max(self._standing_end, sent_at + standing)
         self._standing_classes = set(lease.standing_classes)

@@ -85,6 +85,11 @@ final class Session {
     slots.remove(name);
   }
 
+  /** How long the last lease was for, and so how long a renewal's answer is worth waiting for. */
+  long leaseNanos() {
+    return leaseEnd - extendedFrom;
+  }
+
   /** Whether a renewal sent then has not been overtaken by a later one. */
   boolean isNewest(long sentAt) {
     return sentAt - extendedFrom >= 0;

@@ -130,7 +130,7 @@ final class SessionKeeper {
     nextLink()
         .send(
             Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(renewing.id())),
-            Math.max(ATTEMPT_TIMEOUT_NANOS, renewing.goodUntil(false) - sentAt),
+            Math.max(ATTEMPT_TIMEOUT_NANOS, renewing.leaseNanos()),
             response -> {
               if (!renewing.equals(session)) {
                 return;

@@ -44,6 +44,20 @@ class LeaseTest {
   }
 
   @Test
+  void aRenewalIsAwaitedPastTheLeaseUnderWhichItWasSent() {
+    Holding holding = rig.hold("p", 1);
+    rig.renewing = false;
+    Rig.Sent first = rig.next(RENEW);
+    Rig.Sent second = rig.next(RENEW);
+    rig.pass(3_000);
+    first.answer(Response.newBuilder().setLease(rig.lease));
+    rig.pass(4_500);
+    second.answer(Response.newBuilder().setLease(rig.lease));
+    rig.pass(2_000);
+    assertThat(holding.isOwned()).isTrue();
+  }
+
+  @Test
   void aLapsedLeaseIsNotRevivedButReplaced() {
     Holding holding = rig.hold("p", 1);
     holding.onLost(losses::add);

@@ -223,6 +223,22 @@ abstract class Conformance {
   }
 
   @Test
+  void keepsItsLeaseWhileEveryRenewalIsSlow() {
+    create();
+    var renewals = new AtomicInteger();
+    tap.filter(
+        call -> {
+          if (call.request().hasRenew()) {
+            Thread.sleep(TTL.multipliedBy(3).dividedBy(10));
+            renewals.incrementAndGet();
+          }
+          return call.response();
+        });
+    until(() -> assertThat(renewals).hasValueGreaterThan(4));
+    assertThat(status()).isEqualTo("ok owned");
+  }
+
+  @Test
   void givesUpWhatNeedsStandingWhenThatEndsAndNeverTakesItBack() throws IOException {
     var standingMs = new AtomicInteger(3000);
     var renewals = new AtomicInteger();
