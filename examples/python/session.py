@@ -93,7 +93,8 @@ class Session:
         """Returns when the session has ended. A slow renewal is joined by another."""
         async with asyncio.TaskGroup() as renewals:
             while self.valid():
-                await asyncio.sleep(self._renewal_gap * random.uniform(0.5, 1))
+                due = self._extended_from + self._renewal_gap * random.uniform(0.5, 1)
+                await asyncio.sleep(max(due - time.monotonic(), random.uniform(0.05, 0.1)))
                 self._renewal_gap = 0.1  # Until one succeeds.
                 renewal = renewals.create_task(self._renew())
                 await asyncio.wait([renewal], timeout=min(ATTEMPT_SECONDS, self._ttl / 4))

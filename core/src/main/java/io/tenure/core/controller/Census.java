@@ -87,6 +87,7 @@ final class Census {
     long now = ports.scheduler().nowNanos();
     if (query.getClusterId() != 0 && query.getClusterId() == identity.clusterId()) {
       contacts.heard(from.address());
+      link.beckonedBy(from.address());
     }
     if (ours && !query.getFounder().isEmpty()) {
       if (founder.isEmpty()

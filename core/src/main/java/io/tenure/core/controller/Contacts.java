@@ -49,16 +49,22 @@ final class Contacts {
     return List.copyOf(all);
   }
 
-  /** The seeds and recent leaders, and a few others at random. */
+  /** The seeds and recent leaders. */
+  List<Address> likely() {
+    var likely = new LinkedHashSet<>(seeds);
+    likely.addAll(identity.leaders());
+    likely.remove(ports.self().address());
+    return List.copyOf(likely);
+  }
+
+  /** The likely ones, and a few others at random. */
   List<Address> some() {
-    var some = new LinkedHashSet<>(seeds);
-    some.addAll(identity.leaders());
+    var some = new LinkedHashSet<>(likely());
     var others = new ArrayList<>(all());
     others.removeAll(some);
     for (int i = 0; i < DRAWN && !others.isEmpty(); i++) {
       some.add(others.remove(ports.random().nextInt(others.size())));
     }
-    some.remove(ports.self().address());
     return List.copyOf(some);
   }
 }

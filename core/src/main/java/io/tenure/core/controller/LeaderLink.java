@@ -26,6 +26,8 @@ final class LeaderLink {
   /** Three beats, and some slack. */
   static final long SILENCE_NANOS = Duration.ofMillis(1_300).toNanos();
 
+  private static final long SUCCESSION_NANOS = Duration.ofSeconds(8).toNanos();
+
   private static final Logger LOG = LoggerFactory.getLogger(LeaderLink.class);
 
   private final Ports ports;
@@ -116,6 +118,13 @@ final class LeaderLink {
     }
   }
 
+  /** A leader shows itself to the hosts that are down, which its pushes do not reach. */
+  void beckonedBy(Address caller) {
+    if (leader == null) {
+      tryOnce(caller);
+    }
+  }
+
   void freezeDiskReading() {
     frozen = readDisk();
   }
@@ -145,12 +154,21 @@ final class LeaderLink {
     if (leader != null) {
       beat(leader);
     } else {
-      contacts.some().forEach(this::tryOnce);
+      (awaitsSuccessor() ? contacts.likely() : contacts.some()).forEach(this::tryOnce);
       consensus.voterAddresses().stream()
           .filter(voter -> !voter.equals(ports.self().address()))
           .forEach(this::tryOnce);
     }
     onBeat.forEach(Runnable::run);
+  }
+
+  /**
+   * A new leader announces itself to every host that is up. If they all searched at random
+   * meanwhile, their dialling would hold up the election.
+   */
+  private boolean awaitsSuccessor() {
+    return !lastLeaderName.isEmpty()
+        && ports.scheduler().nowNanos() - heardNanos < SUCCESSION_NANOS;
   }
 
   private void tryOnce(Address candidate) {

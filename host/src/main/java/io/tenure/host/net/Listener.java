@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.AttributeKey;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Probe;
@@ -19,6 +20,10 @@ import java.util.function.Consumer;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Listener {
   private static final int USUAL_CALLERS = 16_384;
+
+  /** A whole cluster dials a new leader at once, when its turns are longest. Netty takes 16. */
+  private static final int ACCEPTS_PER_TURN = 256;
+
   private static final AttributeKey<Listener> LISTENER = AttributeKey.valueOf("listener");
 
   private final int maxCallers;
@@ -40,6 +45,9 @@ public final class Listener {
     ChannelFuture bound =
         loop.server()
             .option(ChannelOption.AUTO_READ, false)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
             .childAttr(LISTENER, this)
             .childHandler(
                 new ChannelInitializer<>() {

@@ -1,0 +1,56 @@
+package io.tenure.sim.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.wire.HostBeat;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How the hosts that do not vote find a new leader. */
+class SuccessionTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void hostsDoNotDialEachOtherAtRandomDuringAnElection(long seed) {
+    Rig rig = Rig.formed(seed, 60, 5);
+    var first = rig.leader();
+    var dialled = new HashSet<String>();
+    rig.world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof HostBeat) {
+                dialled.add(flight.to().name());
+              }
+            });
+    first.kill();
+    rig.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(rig.leader()).isNotEqualTo(first);
+    // Three seeds and five voters.
+    assertThat(dialled).hasSizeLessThanOrEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aHostThatMissedTheElectionAndHasLostItsSeedsIsSoonBack(long seed) {
+    Rig rig = Rig.formed(seed, 15, 5);
+    var first = rig.leader();
+    for (var seedHost : rig.hosts.subList(0, 3)) {
+      if (!seedHost.equals(first)) {
+        seedHost.kill();
+        rig.world.runFor(Duration.ofSeconds(10));
+      }
+    }
+    var absent = rig.spares().getLast();
+    rig.world.network().cut(List.of(absent), rig.without(List.of(absent)));
+    rig.world.runFor(Duration.ofSeconds(2));
+    first.kill();
+    rig.world.runFor(Duration.ofSeconds(1));
+    rig.world.network().heal();
+
+    assertThat(rig.timeUntil(() -> rig.isUp(absent.name()))).isLessThan(Duration.ofSeconds(2));
+  }
+}
