@@ -16,6 +16,17 @@ The figures are arithmetic; only the last was built. The price is that a dead se
 
 An expiry is a decision made from one leader's clock. If it were forwarded to the next leader like other commands, it could end a session that the next leader had just renewed. The first plan fenced this with a "reign" committed at each election. It was dropped before it was written, because the controller promises that a leader's own command commits in its term or never.
 
+## Slow renewals
+
+Clients first gave a renewal 2 s, and then tried another host. That suits one dead host, but when every host is slow
+no renewal is ever waited for. With five hosts each stalling for up to 1.5 s, renewals took up to 3.9 s, and a client
+that dropped them lost its lease though the cluster had confirmed them all. So a slow renewal is joined by another,
+and the newest answer counts.
+
+Two drafts were wrong. One waited only until the present lease ended, though an earlier answer may extend that
+meanwhile. The other counted the gap between renewals from the answer: with answers taking up to 7.4 s, 172 of 500
+modelled runs lapsed, and none when it is counted from the send.
+
 ## When a revocation can be forgotten
 
 Renewals must carry a revocation until the owner cannot miss it. Acknowledgements would need a log entry each, and a field that every client must get right. Keeping it for the session's life grows without bound on a long-lived server.

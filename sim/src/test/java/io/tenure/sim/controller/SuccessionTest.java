@@ -3,6 +3,7 @@ package io.tenure.sim.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.wire.HostBeat;
+import io.tenure.core.wire.RaftEnvelope;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SuccessionTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void hostsDoNotDialEachOtherAtRandomDuringAnElection(long seed) {
+  void hostsDoNotDialEachOtherAtRandomDuringASlowElection(long seed) {
     Rig rig = Rig.formed(seed, 60, 5);
     var first = rig.leader();
     var dialled = new HashSet<String>();
@@ -25,7 +26,10 @@ class SuccessionTest {
                 dialled.add(flight.to().name());
               }
             });
+    rig.world.network().drop(flight -> flight.body() instanceof RaftEnvelope);
     first.kill();
+    rig.world.runFor(Duration.ofSeconds(3));
+    rig.world.network().heal();
     rig.world.runFor(Duration.ofSeconds(10));
 
     assertThat(rig.leader()).isNotEqualTo(first);
