@@ -15,4 +15,6 @@ The baseline's second cycles run and its half-load run had a shorter warm-up or 
 collector. Its first cycles run shared a method and a machine with one of 16,100 at `fb27390`.
 
 So the later version is slower flat out. Between the two came shedding under overload, paced upkeep of
-the store, metering and input limits. Which of them costs the difference has not been found.
+the store, metering and input limits. Which of them costs the difference was not found, though
+[a later look](speed-cycles.md) blames chance and the collector. [Performance](../docs/performance.md#against-earlier-versions)
+has today's comparison.
