@@ -94,3 +94,10 @@ cause is the one disk, while three stores catch up and delete their surplus file
 The first second of a burst still admits twice the capacity, and owners' calls then queue for up to a second,
 with collection pauses of up to 80 ms. Preventing that means refusing activations while the thread has time for
 them, on a guess at their future writes. It was not built.
+
+## The slow recovery is not the disk
+
+The guess was that three stores catch up on one disk after the burst. With all data on tmpfs, two runs on a quiet
+machine still took 9 and 8 s to be normal, against 11 s on disk on another machine, and served 74% and 66%. The two
+runs on disk that alternated with them were cut off by too short a time limit. The sweeps' use of the core's thread
+has not been ruled out.
