@@ -8,6 +8,7 @@ import io.tenure.core.layout.Layout;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Pressure;
 import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.shard.Replication;
 import io.tenure.core.store.LogStore;
@@ -35,6 +36,7 @@ public final class Node {
     this.ports = ports;
     this.settings = settings;
     messenger = new Messenger(ports);
+    var pressure = new Pressure(ports.scheduler());
     controller = new ClusterController(ports, settings, messenger, tags, seeds);
     Roster roster = controller.roster();
     group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
@@ -46,7 +48,16 @@ public final class Node {
     shards.setPolicy(layout.hostPolicy());
     gateway =
         new ObjectService(
-            ports, settings, messenger, controller, roster, group, sessions, shards, layout);
+            ports,
+            settings,
+            messenger,
+            pressure,
+            controller,
+            roster,
+            group,
+            sessions,
+            shards,
+            layout);
   }
 
   /** Comes after construction, since every ledger must be registered before the log is applied. */

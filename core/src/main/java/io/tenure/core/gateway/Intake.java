@@ -3,6 +3,7 @@ package io.tenure.core.gateway;
 import io.tenure.core.port.Probe;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Pressure;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Errand;
@@ -51,6 +52,7 @@ final class Intake {
 
   private final Scheduler scheduler;
   private final Probe probe;
+  private final Pressure pressure;
   private final BooleanSupplier replicasBehind;
   private final Queue<Waiting<?>> owners = new ArrayDeque<>(0);
   private final Queue<Waiting<?>> claimants = new ArrayDeque<>(0);
@@ -63,9 +65,10 @@ final class Intake {
   private boolean closed;
 
   /** {@code replicasBehind} is true while the queue is at the disks and not at this thread. */
-  Intake(Scheduler scheduler, Probe probe, BooleanSupplier replicasBehind) {
+  Intake(Scheduler scheduler, Probe probe, Pressure pressure, BooleanSupplier replicasBehind) {
     this.scheduler = scheduler;
     this.probe = probe;
+    this.pressure = pressure;
     this.replicasBehind = replicasBehind;
     rushEndsNanos = scheduler.nowNanos();
   }
@@ -104,6 +107,7 @@ final class Intake {
 
   private void nextSlice() {
     long now = scheduler.nowNanos();
+    pressure.waited(longestWaitNanos(now));
     boolean overdue = longestWaitNanos(now) > PATIENCE_NANOS;
     while (longestWaitNanos(now) > PATIENCE_NANOS) {
       Waiting<?> late = claimants.remove();
@@ -141,6 +145,7 @@ final class Intake {
 
   private Refusal shed() {
     probe.count("call_shed");
+    pressure.shed();
     return overloaded;
   }
 }

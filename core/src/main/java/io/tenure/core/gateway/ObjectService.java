@@ -39,6 +39,7 @@ import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Pressure;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.Shards;
 import io.tenure.protocol.wire.Request;
@@ -59,6 +60,7 @@ public final class ObjectService implements Gateway {
       Ports ports,
       Settings settings,
       Messenger messenger,
+      Pressure pressure,
       Controller controller,
       Roster roster,
       Group group,
@@ -68,7 +70,7 @@ public final class ObjectService implements Gateway {
     var atlas = new Atlas(group, controller, ports.self().cluster());
     var desks = new Desks(ports, messenger, controller, group, shards);
     var pace = Pace.gentle(ports.scheduler());
-    var intake = new Intake(ports.scheduler(), ports.probe(), shards::behind);
+    var intake = new Intake(ports.scheduler(), ports.probe(), pressure, shards::behind);
     var courier = new Courier(ports.scheduler(), messenger, atlas, desks, pace, intake::admit);
     var records =
         new SeatRecords(atlas, courier, new Heir(ports.probe(), settings, atlas, courier));

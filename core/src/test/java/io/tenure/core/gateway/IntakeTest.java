@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Pressure;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Errand;
 import io.tenure.protocol.wire.Activate;
@@ -31,8 +32,9 @@ class IntakeTest {
   private final Turns turns = new Turns();
   private final List<Request> started = new ArrayList<>();
   private final List<Refusal> refusals = new ArrayList<>();
+  private final Pressure pressure = new Pressure(turns);
   private boolean replicasBehind;
-  private final Intake intake = new Intake(turns, _ -> {}, () -> replicasBehind);
+  private final Intake intake = new Intake(turns, _ -> {}, pressure, () -> replicasBehind);
 
   @Test
   void aFloodGivesTheThreadBackAndOwnersOvertakeIt() {
@@ -55,6 +57,7 @@ class IntakeTest {
 
     assertThat(started).hasSize(10_000).containsOnly(RELEASE);
     assertThat(refusals).hasSize(500);
+    assertThat(pressure.level()).isPositive();
     assertThat(refusals.getFirst().code()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(refusals.getFirst().failure().getRetryAfterMs()).isPositive();
     offer(ACTIVATE, 1);
