@@ -36,7 +36,7 @@ public final class Pressure {
   /** Some work waited so long before it was started. */
   public void waited(long nanos) {
     fade();
-    waitNanos += WEIGHT * (Math.min(nanos, 4 * FULL_NANOS) - waitNanos);
+    waitNanos += WEIGHT * (Math.min((double) nanos, 4 * FULL_NANOS) - waitNanos);
   }
 
   /** Work was turned away, which is the most pressure that there is. */

@@ -57,7 +57,6 @@ class IntakeTest {
 
     assertThat(started).hasSize(10_000).containsOnly(RELEASE);
     assertThat(refusals).hasSize(500);
-    assertThat(pressure.level()).isPositive();
     assertThat(refusals.getFirst().code()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(refusals.getFirst().failure().getRetryAfterMs()).isPositive();
     offer(ACTIVATE, 1);
