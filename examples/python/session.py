@@ -114,16 +114,16 @@ class Session:
         self._ended = True
         await self._try(wire.Request(close_session=wire.SessionRef(session=self.id)), None)
 
-    def note_doubted(self, tenancy: wire.Tenancy) -> Slot:
+    def release_if_stray(self, tenancy: wire.Tenancy) -> None:
+        """A grant that has no slot was made to an activation that we gave up."""
         name = tenancy.class_name, tenancy.id
-        slot = self.slots.get(name)
-        if slot is None:  # Granted to an activation that we gave up.
-            slot = self.slots[name] = Slot(wire.Grant(epoch=tenancy.epoch))
-            self.let_go(name, slot)
-        return slot
+        if name not in self.slots:
+            self.slots[name] = Slot(wire.Grant(epoch=tenancy.epoch))
+            self.let_go(name, self.slots[name])
 
     def note_wanted(self, tenancy: wire.Tenancy) -> None:
-        slot = self.note_doubted(tenancy)
+        self.release_if_stray(tenancy)
+        slot = self.slots[tenancy.class_name, tenancy.id]
         slot.wanted_epoch = max(slot.wanted_epoch, tenancy.epoch)
         if slot.grant and slot.grant.epoch == tenancy.epoch:
             slot.wanted.set()
@@ -167,7 +167,7 @@ class Session:
         for tenancy in lease.wanted:
             self.note_wanted(tenancy)
         for tenancy in lease.doubted:
-            self.note_doubted(tenancy)
+            self.release_if_stray(tenancy)
 
     def _extend(self, lease: wire.Lease, sent_at: float) -> None:
         self._ttl, standing = lease.ttl_ms / 1000, lease.standing_ms / 1000

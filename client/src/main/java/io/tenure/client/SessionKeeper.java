@@ -115,37 +115,31 @@ final class SessionKeeper {
   /** A slow renewal is joined by another, but its answer still counts: all hosts may be slow. */
   private void renew(Session renewing) {
     long sentAt = context.now();
-    long mine = ++step;
-    asking = true;
-    context
-        .ports()
-        .after(
+    long mine =
+        later(
             ATTEMPT_TIMEOUT_NANOS,
             () -> {
-              if (step == mine) {
-                note(false);
-                renew(renewing);
-              }
+              note(false);
+              renew(renewing);
             });
-    nextLink()
-        .send(
-            Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(renewing.id())),
-            Math.max(ATTEMPT_TIMEOUT_NANOS, renewing.leaseNanos()),
-            response -> {
-              if (!renewing.equals(session)) {
-                return;
-              }
-              if (response.hasLease() && renewing.isNewest(sentAt)) {
-                note(true);
-                renewLater(renewing, response.getLease(), sentAt);
-                renewing.renewed(response.getLease(), sentAt);
-              } else if (Failures.is(response, ErrorCode.SESSION_EXPIRED)) {
-                renewing.end();
-              } else if (step == mine) {
-                note(false);
-                retry(response, () -> renew(renewing));
-              }
-            });
+    send(
+        Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(renewing.id())),
+        Math.max(ATTEMPT_TIMEOUT_NANOS, renewing.leaseNanos()),
+        response -> {
+          if (!renewing.equals(session)) {
+            return;
+          }
+          if (response.hasLease() && renewing.isNewest(sentAt)) {
+            note(true);
+            renewLater(renewing, response.getLease(), sentAt);
+            renewing.renewed(response.getLease(), sentAt);
+          } else if (Failures.is(response, ErrorCode.SESSION_EXPIRED)) {
+            renewing.end();
+          } else if (step == mine) {
+            note(false);
+            retry(response, () -> renew(renewing));
+          }
+        });
   }
 
   private void renewLater(Session renewing, Lease lease, long sentAt) {
@@ -213,21 +207,21 @@ final class SessionKeeper {
 
   private void ask(Request.Builder request, Consumer<Response> then) {
     long mine = ++step;
-    asking = true;
-    nextLink()
-        .send(
-            request,
-            ATTEMPT_TIMEOUT_NANOS,
-            response -> {
-              if (step == mine) {
-                note(!response.hasFailure());
-                then.accept(response);
-              }
-            });
+    send(
+        request,
+        ATTEMPT_TIMEOUT_NANOS,
+        response -> {
+          if (step == mine) {
+            note(!response.hasFailure());
+            then.accept(response);
+          }
+        });
   }
 
-  private Link nextLink() {
-    return failures == 0 ? context.router().any() : context.router().another();
+  private void send(Request.Builder request, long timeoutNanos, Consumer<Response> answer) {
+    asking = true;
+    Link link = failures == 0 ? context.router().any() : context.router().another();
+    link.send(request, timeoutNanos, answer);
   }
 
   private void note(boolean succeeded) {
@@ -240,7 +234,10 @@ final class SessionKeeper {
     later(Math.max(asked, context.jitter(FIRST_BACKOFF_NANOS << failures)), again);
   }
 
-  private void later(long delayNanos, Runnable task) {
+  /**
+   * Begins a step that ends with the task, unless another step begins first. Returns its number.
+   */
+  private long later(long delayNanos, Runnable task) {
     long mine = ++step;
     context
         .ports()
@@ -251,5 +248,6 @@ final class SessionKeeper {
                 task.run();
               }
             });
+    return mine;
   }
 }
