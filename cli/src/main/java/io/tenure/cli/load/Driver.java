@@ -63,6 +63,10 @@ final class Driver implements AutoCloseable {
     return forEach(at -> at.site().servers.connect());
   }
 
+  CompletableFuture<?> requireClass(String name) {
+    return forEach(at -> at.site().servers.requireClass(name));
+  }
+
   long count(Region.Pool pool) {
     return traffic.values().stream().mapToLong(at -> at.site().count(pool)).sum();
   }

@@ -158,6 +158,9 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
       Results results;
       try {
         run.connect();
+        if (!preloadOnly) {
+          run.requireClasses(workload.classes());
+        }
         if (!skipPreload) {
           run.preload(preloaded);
         }

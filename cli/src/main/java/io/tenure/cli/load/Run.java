@@ -24,6 +24,12 @@ record Run(Workload workload, List<Driver> drivers, Consumer<String> progress) {
     await(Driver::connect, () -> "Connecting");
   }
 
+  void requireClasses(List<String> classes) throws InterruptedException {
+    for (String name : classes) {
+      await(driver -> driver.requireClass(name), () -> "Looking for the class " + name);
+    }
+  }
+
   void preload(long existing) throws InterruptedException {
     load("Preloading", List.of(Pool.values()), false, existing);
   }

@@ -2,6 +2,7 @@ package io.tenure.cli.load;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.client.Callback;
+import io.tenure.client.Claim;
 import io.tenure.client.ClientCore;
 import io.tenure.client.Options;
 import io.tenure.client.net.EventLoop;
@@ -10,6 +11,8 @@ import io.tenure.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,33 @@ final class Servers {
     var connected = new CompletableFuture<Boolean>();
     connect(connected);
     return connected;
+  }
+
+  /**
+   * Fails if the group has no such class. Asks by claiming a name that does not exist, since a run
+   * may know no HTTP address. Only that refusal needs no other cluster, so no other is waited for.
+   */
+  CompletableFuture<Boolean> requireClass(String name) {
+    var found = new CompletableFuture<Boolean>();
+    Consumer<Failure> refused =
+        failure -> {
+          if (failure.getCode() == ErrorCode.INVALID) {
+            found.completeExceptionally(
+                CommandFailure.refused(
+                    "the workload needs the class %s: %s, and `tenure class apply` adds one"
+                        .formatted(name, failure.getMessage())));
+          } else {
+            found.complete(true);
+          }
+        };
+    any()
+        .activate(
+            name,
+            "load-class-check",
+            Claim.FAIL,
+            Callback.of(
+                held -> held.release(Callback.of(done -> found.complete(true), refused)), refused));
+    return found.completeOnTimeout(true, 2, TimeUnit.SECONDS);
   }
 
   ClientCore any() {

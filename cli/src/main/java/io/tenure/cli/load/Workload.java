@@ -162,6 +162,12 @@ final class Workload {
         Path.of("standard"), Json.bind(Json.STRICT, new byte[] {'{', '}'}, Keys.class));
   }
 
+  /** The classes whose objects it activates. */
+  List<String> classes() {
+    boolean trades = mode == Mode.OPEN && escrowShare > 0;
+    return trades ? List.of(inventoryClass, escrowClass) : List.of(inventoryClass);
+  }
+
   /** Activations a second at a time since measuring began, which is negative in the warm-up. */
   double rateAt(long nanos) {
     double found = rate;

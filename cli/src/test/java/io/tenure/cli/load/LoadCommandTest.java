@@ -2,6 +2,7 @@ package io.tenure.cli.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.cli.CommandFailure;
 import io.tenure.cli.Main;
 import io.tenure.cli.lab.Lab;
 import io.tenure.host.json.Json;
@@ -80,6 +81,25 @@ class LoadCommandTest {
       assertThat(history).content().contains("use-p400\"").doesNotContain("use-p0\"");
       // A missing object would be a wrong answer.
       run("load", large, "--host", host, "--skip-preload");
+    }
+  }
+
+  @Test
+  void stopsBeforePreloadingIfAClassThatItNeedsIsMissing(@TempDir Path folder) throws IOException {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY);
+    Path trades = Files.writeString(folder.resolve("a.yaml"), WORKLOAD + "escrow-class: trade\n");
+    Path none =
+        Files.writeString(folder.resolve("b.yaml"), Files.readString(trades) + "escrow-share: 0\n");
+    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
+      String host = lab.host("use/h1").http();
+      String[] args = {"load", trades.toString(), "--host", host};
+      var err = new StringWriter();
+      assertThat(Main.commandLine(args).setErr(new PrintWriter(err)).execute(args))
+          .isEqualTo(CommandFailure.REFUSED);
+      assertThat(err.toString())
+          .contains("needs the class trade", "no such class", "tenure class apply")
+          .doesNotContain("Preloading");
+      run("load", none, "--host", host);
     }
   }
 
