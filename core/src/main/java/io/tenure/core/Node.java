@@ -41,7 +41,7 @@ public final class Node {
     Roster roster = controller.roster();
     group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
-    shards = new Replication(ports, messenger, controller, roster, new LogStore(ports));
+    shards = new Replication(ports, messenger, pressure, controller, roster, new LogStore(ports));
     layout =
         new Layout(
             ports, messenger, controller, roster, group, shards, shards.map(), shards.health());

@@ -61,6 +61,7 @@ final class Copier {
   private final MapLedger map;
   private final Replicas replicas;
   private final Admission admission;
+  private final CopySteps steps;
   private final Consumer<Replica> onCopied;
   private final Set<Replica> waiting = new LinkedHashSet<>();
   private final Pool paced = new Pool(PACED_COPIES);
@@ -80,6 +81,7 @@ final class Copier {
       MapLedger map,
       Replicas replicas,
       Admission admission,
+      CopySteps steps,
       Consumer<Replica> onCopied) {
     this.ports = ports;
     this.messenger = messenger;
@@ -87,6 +89,7 @@ final class Copier {
     this.map = map;
     this.replicas = replicas;
     this.admission = admission;
+    this.steps = steps;
     this.onCopied = onCopied;
   }
 
@@ -169,6 +172,7 @@ final class Copier {
     Async<Boolean> filled =
         new Copy(
                 messenger,
+                step -> steps.inTurn(replica.id, ports.self(), step),
                 replica,
                 sources(state),
                 reservation,

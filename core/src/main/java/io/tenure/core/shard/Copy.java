@@ -5,17 +5,17 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One attempt to fetch what a replica lacks, page by page, from each source until it runs dry. */
 final class Copy {
-  private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-
   private final Messenger messenger;
+  private final Function<Supplier<Boolean>, Async<Boolean>> inTurn;
   private final Replica replica;
   private final Queue<Address> sources;
   private final HostPolicy.Reservation reservation;
@@ -24,11 +24,13 @@ final class Copy {
 
   Copy(
       Messenger messenger,
+      Function<Supplier<Boolean>, Async<Boolean>> inTurn,
       Replica replica,
       List<Address> sources,
       HostPolicy.Reservation reservation,
       BooleanSupplier wanted) {
     this.messenger = messenger;
+    this.inTurn = inTurn;
     this.replica = replica;
     this.sources = new ArrayDeque<>(sources);
     this.reservation = reservation;
@@ -50,14 +52,19 @@ final class Copy {
     }
     CopyRequest request = replica.copyRequest();
     messenger
-        .call(source, request, CopyPage.class, TIMEOUT_NANOS)
-        .whenDone(page -> store(request, page), refusal -> nextSource());
+        .call(source, request, CopyPage.class, CopySteps.PATIENCE_NANOS)
+        .then(page -> inTurn.apply(() -> store(request, page)))
+        .whenDone(
+            taken -> {
+              if (!taken) {
+                nextSource();
+              }
+            },
+            refusal -> nextSource());
   }
 
-  private void store(CopyRequest request, CopyPage page) {
-    if (!wanted.getAsBoolean() || !replica.take(request, page, () -> stored(request, page))) {
-      nextSource();
-    }
+  private boolean store(CopyRequest request, CopyPage page) {
+    return wanted.getAsBoolean() && replica.take(request, page, () -> stored(request, page));
   }
 
   private void stored(CopyRequest request, CopyPage page) {

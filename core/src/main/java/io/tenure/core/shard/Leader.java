@@ -1,5 +1,6 @@
 package io.tenure.core.shard;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -47,6 +48,7 @@ final class Leader {
   private final List<Backup> backups = new ArrayList<>(2);
   private final Queue<Async<Done>> reads = new ArrayDeque<>(2);
   private ShardTerm term = ShardTerm.getDefaultInstance();
+  private long termStartsAfter;
   private int counted;
   private boolean open;
   private boolean resigned;
@@ -112,6 +114,7 @@ final class Leader {
     open = false;
     counted = (int) next.getMembersList().stream().filter(each -> !each.getLeaving()).count();
     TermStart start = replica.lead(next.getNumber());
+    termStartsAfter = start.getLast();
     retireBackups();
     for (ShardMember member : next.getMembersList().subList(1, next.getMembersCount())) {
       backups.add(new Backup(this, host.outbox().link(member), member, next.getNumber(), start));
@@ -136,14 +139,21 @@ final class Leader {
     endSpell("it has a new primary");
   }
 
-  /** Whether a head-only entry must travel with its body. */
-  boolean needsBodies() {
+  /**
+   * Whether a head-only entry must travel with its body. Once a record has changed in this term,
+   * every member has that.
+   */
+  boolean needsBody(ByteString key) {
+    return !backupsComplete() && replica.disk().position(key) <= termStartsAfter;
+  }
+
+  private boolean backupsComplete() {
     for (Backup backup : backups) {
       if (!backup.complete()) {
-        return true;
+        return false;
       }
     }
-    return false;
+    return true;
   }
 
   /** Why a write would not have its full number of copies within the rules; null if it would. */
@@ -286,7 +296,7 @@ final class Leader {
 
   /** Tombstones may go once every member has them, and no other copy is likely to be wanted. */
   private void considerHorizon() {
-    if (!open || !replica.complete() || needsBodies()) {
+    if (!open || !replica.complete() || !backupsComplete()) {
       horizonSweeps = 0;
     } else if (++horizonSweeps % HORIZON_SWEEPS == 0
         && (horizonSweeps >= PATIENT_HORIZON_SWEEPS || !host.hasFormerMembers(replica.id))) {

@@ -8,6 +8,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Pressure;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardState;
 import java.time.Duration;
@@ -38,7 +39,12 @@ public final class Replication implements Shards {
   private long rosterChangedNanos;
 
   public Replication(
-      Ports ports, Messenger messenger, Controller controller, Roster roster, Store store) {
+      Ports ports,
+      Messenger messenger,
+      Pressure pressure,
+      Controller controller,
+      Roster roster,
+      Store store) {
     this.ports = ports;
     this.roster = roster;
     map = new MapLedger(controller);
@@ -53,11 +59,13 @@ public final class Replication implements Shards {
     interregnums = new Interregnums(ports.scheduler());
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;
     roster.onChange(() -> rosterChangedNanos = ports.scheduler().nowNanos());
+    var steps = new CopySteps(ports.scheduler(), pressure, map);
     copier =
-        new Copier(ports, messenger, roster, map, replicas, admission, leaders::coverageChanged);
+        new Copier(
+            ports, messenger, roster, map, replicas, admission, steps, leaders::coverageChanged);
     follower =
         new Follower(ports, messenger, store, map, replicas, leaders, admission, copier::consider);
-    new DiskService(ports.self(), store, replicas, leaders).serve(messenger, controller);
+    new DiskService(ports.self(), store, replicas, leaders, steps).serve(messenger, controller);
 
     map.onChange(
         new Backlog<ShardId>(ports.scheduler(), SHARDS_AT_A_TIME, all -> all.forEach(this::follow))

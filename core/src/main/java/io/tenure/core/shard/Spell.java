@@ -133,7 +133,7 @@ final class Spell implements Primary {
             .setHead(head)
             .setBody(body)
             .build();
-    if (kind == ShardEntry.Kind.HEAD && leader.needsBodies()) {
+    if (kind == ShardEntry.Kind.HEAD && leader.needsBody(key)) {
       // Alone, the head would outrank the record that is being copied, and hide its body.
       return Async.attempt(() -> leader.append(entry, withBody(entry), save));
     }

@@ -1,6 +1,7 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.store.Frame.Op;
 import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
@@ -20,12 +21,12 @@ final class LogReplica implements Store.Replica {
   private final Runnable onDrop;
   private boolean dropped;
 
-  LogReplica(long id, ReplicaState state, Log log, Runnable onDrop) {
+  LogReplica(long id, ReplicaState state, Log log, Scheduler scheduler, Runnable onDrop) {
     this.id = id;
     this.state = state;
     this.log = log;
     this.onDrop = onDrop;
-    this.records = new Records(state, log);
+    this.records = new Records(state, log, scheduler);
   }
 
   @Override
@@ -104,6 +105,7 @@ final class LogReplica implements Store.Replica {
         || old.position() < position
         || (old.position() == position && old.isDamaged())) {
       write(Op.MERGE, record, List.of());
+      records.bookmark.forget();
     }
   }
 
@@ -132,6 +134,12 @@ final class LogReplica implements Store.Replica {
   @Override
   public ByteString body(ByteString key) {
     return Objects.requireNonNullElse(records.body(key), ByteString.EMPTY);
+  }
+
+  @Override
+  public long position(ByteString key) {
+    Row row = state.index.find(state.hash.of(key));
+    return row == null ? 0 : row.position();
   }
 
   @Override

@@ -117,7 +117,7 @@ public final class LogStore implements Store {
   }
 
   private LogReplica add(long id, ReplicaState state) {
-    var replica = new LogReplica(id, state, log, () -> replicas.remove(id));
+    var replica = new LogReplica(id, state, log, ports.scheduler(), () -> replicas.remove(id));
     replicas.put(id, replica);
     return replica;
   }

@@ -1,6 +1,7 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.protocol.wire.ErrorCode;
@@ -10,18 +11,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one replica's committed records from the log, and marks in the index what is damaged. */
 final class Records {
-  private static final int PAGE_RECORDS = 512;
-
+  final Bookmark bookmark;
   private final Index index;
   private final KeyHash hash;
   private final ReplicaState state;
   private final Log log;
+  private final Scheduler scheduler;
 
-  Records(ReplicaState state, Log log) {
+  Records(ReplicaState state, Log log, Scheduler scheduler) {
     this.index = state.index;
     this.hash = state.hash;
     this.state = state;
     this.log = log;
+    this.scheduler = scheduler;
+    bookmark = new Bookmark(index, scheduler);
   }
 
   static Refusal damaged() {
@@ -83,19 +86,20 @@ final class Records {
   }
 
   Store.Page copy(long after, long through, int maxBytes) {
-    List<Row> rows = index.lowest(after, through, PAGE_RECORDS);
     var page = new ArrayList<ShardEntry>();
-    long bytes = 0;
-    for (Row row : rows) {
-      boolean full = bytes > maxBytes;
-      ShardEntry entry = full ? null : whole(row);
+    long limit = Math.min(through, state.committed());
+    Row row = bookmark.next(after, limit);
+    var budget = new Budget(scheduler, maxBytes);
+    for (; row != null; row = bookmark.next(row.position(), limit)) {
+      ShardEntry entry = page.isEmpty() || budget.isLeft() ? whole(row) : null;
       if (entry == null) {
         return new Store.Page(page, row.position() - 1);
       }
       page.add(entry);
-      bytes += entry.getSerializedSize();
+      budget.spendOnRead(entry.getSerializedSize());
     }
-    return new Store.Page(page, rows.size() < PAGE_RECORDS ? through : rows.getLast().position());
+    bookmark.forget();
+    return new Store.Page(page, through);
   }
 
   Store.Keys keys() {

@@ -83,8 +83,8 @@ public interface Store {
 
     /**
      * The committed records and tombstones with positions in {@code (after, through]}, lowest
-     * first. Holds a few hundred at most. Stops before a damaged record, and after the record that
-     * takes it past {@code maxBytes}.
+     * first. Stops before a damaged record, and after the record that takes it past {@code
+     * maxBytes}; or sooner, if the records are small or slow to read.
      */
     Page copy(long after, long through, int maxBytes);
 
@@ -99,6 +99,9 @@ public interface Store {
 
     /** Empty if there is no committed record. */
     ByteString body(ByteString key);
+
+    /** Of the record's latest committed change; zero if there is none. */
+    long position(ByteString key);
 
     /** Meets every committed record that exists throughout the scan at least once. */
     Keys keys();

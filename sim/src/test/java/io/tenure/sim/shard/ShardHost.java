@@ -7,6 +7,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Pressure;
 import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.Replication;
 import io.tenure.core.store.LogStore;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardHost implements HostPolicy {
   final ClusterController controller;
   final LogStore store;
+  final Pressure pressure;
   final Replication shards;
   private final BooleanSupplier mayCopy;
   @Nullable String objection;
@@ -32,7 +34,8 @@ final class ShardHost implements HostPolicy {
     controller =
         new ClusterController(ports, Settings.DEFAULTS, messenger, Map.of("rack", rack), seeds);
     store = new LogStore(ports);
-    shards = new Replication(ports, messenger, controller, controller.roster(), store);
+    pressure = new Pressure(ports.scheduler());
+    shards = new Replication(ports, messenger, pressure, controller, controller.roster(), store);
     shards.setPolicy(this);
   }
 

@@ -165,6 +165,12 @@ final class RocksReplica implements Store.Replica {
   }
 
   @Override
+  public long position(ByteString key) {
+    byte[] saved = rocks.get(key(HEAD, key));
+    return saved == null ? 0 : parse(saved).getPosition();
+  }
+
+  @Override
   public Store.Keys keys() {
     Iterator<ShardEntry> left = heads(RocksReplica::isLive).iterator();
     return limit -> {

@@ -1,0 +1,71 @@
+package io.tenure.core.store;
+
+import io.tenure.core.port.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a copy of one replica reaches next. Putting rows in order of position takes a pass
+ * over the whole index, which is too dear for each short page.
+ *
+ * <p>Only a merge can add a row among them, since every other change gives a row a higher position
+ * than any that a copy can ask for.
+ */
+final class Bookmark {
+  private static final int ROWS = 1024;
+
+  /** Frees the rows of a copy that was given up. */
+  private static final long LASTS_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Index index;
+  private final Scheduler scheduler;
+  private Queue<Row> rows = new ArrayDeque<>(0);
+  private Scheduler.@Nullable Timer expiry;
+
+  // Every row with a position in this range is among the rows.
+  private long after;
+  private long through;
+
+  Bookmark(Index index, Scheduler scheduler) {
+    this.index = index;
+    this.scheduler = scheduler;
+  }
+
+  /** The row with the lowest position in {@code (from, limit]}, which is committed; or null. */
+  @Nullable Row next(long from, long limit) {
+    for (long at = from; at < limit; at = through) {
+      if (at < after || at >= through) {
+        fill(at, limit);
+      }
+      after = at;
+      for (Row marked = rows.peek(); marked != null; marked = rows.peek()) {
+        Row now = marked.position() > at ? index.find(marked.key()) : null;
+        if (now != null && now.position() == marked.position()) {
+          return now.position() <= limit ? now : null;
+        }
+        rows.remove();
+      }
+    }
+    return null;
+  }
+
+  void forget() {
+    if (expiry != null) {
+      expiry.cancel();
+      expiry = null;
+      rows = new ArrayDeque<>(0);
+      through = 0;
+    }
+  }
+
+  private void fill(long from, long limit) {
+    forget();
+    List<Row> lowest = index.lowest(from, limit, ROWS);
+    rows.addAll(lowest);
+    through = lowest.size() < ROWS ? limit : lowest.getLast().position();
+    expiry = scheduler.after(LASTS_NANOS, this::forget);
+  }
+}
