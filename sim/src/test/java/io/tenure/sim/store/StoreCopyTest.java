@@ -7,6 +7,7 @@ import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +42,7 @@ class StoreCopyTest {
     }
   }
 
-  private static void merge(Rig rig, TreeMap<Long, Integer> keys, long position, int key) {
+  private static void merge(Rig rig, Map<Long, Integer> keys, long position, int key) {
     if (keys.putIfAbsent(position, key) == null) {
       rig.replica(1).merge(rig.entry(ShardEntry.Kind.PUT, position, Rig.key(key), 10));
     }
