@@ -2,7 +2,6 @@ package io.tenure.core.catalog;
 
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
-import io.tenure.core.ownership.Grants;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
@@ -35,15 +34,17 @@ public final class Inspector {
                 sightings
                     .latest()
                     .map(latest -> Async.of(describe(table, id, peek, sightings, latest)))
-                    .orElseGet(
-                        () ->
-                            directory
-                                .firstHome(table, id)
-                                .then(
-                                    first -> {
-                                      checkAnswered(table, first, sightings);
-                                      throw Grants.notFound();
-                                    })));
+                    .orElseGet(() -> explainAbsence(table, id, sightings)));
+  }
+
+  private Async<ObjectInfo> explainAbsence(int table, String id, Survey.Sightings sightings) {
+    return directory
+        .firstHome(table, id)
+        .then(
+            first -> {
+              checkAnswered(table, first, sightings);
+              throw Refusals.notFound();
+            });
   }
 
   private ObjectInfo describe(
@@ -53,13 +54,13 @@ public final class Inspector {
     if (head.getKind() == Head.Kind.MOVED) {
       checkAnswered(table, head.getMovedTo(), sightings);
       if (head.getCarrying() == Head.Kind.NONE) {
-        throw Refusals.unavailable("the object is on its way between clusters");
+        throw Refusals.onItsWay();
       }
       // While the receiver has nothing newer, the state that is carried for it is the object.
       head = head.toBuilder().setKind(head.getCarrying()).build();
     }
     if (head.getKind() == Head.Kind.DELETED) {
-      throw head.getLost() ? Grants.lost() : Grants.notFound();
+      throw head.getLost() ? Refusals.lost() : Refusals.notFound();
     }
     int holder = Atlas.holder(Atlas.current(atlas.chain(table, latest.seat())));
     var info =
@@ -84,7 +85,7 @@ public final class Inspector {
     }
     ListChain chain = atlas.findChain(table, seat);
     if (chain != null && Atlas.current(chain).getAfterLoss()) {
-      throw Grants.lost();
+      throw Refusals.lost();
     }
   }
 }

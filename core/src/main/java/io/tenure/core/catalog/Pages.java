@@ -78,14 +78,14 @@ public final class Pages {
     var objects = new LinkedHashMap<Integer, Source>();
     int unfinished = 0;
     for (ListChain chain : chains) {
-      objects.put(Atlas.holder(Atlas.current(chain)), source(Atlas.holder(Atlas.current(chain))));
+      objects.computeIfAbsent(Atlas.holder(Atlas.current(chain)), this::source);
       for (KeeperList list : atlas.unfinished(chain)) {
         unfinished++;
         int holder = Atlas.holder(list);
         boolean byStandbys = list.getMembersCount() > 1 && courier.seemsDark(holder);
         if (!list.getAbandoned()) {
           (byStandbys ? Atlas.standbys(list) : List.of(holder))
-              .forEach(member -> objects.put(member, source(member)));
+              .forEach(member -> objects.computeIfAbsent(member, this::source));
         }
       }
     }

@@ -19,6 +19,7 @@ import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts clients' calls: to the sessions, to a shard here, or on to the host that serves it. */
 final class Dispatcher implements Gateway {
@@ -36,6 +37,10 @@ final class Dispatcher implements Gateway {
   private final ByteBudget writing = new ByteBudget(16, "states being written");
   private final ByteBudget waiting = new ByteBudget(4, "states waiting for a primary");
   private int openCalls;
+
+  /** Where a call belongs. The desk is null unless this host serves the shard. */
+  private record Destination(
+      Target target, ObjectClass objectClass, ShardId shard, @Nullable Desk desk) {}
 
   /** A client behind another host hears that an object is wanted when it renews its session. */
   private record Forwarded(String principal) implements Caller {
@@ -95,33 +100,45 @@ final class Dispatcher implements Gateway {
       case WRITE ->
           writing.spend(
               request.getWrite().getState().size(),
-              () -> intake.admit(request, () -> route(caller, request, true)));
+              () -> intake.admit(request, () -> route(caller, request)));
       case ACTIVATE, MINT, READ, RELEASE, DELETE ->
-          intake.admit(request, () -> route(caller, request, true));
+          intake.admit(request, () -> route(caller, request));
     };
   }
 
-  private Async<Response.Builder> route(Caller caller, Request request, boolean mayWait) {
+  /** A call whose shard is between primaries waits for the next one, but only once. */
+  private Async<Response.Builder> route(Caller caller, Request request) {
+    Destination to = locate(request);
+    Async<Done> interregnum = to.desk() == null ? desks.interregnum(to.shard()) : null;
+    if (interregnum == null) {
+      return deliver(caller, request, to);
+    }
+    return waiting
+        .spend(request.getWrite().getState().size(), () -> interregnum)
+        .then(over -> intake.admit(request, () -> deliver(caller, request, locate(request))));
+  }
+
+  private Destination locate(Request request) {
     Target target = Target.of(request, atlas);
     if (request.hasActivate() || request.hasMint()) {
-      atlas.ownSeat();
+      atlas.requireJoined();
     }
     if (openCalls > MAX_OPEN_CALLS) {
       throw new Refusal(ErrorCode.OVERLOADED, "this host has too many calls open", 200);
     }
     ObjectClass objectClass = atlas.objectClass(target.className());
     ShardId shard = desks.shardOf(objectClass.getTable(), Ids.hash(target.id()));
-    Desk desk = desks.at(shard);
+    return new Destination(target, objectClass, shard, desks.at(shard));
+  }
+
+  private Async<Response.Builder> deliver(Caller caller, Request request, Destination to) {
+    Desk desk = to.desk();
     if (desk == null) {
-      Async<Done> interregnum = mayWait ? desks.interregnum(shard) : null;
-      return interregnum == null
-          ? forward(shard, caller, request)
-          : waiting
-              .spend(request.getWrite().getState().size(), () -> interregnum)
-              .then(over -> intake.admit(request, () -> route(caller, request, false)));
+      return forward(to.shard(), caller, request);
     }
-    return Refusals.harmless(sessions.catchUp(target.session()))
-        .then(caughtUp -> objectCalls.perform(caller, request, target, objectClass, desk));
+    return Refusals.harmless(sessions.catchUp(to.target().session()))
+        .then(
+            caughtUp -> objectCalls.perform(caller, request, to.target(), to.objectClass(), desk));
   }
 
   private Async<Response.Builder> forward(ShardId shard, Caller caller, Request request) {

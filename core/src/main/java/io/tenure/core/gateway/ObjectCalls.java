@@ -5,6 +5,7 @@ import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.Desk;
+import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -29,7 +30,7 @@ record ObjectCalls(
       Caller caller, Request request, Target target, ObjectClass objectClass, Desk desk) {
     Sessions.Session session = sessions.live(target.session());
     if (session == null) {
-      throw OwnerCalls.sessionExpired();
+      throw Refusals.sessionExpired();
     }
     if (!session.principal().equals(caller.principal())) {
       throw new Refusal(ErrorCode.FORBIDDEN, "the session was opened by someone else");

@@ -61,9 +61,7 @@ public final class Departures {
    * A pointer led to a seat with no such generation. Only a deleted minted id is ever forgotten.
    */
   static Refusal nothingArrived(Atlas atlas, String id) {
-    return atlas.minted(id).isPresent()
-        ? Grants.notFound()
-        : Refusals.unavailable("the object is on its way between clusters");
+    return atlas.minted(id).isPresent() ? Refusals.notFound() : Refusals.onItsWay();
   }
 
   private Async<ErrandAnswer> fetch(Desk desk, Errand errand) {
@@ -139,9 +137,7 @@ public final class Departures {
     }
     if (head.getKind() != Head.Kind.HELD) {
       Refusal bar = grants.barToCreating(head, fetch.getClaim());
-      return bar == null
-          ? depart(record, fetch)
-          : record.confirm().then(confirmed -> Async.refused(bar));
+      return bar == null ? depart(record, fetch) : record.refuse(bar);
     }
     return owners.ifFree(record, ifOwned, () -> depart(record, fetch));
   }

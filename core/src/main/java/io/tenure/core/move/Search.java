@@ -76,7 +76,7 @@ final class Search {
     if (minted.isPresent()) {
       int first = Ids.seatOf(minted.get().session());
       if (parts.atlas().findChain(desk.table(), first) == null) {
-        throw parts.atlas().seatCount() < first ? Refusals.superseded() : Grants.notFound();
+        throw parts.atlas().seatCount() < first ? Refusals.superseded() : Refusals.notFound();
       }
       return follow(Lead.firstHome(first).orLater(known));
     }
@@ -92,7 +92,9 @@ final class Search {
         parts.directory().resolve(name, claim.getCreate() ? seat : 0),
         0,
         entry ->
-            entry.getFirstHome() == 0 ? Async.refused(Grants.notFound()) : follow(Lead.from(entry)),
+            entry.getFirstHome() == 0
+                ? Async.refused(Refusals.notFound())
+                : follow(Lead.from(entry)),
         refusal -> detour(hint, refusal));
   }
 

@@ -39,26 +39,16 @@ public final class Grants {
   /** Why a claim may not start an object afresh at this tombstone or blank, or null if it may. */
   public @Nullable Refusal barToCreating(Head tombstone, Activate claim) {
     if (tombstone.getLost()) {
-      return claim.getAcceptLoss() ? null : lost();
+      return claim.getAcceptLoss() ? null : Refusals.lost();
     }
-    return claim.getCreate() && atlas.minted(claim.getId()).isEmpty() ? null : notFound();
-  }
-
-  public static Refusal lost() {
-    return new Refusal(
-        ErrorCode.LOST,
-        "the object was lost with an abandoned cluster; acceptLoss starts it again, empty");
-  }
-
-  public static Refusal notFound() {
-    return new Refusal(ErrorCode.NOT_FOUND, "there is no such object");
+    return claim.getCreate() && atlas.minted(claim.getId()).isEmpty() ? null : Refusals.notFound();
   }
 
   /** Checks a claim against the configuration, and returns the seat under which it is made. */
   public int admit(long session) {
     int seat = atlas.ownSeat();
     if (Ids.seatOf(session) != seat || sessions.live(session) == null) {
-      throw OwnerCalls.sessionExpired();
+      throw Refusals.sessionExpired();
     }
     if (!atlas.group().active()) {
       throw Refusals.unavailable(
@@ -104,9 +94,7 @@ public final class Grants {
       return record.desk().refuse(ended());
     }
     Refusal bar = barToCreating(tombstone, claim);
-    return bar == null
-        ? start(record, tombstone, claim)
-        : record.confirm().then(confirmed -> Async.refused(bar));
+    return bar == null ? start(record, tombstone, claim) : record.refuse(bar);
   }
 
   /** Creates the object whose id derives from the claim's session and request. */

@@ -37,12 +37,6 @@ public final class OwnerCalls {
     this.waiters = waiters;
   }
 
-  public static Refusal sessionExpired() {
-    return new Refusal(
-        ErrorCode.SESSION_EXPIRED,
-        "the session has ended, or is not of this cluster; open another");
-  }
-
   public Async<Written> write(Desk desk, Write write) {
     return asOwner(
         desk,
@@ -138,7 +132,7 @@ public final class OwnerCalls {
           }
           // The session may have died while this call waited for its turn.
           if (sessions.live(hold.getSession()) == null) {
-            throw sessionExpired();
+            throw Refusals.sessionExpired();
           }
           return work.apply(record);
         });

@@ -9,8 +9,9 @@ import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -72,7 +73,7 @@ public final class Waiters {
     if (claim.getIfOwned() == IfOwned.TAKE) {
       line.waiters.addFirst(waiter);
     } else if (earlier != null) {
-      line.insertAfter(earlier, waiter);
+      line.waiters.add(line.waiters.indexOf(earlier) + 1, waiter);
     } else {
       line.waiters.addLast(waiter);
     }
@@ -86,7 +87,7 @@ public final class Waiters {
 
   private final class Line {
     final Name name;
-    ArrayDeque<Waiter<?>> waiters = new ArrayDeque<>();
+    final List<Waiter<?>> waiters = new ArrayList<>();
     Scheduler.Timer poll = () -> {};
     boolean trying;
     boolean tryAgain;
@@ -95,35 +96,24 @@ public final class Waiters {
       this.name = name;
     }
 
-    void insertAfter(Waiter<?> earlier, Waiter<?> waiter) {
-      var reordered = new ArrayDeque<Waiter<?>>();
-      for (Waiter<?> each : waiters) {
-        reordered.add(each);
-        if (each == earlier) {
-          reordered.add(waiter);
-        }
-      }
-      waiters = reordered;
-    }
-
     void advance() {
       tryAgain = trying;
       if (trying) {
         return;
       }
       poll.cancel();
-      Waiter<?> first = waiters.peekFirst();
-      if (first == null) {
+      if (waiters.isEmpty()) {
         lines.remove(name, this);
         return;
       }
+      Waiter<?> first = waiters.getFirst();
       trying = true;
       first
           .tryNow()
           .always(
               () -> {
                 trying = false;
-                boolean atOnce = tryAgain || waiters.peekFirst() != first;
+                boolean atOnce = tryAgain || waiters.indexOf(first) != 0;
                 poll = scheduler.after(atOnce ? 0 : POLL_NANOS, this::advance);
               });
     }

@@ -3,6 +3,7 @@ package io.tenure.core.record;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -121,6 +122,10 @@ public final class Atlas {
     return seat.getId();
   }
 
+  public void requireJoined() {
+    ownSeat();
+  }
+
   /** Whether a seat, present or past, is this very cluster's. */
   public boolean isOurs(int id) {
     Seat seat = seat(id);
@@ -202,7 +207,7 @@ public final class Atlas {
       for (ListChain chain : configuration.getChainsList()) {
         chains.put(chainKey(chain.getTable(), chain.getSubject()), chain);
       }
-      slots = chains(0).size();
+      slots = chains(ShardId.DIRECTORY).size();
     }
   }
 

@@ -39,6 +39,26 @@ public final class Refusals {
     return new Refusal(ErrorCode.UNAVAILABLE, why);
   }
 
+  public static Refusal sessionExpired() {
+    return new Refusal(
+        ErrorCode.SESSION_EXPIRED,
+        "the session has ended, or is not of this cluster; open another");
+  }
+
+  public static Refusal notFound() {
+    return new Refusal(ErrorCode.NOT_FOUND, "there is no such object");
+  }
+
+  public static Refusal lost() {
+    return new Refusal(
+        ErrorCode.LOST,
+        "the object was lost with an abandoned cluster; acceptLoss starts it again, empty");
+  }
+
+  public static Refusal onItsWay() {
+    return unavailable("the object is on its way between clusters");
+  }
+
   public static Refusal superseded() {
     return unavailable("the configuration changed meanwhile");
   }

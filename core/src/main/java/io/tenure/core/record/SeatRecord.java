@@ -123,6 +123,11 @@ public final class SeatRecord {
         .map(there -> Done.DONE);
   }
 
+  /** Fails with the refusal, but only once the record that it rests on is {@link #confirm}ed. */
+  public <T> Async<T> refuse(Refusal refusal) {
+    return confirm().then(confirmed -> Async.refused(refusal));
+  }
+
   /**
    * Removes every trace of the record. Each standby learns of the tombstone before any drops it.
    */

@@ -232,7 +232,7 @@ public final class ClusterSessions implements Sessions {
   private Async<Lease> renewHere(SessionRenewal renewal) {
     Leases term = leases;
     if (term == null) {
-      return noLeader();
+      return Async.refused(leaderless());
     }
     long session = renewal.getSession();
     return controller
@@ -240,7 +240,7 @@ public final class ClusterSessions implements Sessions {
         .then(
             confirmed -> {
               if (!term.equals(leases)) {
-                return noLeader();
+                throw leaderless();
               }
               if (!term.renewable(session)) {
                 throw expired(session);
@@ -330,10 +330,6 @@ public final class ClusterSessions implements Sessions {
         ErrorCode.OVERLOADED,
         "the cluster has its limit of " + SessionTable.MAX_SESSIONS + " sessions; close some",
         1_000);
-  }
-
-  private static Async<Lease> noLeader() {
-    return Async.refused(leaderless());
   }
 
   private static Refusal leaderless() {

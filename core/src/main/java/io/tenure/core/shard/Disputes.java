@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Complaints about hosts that do answer the leader, so that the fault may lie at either end. */
 final class Disputes {
-
   private record Dispute(String reporter, String accused) {}
 
   private record Span(long firstNanos, long lastNanos) {}

@@ -33,7 +33,6 @@ final class Outbox {
   private final Map<PeerKey, Link> links = new LinkedHashMap<>();
   private final List<Link> ready = new ArrayList<>();
   private final List<Leader> unsynced = new ArrayList<>();
-
   private boolean flushDue;
   private boolean ticking;
 
