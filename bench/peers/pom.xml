@@ -17,6 +17,7 @@
     <module>etcd</module>
     <module>jraft</module>
     <module>floor</module>
+    <module>bare</module>
   </modules>
 
   <!-- The peers' clients are built against older lines of these two than the product uses. -->

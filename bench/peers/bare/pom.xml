@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tenure</groupId>
+    <artifactId>tenure-peers</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tenure-peers-bare</artifactId>
+  <description>The protocol under load, with none of Tenure in it</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tenure</groupId>
+      <artifactId>tenure-peers-common</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
