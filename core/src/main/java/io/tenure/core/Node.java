@@ -3,6 +3,7 @@ package io.tenure.core;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.controller.Roster;
+import io.tenure.core.gateway.Gateway;
 import io.tenure.core.gateway.ObjectService;
 import io.tenure.core.layout.Layout;
 import io.tenure.core.port.Address;
@@ -18,14 +19,14 @@ import java.util.Map;
 /** One host's core: every protocol, wired together. A real host and the simulator both run this. */
 public final class Node {
   private final Ports ports;
-  private final Settings settings;
+
   private final Messenger messenger;
   private final ClusterController controller;
   private final GroupMember group;
   private final ClusterSessions sessions;
   private final Replication shards;
   private final Layout layout;
-  private final ObjectService gateway;
+  private final ObjectService objects;
 
   /**
    * Builds the parts from the bottom up, each from those before it.
@@ -34,7 +35,7 @@ public final class Node {
    */
   public Node(Ports ports, Settings settings, Map<String, String> tags, List<Address> seeds) {
     this.ports = ports;
-    this.settings = settings;
+
     messenger = new Messenger(ports);
     var pressure = new Pressure(ports.scheduler());
     controller = new ClusterController(ports, settings, messenger, tags, seeds);
@@ -46,7 +47,7 @@ public final class Node {
         new Layout(
             ports, messenger, controller, roster, group, shards, shards.map(), shards.health());
     shards.setPolicy(layout.hostPolicy());
-    gateway =
+    objects =
         new ObjectService(
             ports,
             settings,
@@ -65,16 +66,12 @@ public final class Node {
     controller.start();
     group.start();
     shards.start();
-    gateway.start();
+    objects.start();
     return this;
   }
 
   public Ports ports() {
     return ports;
-  }
-
-  public Settings settings() {
-    return settings;
   }
 
   public Messenger messenger() {
@@ -105,7 +102,11 @@ public final class Node {
     return layout;
   }
 
-  public ObjectService gateway() {
-    return gateway;
+  public ObjectService objects() {
+    return objects;
+  }
+
+  public Gateway gateway() {
+    return objects.gateway();
   }
 }

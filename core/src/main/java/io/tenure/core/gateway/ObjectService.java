@@ -37,17 +37,14 @@ import io.tenure.core.record.Desks;
 import io.tenure.core.record.Pace;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.Standby;
-import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Pressure;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.Shards;
-import io.tenure.protocol.wire.Request;
-import io.tenure.protocol.wire.Response;
 import java.util.List;
 
 /** Everything above the shards, wired together from the bottom up. */
-public final class ObjectService implements Gateway {
+public final class ObjectService {
   private final Dispatcher dispatcher;
   private final Inspector inspector;
   private final Pages pages;
@@ -123,9 +120,8 @@ public final class ObjectService implements Gateway {
     housekeeper.start();
   }
 
-  @Override
-  public Async<Response> handle(Caller caller, Request request) {
-    return dispatcher.handle(caller, request);
+  public Gateway gateway() {
+    return dispatcher;
   }
 
   public Inspector inspector() {

@@ -70,7 +70,7 @@ public final class CatalogRoutes implements RouteSet {
         "/v1/objects/{class}/{id}",
         Role.OPERATOR,
         call ->
-            node.gateway()
+            node.objects()
                 .inspector()
                 .show(
                     call.path("class"),
@@ -80,7 +80,7 @@ public final class CatalogRoutes implements RouteSet {
     router.get(
         "/v1/catalog/{class}",
         Role.OPERATOR,
-        call -> Async.of(node.gateway().pages().sources(call.path("class"))));
+        call -> Async.of(node.objects().pages().sources(call.path("class"))));
     router.get("/v1/catalog/{class}/page", Role.OPERATOR, call -> page(node, call));
     router.post(
         "/v1/catalog/{class}",
@@ -97,7 +97,7 @@ public final class CatalogRoutes implements RouteSet {
             .setCursor(number(call, "cursor"))
             .setStates(call.flag("states"));
     int seat = Math.clamp(number(call, "seat"), 0, Integer.MAX_VALUE);
-    return node.gateway()
+    return node.objects()
         .pages()
         .read(call.path("class"), seat, call.flag("directory"), request.build());
   }
@@ -121,7 +121,7 @@ public final class CatalogRoutes implements RouteSet {
   private static Async<Outcome> load(Node node, String className, Saved object) {
     return Async.attempt(
             () ->
-                node.gateway()
+                node.objects()
                     .restorer()
                     .restore(
                         className,

@@ -94,7 +94,7 @@ final class Gauges {
     add(
         "cluster_handover_shards_left",
         "Shards that this cluster has yet to hand over, summed over the lists that it has begun",
-        node.gateway().handoverProgress().stream().mapToInt(Gauges::shardsLeft).sum());
+        node.objects().handoverProgress().stream().mapToInt(Gauges::shardsLeft).sum());
   }
 
   private static int shardsLeft(HandoverTally.Progress progress) {

@@ -91,7 +91,7 @@ final class Describer {
 
   private Async<Inside> inside(@Nullable LayoutStatus layout, List<String> notes) {
     return Async.of(
-        new Inside(node.controller().status(), layout, node.gateway().handoverProgress(), notes));
+        new Inside(node.controller().status(), layout, node.objects().handoverProgress(), notes));
   }
 
   private static ClusterDescription encode(Inside inside) {

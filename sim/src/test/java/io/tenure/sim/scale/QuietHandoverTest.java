@@ -122,7 +122,7 @@ class QuietHandoverTest {
           for (int i = 0; i < OBJECTS; i++) {
             var state = ByteString.copyFromUtf8("state " + i);
             created.add(
-                host.get().gateway().restorer().restore(classOf(i), null, "p" + i, 1, state));
+                host.get().objects().restorer().restore(classOf(i), null, "p" + i, 1, state));
           }
         });
     world.runFor(Duration.ofSeconds(1));
