@@ -1,6 +1,7 @@
 package io.tenure.core.catalog;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Courier;
@@ -61,8 +62,8 @@ public final class Restorer {
   }
 
   private int seatOf(String cluster) {
-    return atlas.group().configuration().getSeatsList().stream()
-        .filter(seat -> seat.getCluster().equals(cluster) && seat.getRemovedVersion() == 0)
+    return Seats.joined(atlas.group().configuration()).stream()
+        .filter(seat -> seat.getCluster().equals(cluster))
         .map(Seat::getId)
         .findAny()
         .orElseThrow(

@@ -43,7 +43,7 @@ final class Finisher {
     Configuration open = undecided();
     if (open != null && !finishing) {
       finishing = true;
-      long wait = parts.intervalNanos() + parts.ports().random().nextLong(parts.intervalNanos());
+      long wait = parts.renewalNanos() + parts.ports().random().nextLong(parts.renewalNanos());
       parts.scheduler().after(wait, () -> finish(open.getVersion()));
     }
     Configuration consented = acceptor.configuration();
@@ -75,7 +75,7 @@ final class Finisher {
     }
     LOG.info("finishing the vote on configuration {}, whose outcome has not arrived", version);
     parts.count("configuration_vote_finished");
-    proposer.decide(acceptor.configuration(), open, false).then(proposer::secure).always(again);
+    proposer.finish(acceptor.configuration(), open).then(proposer::secure).always(again);
   }
 
   /** A founding that came to nothing must not bar the cluster from every other. */

@@ -75,7 +75,7 @@ public final class GroupMember implements Group {
     seeds.start();
     lease.start();
     settlement.start();
-    parts.scheduler().every(parts.intervalNanos(), this::tick);
+    parts.scheduler().every(parts.renewalNanos(), this::tick);
   }
 
   public Operator operator() {

@@ -1,6 +1,5 @@
 package io.tenure.core.config;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +10,7 @@ import io.tenure.core.config.change.NextConfiguration;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.Cards;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterCard;
@@ -29,7 +29,6 @@ public final class Operator {
   private static final int MAX_COMMENT = 500;
   private static final long DISCOVERY_NANOS = SECONDS.toNanos(3);
   private static final long SETTLING_NANOS = SECONDS.toNanos(1);
-  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
   private final Parts parts;
   private final Surveyor surveyor;
@@ -59,7 +58,7 @@ public final class Operator {
   public Async<ChangeOutcome> change(ChangeRequest request) {
     List<String> named = request.change().clusters();
     return Async.attempt(() -> admit(request))
-        .then(admitted -> waitUpTo(DISCOVERY_NANOS, () -> discovered(named)))
+        .then(admitted -> Delays.until(parts.scheduler(), DISCOVERY_NANOS, () -> discovered(named)))
         .then(waited -> surveyor.survey(named))
         .then(survey -> plan(request, survey));
   }
@@ -192,11 +191,11 @@ public final class Operator {
     long version = base.getVersion();
     BooleanSupplier ready = () -> settlement.settled() || parts.held().version() > version;
     List<String> lagging = survey.lagging();
-    return waitUpTo(SETTLING_NANOS, ready)
+    return Delays.until(parts.scheduler(), SETTLING_NANOS, ready)
         .map(
-            waited -> {
-              if (ready.getAsBoolean()) {
-                return waited;
+            inTime -> {
+              if (inTime) {
+                return Done.DONE;
               }
               long left =
                   Settings.outwaitNanos(LeaseSettings.standing(base))
@@ -216,7 +215,7 @@ public final class Operator {
   private Async<Done> decide(Configuration base, Configuration next) {
     PastChange ours = next.getHistoryList().getLast();
     return proposer
-        .decide(base, next, true)
+        .propose(base, next)
         .then(
             decided -> {
               Async<Done> secured = proposer.secure(decided);
@@ -238,16 +237,5 @@ public final class Operator {
         ErrorCode.CONFLICT,
         "another change came first: version %d, '%s'; see 'tenure config show' and decide again"
             .formatted(winner.getVersion(), winner.getHistoryList().getLast().getSummary()));
-  }
-
-  private Async<Done> waitUpTo(long nanos, BooleanSupplier condition) {
-    if (nanos <= 0 || condition.getAsBoolean()) {
-      return Async.DONE;
-    }
-    var later = new Async<Done>();
-    parts
-        .scheduler()
-        .after(POLL_NANOS, () -> waitUpTo(nanos - POLL_NANOS, condition).forwardTo(later));
-    return later;
   }
 }

@@ -32,7 +32,7 @@ record Parts(
     return ports.scheduler().nowNanos();
   }
 
-  long intervalNanos() {
+  long renewalNanos() {
     return settings.renewalNanos();
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
@@ -29,8 +30,13 @@ final class Proposer {
    * Completes with the value's version, or a later one, which may well not be that value. Refused
    * as {@code UNKNOWN} if the value may yet be chosen.
    */
-  Async<Configuration> decide(Configuration base, Configuration value, boolean fresh) {
-    return new Attempt(base, value, fresh).run(acceptor.state().getPromised().getRound() + 1, 1);
+  Async<Configuration> propose(Configuration base, Configuration value) {
+    return new Attempt(base, value, true).start();
+  }
+
+  /** The same for a value that some cluster has voted for, and so was vetted when proposed. */
+  Async<Configuration> finish(Configuration base, Configuration voted) {
+    return new Attempt(base, voted, false).start();
   }
 
   /** Completes once a majority of the configuration's clusters have committed it. */
@@ -66,7 +72,11 @@ final class Proposer {
       this.fresh = fresh;
     }
 
-    Async<Configuration> run(long number, int rounds) {
+    Async<Configuration> start() {
+      return run(acceptor.state().getPromised().getRound() + 1, 1);
+    }
+
+    private Async<Configuration> run(long number, int rounds) {
       if (overtaken()) {
         return Async.of(parts.held().get());
       }
@@ -87,12 +97,9 @@ final class Proposer {
       }
       if (round.outbidBy() > 0 && rounds < MAX_ROUNDS) {
         parts.count("configuration_ballot_outbid");
-        var next = new Async<Configuration>();
         long backoff = parts.ports().random().nextLong(BACKOFF_NANOS * rounds);
-        parts
-            .scheduler()
-            .after(backoff, () -> run(round.outbidBy() + 1, rounds + 1).forwardTo(next));
-        return next;
+        return Delays.after(parts.scheduler(), backoff)
+            .then(_ -> run(round.outbidBy() + 1, rounds + 1));
       }
       if (mayBeChosen) {
         throw new Refusal(

@@ -2,6 +2,7 @@ package io.tenure.core.config;
 
 import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Seats;
+import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
@@ -123,7 +124,7 @@ final class StatusReport {
 
   private GroupStatus.Handover handover(Handovers.Unfinished handover) {
     ListChain chain = handover.chain();
-    boolean directory = chain.getTable() == 0;
+    boolean directory = ChainId.isDirectory(chain);
     List<Seat> current =
         chain.getListsList().getLast().getMembersList().stream()
             .map(id -> Seats.byId(configuration, id))

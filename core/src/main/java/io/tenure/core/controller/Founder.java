@@ -3,6 +3,7 @@ package io.tenure.core.controller;
 import io.tenure.core.controller.raft.Consensus;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ControlBatch;
@@ -10,12 +11,10 @@ import io.tenure.core.wire.ControlFounding;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** Begins an era with this host as its only voter, and sees it grow to full strength. */
 final class Founder {
-  private static final long POLL_NANOS = Duration.ofMillis(50).toNanos();
-  private static final int POLLS = 200;
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Ports ports;
   private final Identity identity;
@@ -49,7 +48,8 @@ final class Founder {
               }
               consensus.fence(founding.getEra());
               consensus.found(first.setFounding(founding));
-              return await(() -> consensus.leadingTerm() != 0, POLLS);
+              return Delays.until(
+                  ports.scheduler(), PATIENCE_NANOS, () -> consensus.leadingTerm() != 0);
             })
         .then(
             leading -> {
@@ -59,7 +59,7 @@ final class Founder {
                     ports.self() + " has not come to lead; check its disk, then `tenure status`");
               }
               census.announceLeading(found);
-              return await(() -> isWhole(names), POLLS);
+              return Delays.until(ports.scheduler(), PATIENCE_NANOS, () -> isWhole(names));
             })
         .map(whole -> Done.DONE);
   }
@@ -67,14 +67,5 @@ final class Founder {
   private boolean isWhole(List<String> names) {
     return roster.voters().size() == VoterPlan.wanted(roster.hosts().size())
         && names.stream().map(roster::host).allMatch(host -> host != null && host.up());
-  }
-
-  private Async<Boolean> await(BooleanSupplier condition, int polls) {
-    if (condition.getAsBoolean() || polls == 0) {
-      return Async.of(condition.getAsBoolean());
-    }
-    var result = new Async<Boolean>();
-    ports.scheduler().after(POLL_NANOS, () -> await(condition, polls - 1).forwardTo(result));
-    return result;
   }
 }

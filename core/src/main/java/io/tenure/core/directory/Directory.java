@@ -5,6 +5,7 @@ import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Courier;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.protocol.Ids;
@@ -96,15 +97,8 @@ public final class Directory {
                 throw Refusals.unavailable("the directory did not answer: " + refusal.reason());
               }
               long tookNanos = ports.scheduler().nowNanos() - began + 1;
-              var again = new Async<DirectoryEntry>();
-              ports
-                  .scheduler()
-                  .after(
-                      ports.random().nextLong(tookNanos << attempt),
-                      () ->
-                          resolve(name, proposal, attempt + 1, proposer.promised())
-                              .forwardTo(again));
-              return again;
+              return Delays.after(ports.scheduler(), ports.random().nextLong(tookNanos << attempt))
+                  .then(_ -> resolve(name, proposal, attempt + 1, proposer.promised()));
             });
   }
 

@@ -14,16 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Which members have drained which lists, for as long as the configuration has those lists. */
 public final class DrainedFacts {
-  private record Chain(int table, int subject) {}
 
-  private final Map<Chain, List<Drained>> facts = new LinkedHashMap<>();
-  private final Map<Chain, List<KeeperList>> chains = new HashMap<>();
+  private final Map<ChainId, List<Drained>> facts = new LinkedHashMap<>();
+  private final Map<ChainId, List<KeeperList>> chains = new HashMap<>();
   private long version;
   private @Nullable Long hash;
 
   /** Whether a superseded list is known to be finished. One that was pruned is. */
   public boolean finished(ListChain chain, KeeperList list) {
-    var key = new Chain(chain.getTable(), chain.getSubject());
+    var key = ChainId.of(chain);
     int index = list.getIndex();
     if (pruned(key, index)
         || any(key, fact -> fact.getCoversEarlier() && fact.getIndex() > index)) {
@@ -37,7 +36,7 @@ public final class DrainedFacts {
         members.stream()
             .filter(seat -> any(key, fact -> fact.getIndex() == index && fact.getMember() == seat))
             .toList();
-    return chain.getTable() == 0
+    return ChainId.isDirectory(chain)
         ? drained.size() > members.size() / 2
         : drained.contains(members.getFirst())
             || (members.size() > 1 && drained.size() == members.size() - 1);
@@ -45,7 +44,7 @@ public final class DrainedFacts {
 
   /** Returns whether it was news. */
   public boolean add(Drained fact) {
-    var key = new Chain(fact.getTable(), fact.getSubject());
+    var key = new ChainId(fact.getTable(), fact.getSubject());
     if (facts.getOrDefault(key, List.of()).contains(fact) || spent(key, fact)) {
       return false;
     }
@@ -58,10 +57,7 @@ public final class DrainedFacts {
   public void follow(Configuration next) {
     version = next.getVersion();
     chains.clear();
-    next.getChainsList()
-        .forEach(
-            chain ->
-                chains.put(new Chain(chain.getTable(), chain.getSubject()), chain.getListsList()));
+    next.getChainsList().forEach(chain -> chains.put(ChainId.of(chain), chain.getListsList()));
     facts.forEach((key, known) -> known.removeIf(fact -> spent(key, fact)));
     facts.values().removeIf(List::isEmpty);
     hash = null;
@@ -78,7 +74,7 @@ public final class DrainedFacts {
     return hash;
   }
 
-  private boolean any(Chain key, Predicate<Drained> test) {
+  private boolean any(ChainId key, Predicate<Drained> test) {
     for (Drained fact : facts.getOrDefault(key, List.of())) {
       if (fact.getVersion() <= version && test.test(fact)) {
         return true;
@@ -88,7 +84,7 @@ public final class DrainedFacts {
   }
 
   /** A fact that covers earlier lists outlives its own, or they would become unfinished again. */
-  private boolean spent(Chain key, Drained fact) {
+  private boolean spent(ChainId key, Drained fact) {
     return fact.getVersion() <= version
         && lists(key).stream()
             .noneMatch(
@@ -97,7 +93,7 @@ public final class DrainedFacts {
                         || (fact.getCoversEarlier() && list.getIndex() < fact.getIndex()));
   }
 
-  private boolean pruned(Chain key, int index) {
+  private boolean pruned(ChainId key, int index) {
     for (KeeperList list : lists(key)) {
       if (list.getIndex() >= index) {
         return list.getIndex() > index;
@@ -106,7 +102,7 @@ public final class DrainedFacts {
     return false;
   }
 
-  private List<KeeperList> lists(Chain key) {
+  private List<KeeperList> lists(ChainId key) {
     return chains.getOrDefault(key, List.of());
   }
 }

@@ -6,6 +6,7 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
@@ -209,13 +210,7 @@ public final class ClusterSessions implements Sessions {
                 return catchUp(tenancy.getSession());
               }
               ports.probe().count("session_revocation");
-              var outwaited = new Async<Done>();
-              ports
-                  .scheduler()
-                  .after(
-                      Settings.outwaitNanos(settings.sessionTtl()),
-                      () -> outwaited.complete(Done.DONE));
-              return outwaited;
+              return Delays.after(ports.scheduler(), Settings.outwaitNanos(settings.sessionTtl()));
             });
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.core.shard;
 
+import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.ShardPlacement;
 
 /**
@@ -8,7 +9,7 @@ import io.tenure.core.wire.ShardPlacement;
  * @param table a class's number, or {@link #DIRECTORY}
  */
 public record ShardId(int table, int index) implements Comparable<ShardId> {
-  public static final int DIRECTORY = 0;
+  public static final int DIRECTORY = ChainId.DIRECTORY;
 
   public static ShardId of(ShardPlacement placement) {
     return new ShardId(placement.getTable(), placement.getIndex());

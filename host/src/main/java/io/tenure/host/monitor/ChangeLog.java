@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.Node;
 import io.tenure.core.config.GroupMember;
+import io.tenure.core.config.change.Chains;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.wire.Configuration;
-import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.PastChange;
 import io.tenure.host.json.Json;
@@ -70,11 +70,8 @@ final class ChangeLog {
   }
 
   private int unfinished(ListChain chain) {
-    int unfinished = 0;
-    for (KeeperList list : chain.getListsList().subList(0, chain.getListsCount() - 1)) {
-      unfinished += group.finished(chain, list) ? 0 : 1;
-    }
-    return unfinished;
+    return (int)
+        Chains.superseded(chain).stream().filter(list -> !group.finished(chain, list)).count();
   }
 
   /** A line break in users' text must not start a line of the log. */

@@ -8,6 +8,7 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
@@ -75,11 +76,10 @@ final class ClusterMeter {
     var answers = new ArrayList<Async<Done>>();
     for (Roster.Host host : node.roster().hosts()) {
       if (host.up()) {
-        var answer = new Async<Done>();
-        scheduler.after(
-            answers.size() / SLICE * SLICE_NANOS,
-            () -> ask(host, round).always(() -> answer.complete(Done.DONE)));
-        answers.add(answer);
+        answers.add(
+            Delays.after(scheduler, answers.size() / SLICE * SLICE_NANOS)
+                .then(_ -> ask(host, round))
+                .recover(silent -> Async.DONE));
       }
     }
     return Async.all(answers).map(_ -> round.result());

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Work whose result serves everyone who asks while it is under way or fresh, however many do. */
 final class Shared<T> {
-  /** Each adds a listener, and so a stack frame, to the result. */
+  /** Each is answered on the core's thread in the turn that ends the work. */
   private static final int MAX_WAITING = 100;
 
   private final LongSupplier nowNanos;

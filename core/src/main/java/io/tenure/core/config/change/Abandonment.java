@@ -3,6 +3,7 @@ package io.tenure.core.config.change;
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
 import io.tenure.core.Settings;
+import io.tenure.core.gossip.ChainId;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
@@ -35,7 +36,7 @@ final class Abandonment {
       boolean lost = false;
       for (KeeperList.Builder list : chain.getListsBuilderList()) {
         list.setAfterLoss(list.getAfterLoss() || lost);
-        if (chain.getTable() != 0 && ids.contains(list.getMembers(0))) {
+        if (!ChainId.isDirectory(chain) && ids.contains(list.getMembers(0))) {
           list.setAbandoned(true);
           lost = true;
         }
@@ -83,7 +84,7 @@ final class Abandonment {
       Configuration configuration, List<Seat> seats, Surroundings world) {
     var handovers = new Handovers(configuration, world);
     for (Handovers.Unfinished handover : handovers.unfinished()) {
-      if (handover.chain().getTable() != 0
+      if (!ChainId.isDirectory(handover.chain())
           && seats.contains(handover.members().getFirst())
           && handover.waitsFor().isEmpty()) {
         throw new Refusal(

@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -14,28 +15,27 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Brings the chains into line with the seats and classes, changing only the lists that must. */
-final class Chains {
+public final class Chains {
   static final int STANDBYS = 2;
 
   private final Configuration next;
   private final Surroundings world;
   private final List<Seat> joined;
-  private final Map<List<Integer>, ListChain> old = new HashMap<>();
+  private final Map<ChainId, ListChain> old = new HashMap<>();
 
   /** The next configuration has its new seats and classes, and still the old chains. */
   Chains(Configuration next, Surroundings world) {
     this.next = next;
     this.world = world;
     joined = Seats.joined(next);
-    next.getChainsList()
-        .forEach(chain -> old.put(List.of(chain.getTable(), chain.getSubject()), chain));
+    next.getChainsList().forEach(chain -> old.put(ChainId.of(chain), chain));
   }
 
   List<ListChain> reconciled() {
     var chains = new ArrayList<ListChain>();
     List<ListChain> slots = new ArrayList<>();
     for (int slot = 0; slot < DirectorySlots.COUNT; slot++) {
-      slots.add(chain(0, slot));
+      slots.add(chain(ChainId.DIRECTORY, slot));
     }
     List<List<Integer>> keepers =
         new DirectorySlots(joined, world).fill(slots.stream().map(Chains::members).toList());
@@ -62,7 +62,8 @@ final class Chains {
     return kept.addLists(chain.getListsList().getLast()).build();
   }
 
-  static List<KeeperList> superseded(ListChain chain) {
+  /** All but the current list, oldest first. */
+  public static List<KeeperList> superseded(ListChain chain) {
     return chain.getListsList().subList(0, chain.getListsCount() - 1);
   }
 
@@ -72,7 +73,7 @@ final class Chains {
 
   private ListChain chain(int table, int subject) {
     return old.getOrDefault(
-        List.of(table, subject),
+        new ChainId(table, subject),
         ListChain.newBuilder().setTable(table).setSubject(subject).build());
   }
 
@@ -107,7 +108,7 @@ final class Chains {
     KeeperList.Builder list = KeeperList.newBuilder().addAllMembers(members);
     if (chain.getListsCount() > 0) {
       KeeperList last = chain.getListsList().getLast();
-      boolean sameHolder = chain.getTable() == 0 || last.getMembers(0) == members.getFirst();
+      boolean sameHolder = ChainId.isDirectory(chain) || last.getMembers(0) == members.getFirst();
       if (sameHolder && new HashSet<>(members).equals(new HashSet<>(last.getMembersList()))) {
         return chain;
       }

@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -59,7 +60,9 @@ public final class Handovers {
 
   /** The name of the class that a chain is of; empty for the directory. */
   public String className(ListChain chain) {
-    return chain.getTable() == 0 ? "" : configuration.getClasses(chain.getTable() - 1).getName();
+    return ChainId.isDirectory(chain)
+        ? ""
+        : configuration.getClasses(chain.getTable() - 1).getName();
   }
 
   private boolean hasShortList(ObjectClass type) {

@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.gossip.ChainId;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
@@ -60,7 +61,8 @@ public final class NextConfiguration {
   public static List<String> newlyStranded(Configuration next, Surroundings world) {
     var handovers = new Handovers(next, world);
     return handovers.unfinished().stream()
-        .filter(handover -> handover.chain().getTable() != 0 && !handover.waitsFor().isEmpty())
+        .filter(
+            handover -> !ChainId.isDirectory(handover.chain()) && !handover.waitsFor().isEmpty())
         .filter(handover -> handover.members().getFirst().getRemovedVersion() == next.getVersion())
         .map(
             handover ->

@@ -14,7 +14,7 @@ public final class Seats {
     return joinedIn(configuration, configuration.getVersion());
   }
 
-  /** The seats that were joined in this version or an earlier one. */
+  /** The seats that were joined as of that version, which may be an earlier one. */
   public static List<Seat> joinedIn(ConfigurationOrBuilder configuration, long version) {
     return configuration.getSeatsList().stream()
         .filter(seat -> seat.getJoinedVersion() <= version)

@@ -1,0 +1,25 @@
+package io.tenure.core.rpc;
+
+import io.tenure.core.port.Scheduler;
+import java.util.function.BooleanSupplier;
+
+/** Waits as steps of an {@link Async} chain. Neither is ever refused. */
+public final class Delays {
+  private static final long POLL_NANOS = 50_000_000;
+
+  private Delays() {}
+
+  public static Async<Done> after(Scheduler scheduler, long nanos) {
+    var over = new Async<Done>();
+    scheduler.after(nanos, () -> over.complete(Done.DONE));
+    return over;
+  }
+
+  /** Whether the condition came to hold in about so long. It polls, so it is for rare work. */
+  public static Async<Boolean> until(Scheduler scheduler, long nanos, BooleanSupplier condition) {
+    boolean holds = condition.getAsBoolean();
+    return holds || nanos <= 0
+        ? Async.of(holds)
+        : after(scheduler, POLL_NANOS).then(_ -> until(scheduler, nanos - POLL_NANOS, condition));
+  }
+}
