@@ -18,7 +18,8 @@ import java.util.zip.CRC32C;
  * @param acceptLoss the activation allowed a lost object to start again
  * @param startUs read before the request was sent
  * @param endUs read after the answer came
- * @param outcome {@link #OK}, {@link #UNKNOWN}, {@link #PENDING}, {@link #EVICTED} or an error code
+ * @param outcome {@link #OK}, {@link #UNKNOWN}, {@link #PENDING}, {@link #EVICTED}, {@link
+ *     #GIVEN_UP} or an error code
  */
 public record Call(
     Op op,
@@ -44,6 +45,9 @@ public record Call(
 
   /** Ends a {@link Op#HELD} span that the owner did not end itself. */
   public static final String EVICTED = "EVICTED";
+
+  /** Ends one whose owner had to let go, as it could not learn what became of a write. */
+  public static final String GIVEN_UP = "GIVEN_UP";
 
   /** What was asked. Minting is an activation. */
   public enum Op {

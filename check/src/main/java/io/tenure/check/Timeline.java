@@ -2,6 +2,7 @@ package io.tenure.check;
 
 import io.tenure.check.Call.Op;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 
@@ -68,13 +69,32 @@ final class Timeline {
     var takes =
         new Frontier(calls, Call::take, Call::startUs, Comparator.comparingLong(Timeline::reach));
     for (Call span : calls) {
-      if (span.outcome().equals(Call.EVICTED) && steadyClusters.contains(span.cluster())) {
+      if (steadyClusters.contains(span.cluster()) && lost(span)) {
         Call take = takes.before(span.endUs() + toleranceUs + 1);
         if (take == null || reach(take) < span.startUs() - toleranceUs) {
           findings.add(Promise.NO_EVICTION, span);
         }
       }
     }
+  }
+
+  private boolean lost(Call span) {
+    return span.outcome().equals(Call.EVICTED)
+        || (span.outcome().equals(Call.GIVEN_UP) && !hadTwoWriters(span.epoch()));
+  }
+
+  /** An owner that sends two states for one version has itself to blame for the doubt. */
+  private boolean hadTwoWriters(long epoch) {
+    var states = new HashMap<Long, Long>();
+    for (Call call : calls) {
+      if (call.op() == Op.WRITE
+          && call.epoch() == epoch
+          && (call.mayHaveHappened() || call.outcome().equals("WRONG_VERSION"))
+          && states.computeIfAbsent(call.version(), _ -> call.state()) != call.state()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void checkAgainstEarlier(Call call) {

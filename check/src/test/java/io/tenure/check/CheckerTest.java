@@ -216,6 +216,17 @@ class CheckerTest {
   }
 
   @Test
+  void aHoldGivenUpAfterAnUnknownWriteIsAnEvictionUnlessItHadASecondWriter() {
+    Call first = grant(1, 0, 0);
+    Call unknown = plain(Op.WRITE, 1, Call.UNKNOWN).with(1, 7);
+    Call span = plain(Op.HELD, 1, Call.GIVEN_UP);
+    assertThat(broken(first, unknown, span)).containsExactly(Promise.NO_EVICTION);
+    assertThat(broken(first, unknown, span, plain(Op.WRITE, 1, "OVERLOADED").with(1, 8)))
+        .containsExactly(Promise.NO_EVICTION);
+    assertThat(broken(first, unknown, span, plain(Op.WRITE, 1, Call.OK).with(1, 8))).isEmpty();
+  }
+
+  @Test
   void theToleranceExcusesOnlyCallsTimedByDifferentClocks() throws IOException {
     Call early = grant(2, 0, 0);
     Call late = grant(1, 0, 0);

@@ -4,20 +4,24 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
-import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.HostPolicy;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.placement.Rule;
-import io.tenure.placement.Site;
 import io.tenure.protocol.wire.ErrorCode;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -43,22 +47,28 @@ final class Gatekeeper implements HostPolicy {
   private final Ports ports;
   private final Messenger messenger;
   private final Controller controller;
-  private final Roster roster;
+  private final OwnDisk disk;
   private final Tables tables;
   private final Orders orders;
   private final BooleanSupplier storeHasRoom;
   private final Pacer pacer;
   private final TermJudge terms;
+  // Worse news goes at once, as the leader's own reading may be old.
+  private final Coalesced notice;
+  private final Coalesced repeat;
+  private final Map<Integer, Integer> toldTightness = new HashMap<>();
+  // What each substitute whose copy waits has yet to take in.
+  private final Object2LongMap<ShardId> expected = new Object2LongOpenHashMap<>(0);
   // By table, the last copy that was turned away and would be again.
   private final Map<Integer, Long> refusedBytes = new TreeMap<>();
   // A refusal that is soon followed by another stands for longer, or moves would go to and fro.
   private long refusalNanos;
   private long refusedAtNanos;
-  private @Nullable Site self;
   private long reservedBytes;
+  private long expectedBytes;
   // The most that was free when the store had no room. Copies stay well clear of it.
   private long exhaustedAtBytes;
-  private boolean notifying;
+  private boolean toldExhausted;
 
   Gatekeeper(
       Ports ports,
@@ -72,12 +82,13 @@ final class Gatekeeper implements HostPolicy {
     this.ports = ports;
     this.messenger = messenger;
     this.controller = controller;
-    this.roster = roster;
+    disk = new OwnDisk(ports, roster, tables);
     this.tables = tables;
     this.orders = orders;
     pacer = new Pacer(ports.scheduler(), orders.bytesPerSecond());
     orders.onChange(() -> pacer.setRate(orders.bytesPerSecond()));
-    roster.onChange(() -> self = null);
+    notice = new Coalesced(ports.scheduler(), 0, this::notifyLeader);
+    repeat = new Coalesced(ports.scheduler(), NOTICE_NANOS, this::notifyLeader);
     terms = new TermJudge(roster, tables);
   }
 
@@ -87,13 +98,22 @@ final class Gatekeeper implements HostPolicy {
 
   @Override
   public @Nullable String objection(int table) {
-    Rule rule = excluding(table, 0, 0);
-    if (rule != null || !storeHasRoom.getAsBoolean()) {
-      startNotices();
+    if (storeHasRoom.getAsBoolean() && disk.excluding(table, 0, 2 * Terrain.HEADROOM) == null) {
+      return null;
     }
+    checkRoom();
+    if (disk.tightness(table) > toldTightness.getOrDefault(table, 0)) {
+      notice.request();
+    }
+    Rule rule = disk.excluding(table, 0, 0);
     return rule == null
         ? null
-        : "%s breaks '%s' (%s)".formatted(ports.self(), rule, rule.reading(site(0)));
+        : "%s breaks '%s' (%s)".formatted(ports.self(), rule, rule.reading(disk.site(0)));
+  }
+
+  @Override
+  public long wantedFreeBytes(long reachableBytes) {
+    return disk.wantedFreeBytes(reachableBytes);
   }
 
   @Override
@@ -105,10 +125,17 @@ final class Gatekeeper implements HostPolicy {
   public @Nullable Reservation reserve(ShardState shard, long bytes) {
     // A substitute is still a member for a moment after the host that it stood in for is back.
     boolean placed = shard.getPlacement().getHostsList().contains(ports.self().name());
-    if (!placed || orders.paused() || pacer.behind() || Progress.waiting(shard)) {
+    if (!placed) {
       return null;
     }
     int table = shard.getPlacement().getTable();
+    if (Progress.waiting(shard)) {
+      expect(ShardId.of(shard.getPlacement()), bytes);
+      return null;
+    }
+    if (orders.paused() || pacer.behind()) {
+      return null;
+    }
     // A shard's last copy is worth half of the headroom.
     double headroom = shard.getCompleteCount() > 1 ? Terrain.HEADROOM : Terrain.HEADROOM / 2;
     if (!admit(table, bytes, headroom)) {
@@ -117,18 +144,37 @@ final class Gatekeeper implements HostPolicy {
     return new Room(table, bytes, headroom);
   }
 
-  /** For when nothing is being written, and so nothing asks for an objection. */
-  void checkRoom() {
-    if (!storeHasRoom.getAsBoolean()) {
-      startNotices();
+  void shardsChanged(List<ShardId> shards) {
+    shards.forEach(shard -> expectedBytes -= expected.removeLong(shard));
+    // While nothing is being written, nothing asks for an objection.
+    checkRoom();
+  }
+
+  private void checkRoom() {
+    if (!storeHasRoom.getAsBoolean() && !toldExhausted) {
+      notice.request();
+    }
+  }
+
+  /** A substitute's copy waits, but clients' writes fill it meanwhile, so it needs its room now. */
+  private void expect(ShardId shard, long bytes) {
+    expectedBytes += bytes - expected.put(shard, bytes);
+    if (!fits(shard.table(), expectedBytes, Terrain.HEADROOM)) {
+      turnAway(shard.table(), bytes);
     }
   }
 
   private boolean admit(int table, long bytes, double headroom) {
-    if (fits(table, bytes, headroom)) {
+    boolean fits = fits(table, bytes, headroom);
+    if (fits) {
       reservedBytes += bytes;
-      return true;
+    } else {
+      turnAway(table, bytes);
     }
+    return fits;
+  }
+
+  private void turnAway(int table, long bytes) {
     if (refusedBytes.isEmpty()) {
       long now = ports.scheduler().nowNanos();
       boolean again = refusalNanos > 0 && now - refusedAtNanos < 4 * MAX_REFUSAL_NANOS;
@@ -138,49 +184,14 @@ final class Gatekeeper implements HostPolicy {
     if (refusedBytes.put(table, bytes) == null) {
       ports.probe().count("layout_copy_turned_away");
       LOG.info("turning copies of table {} away: there is no room for {} more bytes", table, bytes);
+      notice.request();
     }
-    startNotices();
-    return false;
   }
 
   private boolean fits(int table, long bytes, double headroom) {
     long floor = Math.min(MAX_FLOOR_BYTES, ports.disk().capacityBytes() / 100 * FLOOR_PERCENT);
     return ports.disk().freeBytes() - reservedBytes - bytes > Math.max(floor, 2 * exhaustedAtBytes)
-        && excluding(table, reservedBytes + bytes, headroom) == null;
-  }
-
-  /** The strict rule that this host would break with so much less free space. */
-  private @Nullable Rule excluding(int number, long lessBytes, double headroom) {
-    Table table = tables.find(number);
-    if (table == null) {
-      return null;
-    }
-    Site site = site(lessBytes).withHeadroom(headroom);
-    for (Rule rule : table.policy().rules()) {
-      // The planner's count of shards is exact, so a host has nothing to add to it.
-      if (rule.strict()
-          && !rule.tag().equals(Site.SHARDS)
-          && rule.excludes(site, table.policy().replicas())) {
-        return rule;
-      }
-    }
-    return null;
-  }
-
-  private Site site(long lessBytes) {
-    if (self == null) {
-      Roster.Host host = roster.host(ports.self().name());
-      self = Terrain.site(host == null ? new Roster.Host(ports.self(), Map.of(), true) : host);
-    }
-    return self.withDisk(ports.disk().freeBytes() - lessBytes, ports.disk().capacityBytes());
-  }
-
-  private void startNotices() {
-    if (!notifying) {
-      notifying = true;
-      ports.probe().count("layout_disk_notice");
-      ports.scheduler().soon(this::notifyLeader);
-    }
+        && disk.excluding(table, reservedBytes + bytes, headroom) == null;
   }
 
   /** Goes on after the replicas have gone, or a stale reading would bring them straight back. */
@@ -194,8 +205,9 @@ final class Gatekeeper implements HostPolicy {
         || ports.scheduler().nowNanos() - refusedAtNanos >= refusalNanos) {
       refusedBytes
           .entrySet()
-          .removeIf(last -> fits(last.getKey(), last.getValue(), Terrain.HEADROOM));
+          .removeIf(last -> fits(last.getKey(), last.getValue() + expectedBytes, Terrain.HEADROOM));
     }
+    ports.probe().count("layout_disk_notice");
     Address leader = controller.leader();
     if (leader != null) {
       messenger.send(
@@ -207,16 +219,16 @@ final class Gatekeeper implements HostPolicy {
               .addAllFullTables(refusedBytes.keySet())
               .build());
     }
-    notifying =
-        exhausted || !refusedBytes.isEmpty() || tables.all().stream().anyMatch(this::shortOfDisk);
-    if (notifying) {
-      ports.scheduler().after(NOTICE_NANOS, this::notifyLeader);
+    toldExhausted = exhausted;
+    toldTightness.clear();
+    tables
+        .all()
+        .forEach(table -> toldTightness.put(table.number(), disk.tightness(table.number())));
+    if (exhausted
+        || !refusedBytes.isEmpty()
+        || toldTightness.values().stream().anyMatch(each -> each > 0)) {
+      repeat.request();
     }
-  }
-
-  private boolean shortOfDisk(Table table) {
-    Rule rule = excluding(table.number(), 0, 2 * Terrain.HEADROOM);
-    return rule != null && rule.tag().equals(Site.FREEDISK);
   }
 
   private final class Room implements Reservation {

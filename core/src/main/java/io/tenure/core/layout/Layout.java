@@ -61,7 +61,7 @@ public final class Layout {
     surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
     gatekeeper =
         new Gatekeeper(ports, messenger, controller, roster, tables, orders, shards::hasRoom);
-    map.onChange(_ -> gatekeeper.checkRoom());
+    map.onChange(gatekeeper::shardsChanged);
     previews = new Previews(cluster, messenger, controller, group, this::terrain);
     new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health).watch();
   }

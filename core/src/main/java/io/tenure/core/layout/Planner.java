@@ -315,8 +315,8 @@ final class Planner {
       verdicts.add(host.getDisk().getFullTablesList());
       Site site = Terrain.withDisk(Site.of(host.getName(), Map.of()), host);
       for (Rule rule : rules) {
-        for (int margins = 0; margins <= 2; margins++) {
-          verdicts.add(rule.group(site.withHeadroom(margins * Terrain.HEADROOM)));
+        for (double margin : Terrain.MARGINS) {
+          verdicts.add(rule.group(site.withHeadroom(margin)));
         }
       }
     }

@@ -91,7 +91,7 @@ final class TablePlan {
     for (; at < shards.size() && placer.effort() < effortLimit; at++) {
       ShardState shard = shards.get(at);
       if (content(shard)) {
-        reviewAwaited(shard);
+        review(shard);
       } else if (!beyondReach(shard)) {
         Draft draft = draft(shard);
         if (draft != null) {
@@ -151,13 +151,11 @@ final class TablePlan {
         && placer.content(Progress.copies(shard, now.getHostsList()));
   }
 
-  private void reviewAwaited(ShardState shard) {
+  /** The hosts stay, but what is said of others may not. */
+  private void review(ShardState shard) {
     ShardPlacement now = shard.getPlacement();
-    if (now.getAwaitedCount() > 0) {
-      List<String> awaited = awaited(shard, placed(shard));
-      if (!awaited.equals(now.getAwaitedList())) {
-        changes.put(now.getIndex(), now.toBuilder().clearAwaited().addAllAwaited(awaited).build());
-      }
+    if (now.getAwaitedCount() + now.getSparedCount() > 0 || Progress.underWay(shard)) {
+      change(now, withOthers(now.toBuilder(), shard));
     }
   }
 
@@ -214,9 +212,9 @@ final class TablePlan {
   }
 
   private boolean unwilling(ShardState shard, String host) {
-    return shard.getCompleteList().contains(host)
-        ? terrain.exhausted(host)
-        : terrain.access(host, table.number()) != Placer.Access.OPEN;
+    return terrain.brimming(host, table)
+        || (!shard.getCompleteList().contains(host)
+            && terrain.access(host, table.number()) != Placer.Access.OPEN);
   }
 
   /**
@@ -257,21 +255,38 @@ final class TablePlan {
 
   private void record(ShardState shard, List<String> hosts, boolean met) {
     ShardPlacement now = shard.getPlacement();
-    ShardPlacement next =
+    ShardPlacement.Builder next =
         ShardPlacement.newBuilder()
             .setTable(now.getTable())
             .setIndex(now.getIndex())
             .addAllHosts(hosts)
             .setReplicas(policy.replicas())
             .setRelaxed(met && !policy.bent(terrain.sites(hosts)).isEmpty())
-            .setUnmet(met ? "" : unmet(now))
-            .addAllAwaited(awaited(shard, hosts))
-            .build();
-    if (!next.equals(now)) {
-      changes.put(now.getIndex(), next);
+            .setUnmet(met ? "" : unmet(now));
+    if (change(now, withOthers(next, shard))) {
       terrain.moved(placed(shard), hosts);
       primaries.moved(placed(shard), hosts);
     }
+  }
+
+  private boolean change(ShardPlacement now, ShardPlacement next) {
+    boolean differs = !next.equals(now);
+    if (differs) {
+      changes.put(now.getIndex(), next);
+    }
+    return differs;
+  }
+
+  /** Adds what is to be said of the hosts that the shard is not placed on. */
+  private ShardPlacement withOthers(ShardPlacement.Builder next, ShardState shard) {
+    List<String> hosts = next.getHostsList();
+    next.clearAwaited().addAllAwaited(awaited(shard, hosts)).clearSpared();
+    for (String host : shard.getCompleteList()) {
+      if (!hosts.contains(host) && terrain.brimming(host, table)) {
+        next.addSpared(host);
+      }
+    }
+    return next.build();
   }
 
   /** The lost hosts whose return would save a copy. */

@@ -6,6 +6,8 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.placement.Policy;
+import io.tenure.placement.Rule;
+import io.tenure.placement.Site;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,18 @@ final class Tables {
           objects.getTable(),
           objects.getName(),
           Policy.parse(objects.getReplicas(), objects.getRulesList()));
+    }
+
+    /** Whether a host fails to clear a strict {@code freedisk} bound by this fraction. */
+    boolean shortOfDisk(Site host, double headroom) {
+      for (Rule rule : policy.rules()) {
+        if (rule.strict()
+            && rule.tag().equals(Site.FREEDISK)
+            && rule.excludes(host.withHeadroom(headroom), policy.replicas())) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 

@@ -26,6 +26,12 @@ final class Terrain {
   /** By how much a host should clear a {@code freedisk} bound; see {@link Placer}. */
   static final double HEADROOM = 0.1;
 
+  /** A host that clears one by less than this takes no more writes, if others can. */
+  private static final double BRIM = HEADROOM / 2;
+
+  /** Each distance from a bound at which a plan may change. */
+  static final List<Double> MARGINS = List.of(2 * HEADROOM, HEADROOM, BRIM, 0.0);
+
   private record Host(Site site, SurveyedHost surveyed, boolean draining, boolean up) {}
 
   private final Map<String, Host> hosts = new LinkedHashMap<>();
@@ -122,6 +128,12 @@ final class Terrain {
   boolean up(String name) {
     Host host = hosts.get(name);
     return host != null && host.up();
+  }
+
+  /** Whether the next writes to the table could take the host past what its disk allows. */
+  boolean brimming(String name, Table table) {
+    Host host = hosts.get(name);
+    return host != null && (exhausted(name) || table.shortOfDisk(host.site(), BRIM));
   }
 
   boolean exhausted(String name) {

@@ -26,6 +26,7 @@ final class Admission {
 
   void setPolicy(HostPolicy hostPolicy) {
     policy = hostPolicy;
+    store.keepFree(hostPolicy::wantedFreeBytes);
   }
 
   boolean hasRoom() {

@@ -29,6 +29,13 @@ public interface HostPolicy {
    */
   @Nullable Reservation reserve(ShardState shard, long bytes);
 
+  /**
+   * How much of the disk the store should leave free, if collecting its garbage can.
+   *
+   * @param reachableBytes what would be free with no garbage at all
+   */
+  long wantedFreeBytes(long reachableBytes);
+
   /** Room for one copy. */
   interface Reservation {
     /**

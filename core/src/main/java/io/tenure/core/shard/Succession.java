@@ -6,6 +6,7 @@ import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -116,8 +117,8 @@ final class Succession {
   static @Nullable ShardTerm term(ShardState state, String primary, Hosts hosts) {
     ShardPlacement placement = state.getPlacement();
     var backups = new TreeSet<>(placement.getHostsList());
-    if (!placedAreComplete(state, hosts)) {
-      backups.addAll(state.getCompleteList());
+    if (!stillComplete(state, hosts).containsAll(placement.getHostsList())) {
+      backups.addAll(stayingComplete(state, hosts));
     }
     backups.removeIf(host -> host.equals(primary) || hosts.usable(host) == null);
     int fewestBackups = Math.min(2, placement.getReplicas()) - 1;
@@ -140,6 +141,17 @@ final class Succession {
     return term.build();
   }
 
+  /**
+   * No record loses a copy when a spared member goes: its disk keeps the old ones until the shard
+   * has settled, and new ones go to every placed host.
+   */
+  private static List<String> stayingComplete(ShardState state, Hosts hosts) {
+    var staying = new ArrayList<>(state.getCompleteList());
+    staying.removeAll(state.getPlacement().getSparedList());
+    boolean oneLeft = stillComplete(state, hosts).stream().anyMatch(staying::contains);
+    return oneLeft ? staying : state.getCompleteList();
+  }
+
   private static boolean isSoleSurvivor(ShardState state, String primary, Hosts hosts) {
     return state.hasOpen()
         && Terms.hosts(state.getOpen()).stream()
@@ -157,14 +169,12 @@ final class Succession {
   }
 
   /** A host that restarted may have lost its disk, so it is not complete until it says so again. */
-  private static boolean placedAreComplete(ShardState state, Hosts hosts) {
-    List<String> complete =
-        state.getOpen().getMembersList().stream()
-            .filter(hosts::stillRuns)
-            .map(ShardMember::getHost)
-            .filter(state.getCompleteList()::contains)
-            .toList();
-    return complete.containsAll(state.getPlacement().getHostsList());
+  private static List<String> stillComplete(ShardState state, Hosts hosts) {
+    return state.getOpen().getMembersList().stream()
+        .filter(hosts::stillRuns)
+        .map(ShardMember::getHost)
+        .filter(state.getCompleteList()::contains)
+        .toList();
   }
 
   private static @Nullable String firstPlaced(ShardState state, Hosts hosts) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Decides when to {@link Sweep}, and which segments to empty, so that disk and replay stay bounded.
@@ -22,6 +23,8 @@ final class Compactor {
   private final Log log;
   private final Segments segments;
   private final Collection<LogReplica> replicas;
+
+  private LongUnaryOperator wantedFreeBytes = _ -> 0;
 
   /** The segment after the last sweep. */
   private long sweptThrough;
@@ -44,6 +47,10 @@ final class Compactor {
     return hasRoom;
   }
 
+  void keepFree(LongUnaryOperator wantedBytes) {
+    wantedFreeBytes = wantedBytes;
+  }
+
   /** Asks for a sweep, so that no later replay has to cross damage. */
   void want() {
     wanted = true;
@@ -64,19 +71,22 @@ final class Compactor {
     if (sweeping || room < checkpoint + segmentBytes) {
       return;
     }
-    // As much garbage as data, unless the disk is short. A small store may have what it writes
-    // between checkpoints, since freeing that sooner would only add passes over the index.
-    long ample = Math.max(segments.liveBytes(), REPLAY_SEGMENTS * segmentBytes);
-    long allowed = Math.max(slack, Math.min(ample, room / 2));
-    long stride = Math.max(REPLAY_SEGMENTS * segmentBytes, REPLAY_CHECKPOINTS * checkpoint);
-    segments.trimSpares(ports.disk().freeBytes() < reserveBytes ? 0 : allowed + slack);
-
     long newest = Segment.numberOf(log.end());
     List<Segment> sealed = segments.all().stream().filter(s -> s.number() < newest).toList();
     long garbage = garbageBytes(sealed) - checkpoint;
+    long kept = wantedFreeBytes.applyAsLong(room + garbage);
+    // As if the disk were that much smaller, but never so small that no sweep would be worth it.
+    long usable = Math.max(room - kept, Math.min(room, reserveBytes));
+    // As much garbage as data, unless the disk is short. A small store may have what it writes
+    // between checkpoints, since freeing that sooner would only add passes over the index.
+    long ample = Math.max(segments.liveBytes(), REPLAY_SEGMENTS * segmentBytes);
+    long allowed = Math.max(slack, Math.min(ample, usable / 2));
+    long stride = Math.max(REPLAY_SEGMENTS * segmentBytes, REPLAY_CHECKPOINTS * checkpoint);
+    segments.trimSpares(ports.disk().freeBytes() < reserveBytes + kept ? 0 : allowed + slack);
+
     boolean due = wanted || (newest - sweptThrough) * segmentBytes > stride;
     if (due || garbage > allowed) {
-      long movable = Math.min(stride, (room - checkpoint) / 2);
+      long movable = Math.min(stride, (usable - checkpoint) / 2);
       List<Segment> condemned = sparsest(sealed, garbage + checkpoint - allowed * 3 / 4, movable);
       if (due || garbageBytes(condemned) > wasteBytes(condemned, checkpoint)) {
         sweep(condemned);

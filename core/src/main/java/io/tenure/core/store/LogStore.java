@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +77,11 @@ public final class LogStore implements Store {
   @Override
   public boolean hasRoom() {
     return compactor.hasRoom();
+  }
+
+  @Override
+  public void keepFree(LongUnaryOperator wantedBytes) {
+    compactor.keepFree(wantedBytes);
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.wire.ShardEntry;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,12 @@ public interface Store {
 
   /** False while the disk is nearly full. Take no new bodies then, or the host may stop. */
   boolean hasRoom();
+
+  /**
+   * A wish that garbage take none of so much of the disk. It is asked from time to time, and is
+   * given what would be free with no garbage at all.
+   */
+  default void keepFree(LongUnaryOperator wantedBytes) {}
 
   /** Told, never from inside a call to the store, when a replica has a newly damaged record. */
   void onDamage(Consumer<Replica> listener);

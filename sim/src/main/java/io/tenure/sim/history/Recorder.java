@@ -79,9 +79,14 @@ public final class Recorder implements Observer {
     Call span =
         held.remove(new Key(tenancy.getClassName() + "/" + tenancy.getId(), tenancy.getEpoch()));
     if (span != null) {
-      boolean evicted =
-          why == Loss.SESSION_ENDED || why == Loss.STANDING_ENDED || why == Loss.TAKEN;
-      history.accept(span.ended(toMicros.applyAsLong(atNanos), evicted ? Call.EVICTED : Call.OK));
+      String outcome =
+          switch (why) {
+            case SESSION_ENDED, STANDING_ENDED, TAKEN -> Call.EVICTED;
+            case WRITE_UNKNOWN -> Call.GIVEN_UP;
+            case CLIENT_CLOSED, TAKEN_HERE -> Call.OK;
+            case null -> Call.OK;
+          };
+      history.accept(span.ended(toMicros.applyAsLong(atNanos), outcome));
     }
   }
 

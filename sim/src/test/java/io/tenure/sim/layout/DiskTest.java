@@ -6,11 +6,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class DiskTest {
@@ -36,6 +38,43 @@ class DiskTest {
     assertThat(tight).allMatch(host -> host.get().layout().reservedBytes() == 0);
     rig.assertOnePerRack();
     rig.assertNothingLost();
+  }
+
+  @Test
+  void aSubstitutesNewWritesPushNoHostOverTheThreshold() {
+    Rig rig = frozen(Rig.of(8, 4, 32, BY_RACK, ROOMY)).populate(256, 200_000).settle();
+    rig.host("h1").disk().fillUntilFree(113 * MIB);
+    rig.host("h2").disk().fillUntilFree(113 * MIB);
+
+    rig.rack("r4").forEach(Machine::powerOff);
+    rig.world.runFor(ofSeconds(5));
+    assertThat(rig.world.probe("layout_copy_turned_away")).as("before any copy").isPositive();
+    keepWriting(rig, 10, _ -> 200_000);
+
+    assertThat(rig.settle().status().replicasToCopy()).isZero();
+    rig.assertOnePerRack();
+  }
+
+  @Test
+  void garbageIsCollectedBeforeItReachesTheThreshold() {
+    Rig rig = frozen(Rig.of(3, 3, 8, BY_RACK, ROOMY));
+    // A store sizes its segments for the disk that it starts on.
+    rig.host("h2").restart();
+    rig.settle().populate(64, 200_000);
+    rig.host("h2").disk().fillUntilFree(125 * MIB);
+
+    keepWriting(rig, 10, _ -> 200_000);
+  }
+
+  @Test
+  void aHostThatFillsUpTakesNoMoreWritesThoughItsReplicasCannotYetBeCopied() {
+    Rig rig = frozen(Rig.of(8, 4, 128, BY_RACK, ROOMY)).populate(256, 10).settle();
+    rig.host("h2").disk().fillUntilFree(125 * MIB);
+    rig.ask(layout -> layout.pause(true));
+
+    keepWriting(rig, 10, round -> 40_000 * round);
+
+    assertThat(rig.loads()).doesNotContainKey("h2");
   }
 
   /** SOLR-9381: the rule is about the data folder's own disk, as that host sees it. */
@@ -96,6 +135,21 @@ class DiskTest {
 
     rig.host("h2").disk().unfill();
     assertThat(rig.settle().loads()).containsEntry("h2", 6);
+  }
+
+  /** Every write must be saved at the first try of its owner, and every host stay clear. */
+  private static void keepWriting(Rig rig, int rounds, IntUnaryOperator bytesInRound) {
+    SimClient client = rig.group.client("use");
+    List<Holding> held = rig.holdAll(client);
+    for (int round = 1; round <= rounds; round++) {
+      var state = ByteString.copyFrom(new byte[bytesInRound.applyAsInt(round)]);
+      for (Holding object : held) {
+        rig.world.await(client.write(object, state));
+        rig.world.runFor(ofMillis(5));
+        assertThat(rig.hosts()).allMatch(host -> host.disk().freeBytes() > 100 * MIB);
+      }
+    }
+    rig.group.check("use");
   }
 
   private static Rig frozen(Rig rig) {

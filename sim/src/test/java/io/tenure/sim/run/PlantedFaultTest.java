@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -56,6 +57,17 @@ class PlantedFaultTest {
     group.hosts("use").forEach(host -> group.tags(host).put("rack", "r1"));
     assertThatThrownBy(() -> copies.acknowledged("inventory", state))
         .hasMessageStartingWith("SAVED_MEANS_PLACED");
+  }
+
+  @Test
+  void aHoldLostToAnUnansweredWriteIsAnEviction() {
+    SimGroup steady = SimGroup.serving(1, List.of("use"));
+    SimClient game = steady.client("use");
+    Holding held = steady.world().await(game.activate("inventory", "p1", Claim.FAIL.orCreate()));
+    steady.world().network().drop(flight -> flight.body() instanceof ShardBatchAck);
+    assertThatThrownBy(() -> steady.world().await(game.write(held, "sword")));
+
+    assertThatThrownBy(() -> steady.check("use")).hasMessageContaining("NO_EVICTION");
   }
 
   /** The host is new and holds nothing, so no eviction can fail the run in place of the audit. */

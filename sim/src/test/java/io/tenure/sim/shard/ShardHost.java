@@ -56,6 +56,11 @@ final class ShardHost implements HostPolicy {
   }
 
   @Override
+  public long wantedFreeBytes(long reachableBytes) {
+    return 0;
+  }
+
+  @Override
   public @Nullable Reservation reserve(ShardState shard, long bytes) {
     if (!mayCopy.getAsBoolean()) {
       return null;

@@ -1,0 +1,87 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.controller.Roster;
+import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.port.Ports;
+import io.tenure.placement.Rule;
+import io.tenure.placement.Site;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Judges this host by the strict rules, and by its disk as it is now. */
+final class OwnDisk {
+  private final Ports ports;
+  private final Roster roster;
+  private final Tables tables;
+  private @Nullable Site self;
+
+  OwnDisk(Ports ports, Roster roster, Tables tables) {
+    this.ports = ports;
+    this.roster = roster;
+    this.tables = tables;
+    roster.onChange(() -> self = null);
+  }
+
+  /** This host, as it would be with so much less free space. */
+  Site site(long lessBytes) {
+    return withFree(ports.disk().freeBytes() - lessBytes);
+  }
+
+  /** The strict rule that this host would break with so much less free space. */
+  @Nullable Rule excluding(int number, long lessBytes, double headroom) {
+    Table table = tables.find(number);
+    if (table == null) {
+      return null;
+    }
+    Site site = site(lessBytes).withHeadroom(headroom);
+    for (Rule rule : table.policy().rules()) {
+      // The planner's count of shards is exact, so a host has nothing to add to it.
+      if (rule.strict()
+          && !rule.tag().equals(Site.SHARDS)
+          && rule.excludes(site, table.policy().replicas())) {
+        return rule;
+      }
+    }
+    return null;
+  }
+
+  /** How many of the {@link Terrain#MARGINS} above a {@code freedisk} bound the disk is within. */
+  int tightness(int number) {
+    Table table = tables.find(number);
+    Site site = site(0);
+    return table == null
+        ? 0
+        : (int) Terrain.MARGINS.stream().filter(each -> table.shortOfDisk(site, each)).count();
+  }
+
+  /** What must be free to keep the replicas of every table whose bound is within reach. */
+  long wantedFreeBytes(long reachableBytes) {
+    long bound = 0;
+    for (Table table : tables.all()) {
+      if (table.shortOfDisk(withFree(bound), 0)
+          && !table.shortOfDisk(withFree(reachableBytes), 0)) {
+        bound = leastFreeBytes(table, bound, reachableBytes);
+      }
+    }
+    return (long) (bound * (1 + Terrain.HEADROOM));
+  }
+
+  /** By halving, as a rule may put its bound in several ways. */
+  private long leastFreeBytes(Table table, long tooLittle, long enough) {
+    if (enough - tooLittle <= 1) {
+      return enough;
+    }
+    long middle = tooLittle + (enough - tooLittle) / 2;
+    return table.shortOfDisk(withFree(middle), 0)
+        ? leastFreeBytes(table, middle, enough)
+        : leastFreeBytes(table, tooLittle, middle);
+  }
+
+  private Site withFree(long freeBytes) {
+    if (self == null) {
+      Roster.Host host = roster.host(ports.self().name());
+      self = Terrain.site(host == null ? new Roster.Host(ports.self(), Map.of(), true) : host);
+    }
+    return self.withDisk(freeBytes, ports.disk().capacityBytes());
+  }
+}
