@@ -93,7 +93,9 @@ final class HostLease {
 
   private void renew(long retryNanos) {
     long longest = leaseNanos / RENEWALS_PER_LEASE / 2;
-    schedule(Math.min(retryNanos, longest), Math.min(retryNanos * 3 / 2, longest));
+    // Asking a slow leader again would only slow it more.
+    long waitNanos = retryNanos + parts.controller().graceNanos();
+    schedule(Math.min(waitNanos, longest), Math.min(retryNanos * 3 / 2, longest));
     logChange();
     Address leader = parts.controller().leader();
     if (leader == null) {

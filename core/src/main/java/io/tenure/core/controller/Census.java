@@ -7,7 +7,6 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
-import io.tenure.core.wire.HostBeatReply;
 import io.tenure.core.wire.HostQuery;
 import io.tenure.core.wire.HostReport;
 import java.time.Duration;
@@ -74,11 +73,9 @@ final class Census {
   /** Spares the hosts the search for a leader that has only just come to be. */
   void announceLeading(Result census) {
     for (HostReport host : census.hosts()) {
-      var redirect =
-          HostBeatReply.newBuilder()
-              .setIncarnation(host.getIncarnation())
-              .setRedirect(ports.self().address().text());
-      messenger.send(new Address(host.getAddress()), redirect.build());
+      messenger.send(
+          new Address(host.getAddress()),
+          LeaderLink.summons(host.getIncarnation(), ports.self().address()));
     }
   }
 

@@ -91,7 +91,7 @@ public final class ClusterController implements Controller {
     graces = new Graces(ports.scheduler(), strain, roster);
     contacts = new Contacts(ports, seeds, identity, roster);
     consensus = new Consensus(ports, messenger, identity.disk(), ledgers, new Surroundings());
-    proposer = new Proposer(ports.scheduler(), messenger, identity, consensus, ledgers);
+    proposer = new Proposer(ports.scheduler(), messenger, identity, consensus, ledgers, roster);
     var follower = new LogFollower(ports, messenger, identity, ledgers);
     link =
         new LeaderLink(

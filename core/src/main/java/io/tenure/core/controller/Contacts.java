@@ -12,6 +12,9 @@ final class Contacts {
   private static final int HEARD_KEPT = 2_048;
   private static final int DRAWN = 3;
 
+  /** Each draw is a new connection, so among more hosts than this, most draws are blanks. */
+  private static final int SEARCHERS = 16;
+
   private final Ports ports;
   private final List<Address> seeds;
   private final Identity identity;
@@ -32,6 +35,13 @@ final class Contacts {
   void heard(Address address) {
     if (heard.add(address) && heard.size() > HEARD_KEPT) {
       heard.removeFirst();
+    }
+  }
+
+  /** A host of no cluster yet has no voters to find, and its seeds will tell it of a leader. */
+  void introduced(Address address) {
+    if (identity.clusterId() != 0) {
+      heard(address);
     }
   }
 
@@ -63,7 +73,10 @@ final class Contacts {
     var others = new ArrayList<>(all());
     others.removeAll(some);
     for (int i = 0; i < DRAWN && !others.isEmpty(); i++) {
-      some.add(others.remove(ports.random().nextInt(others.size())));
+      int drawn = ports.random().nextInt(others.size() * Math.ceilDiv(others.size(), SEARCHERS));
+      if (drawn < others.size()) {
+        some.add(others.remove(drawn));
+      }
     }
     return List.copyOf(some);
   }

@@ -28,8 +28,6 @@ import org.slf4j.LoggerFactory;
 /** The leader's side of the heartbeat: admits hosts, turns away impostors, marks the dead down. */
 final class HostWatch {
   private static final Logger LOG = LoggerFactory.getLogger(HostWatch.class);
-  private static final long OWN_PAUSE_NANOS =
-      LeaderLink.BEAT_NANOS + Duration.ofMillis(300).toNanos();
 
   /** So that a silent rack's hosts are marked down together, in few sweeps. */
   private static final long LEAST_GAP_NANOS = Duration.ofMillis(100).toNanos();
@@ -41,7 +39,6 @@ final class HostWatch {
 
   /** What this leader has seen of the incarnation on the roster. */
   private static final class Watched {
-    long heardNanos;
     long patienceNanos = QUERY_NANOS;
     boolean gone;
     boolean changing;
@@ -57,10 +54,10 @@ final class HostWatch {
   private final RosterLedger roster;
   private final LeaderLink link;
   private final Graces graces;
+  private final Silences silences;
   private final VoterKeeper voters;
   private final Function<RosterCommand, Async<RosterResult>> commit;
   private final Map<String, Watched> watched = new HashMap<>();
-  private long sweptNanos;
   private long beckoned;
   private Scheduler.Timer earlySweep = () -> {};
 
@@ -87,6 +84,7 @@ final class HostWatch {
     this.link = link;
     this.graces = graces;
     this.commit = commit;
+    silences = new Silences(ports, messenger, roster, graces);
     voters = new VoterKeeper(ports, consensus, roster, graces, commit);
     messenger.on(HostBeat.class, Scope.GROUP, this::beat);
     messenger.onDisconnect(this::vacated);
@@ -98,23 +96,13 @@ final class HostWatch {
     watched.clear();
     graces.forget();
     if (consensus.leadingTerm() != 0) {
-      for (Roster.Host host : roster.hosts()) {
-        // The last leader's silence is why there is a new one, so it counts.
-        watch(host.peer().name()).heardNanos -= link.silenceOfLastLeader(host.peer().name());
-      }
-      sweptNanos = ports.scheduler().nowNanos();
+      silences.begin(link);
       ports.scheduler().soon(this::sweep);
     }
   }
 
   private Watched watch(String name) {
-    return watched.computeIfAbsent(
-        name,
-        absent -> {
-          var fresh = new Watched();
-          fresh.heardNanos = ports.scheduler().nowNanos();
-          return fresh;
-        });
+    return watched.computeIfAbsent(name, _ -> new Watched());
   }
 
   private void beat(Peer from, HostBeat beat) {
@@ -150,6 +138,7 @@ final class HostWatch {
     if (beat.getEra() == identity.era()) {
       heard(from, beat);
       accepted.setDismissedSerial(voters.dismisses(beat) ? beat.getVoterSerial() : 0);
+      accepted.setRestNanos(roster.has(from) ? silences.allowRest(from.name(), beat) : 0);
     }
     messenger.send(from.address(), reply.setAccepted(accepted).build());
   }
@@ -185,18 +174,18 @@ final class HostWatch {
     if (first.address().equals(second.address())) {
       return false;
     }
-    Watched seen = watch(first.name());
-    long silence = ports.scheduler().nowNanos() - seen.heardNanos;
-    return silence
-        < (seen.gone ? 2 * LeaderLink.BEAT_NANOS : Settings.outwaitNanos(settings.hostLease()));
+    return silences.nanos(first.name())
+        < (watch(first.name()).gone
+            ? 2 * LeaderLink.BEAT_NANOS
+            : Settings.outwaitNanos(settings.hostLease()));
   }
 
   private void heard(Peer from, HostBeat beat) {
     Watched seen = watch(from.name());
     Roster.Host host = roster.host(from.name());
     boolean current = roster.has(from);
-    if (current) {
-      seen.heardNanos = ports.scheduler().nowNanos();
+    if (host != null && current) {
+      silences.heard(host, beat);
       seen.gone = false;
       voters.heard(from.name(), beat);
       graces.heard(from.name(), beat.getGraceNanos());
@@ -223,7 +212,7 @@ final class HostWatch {
                 return Async.of(RosterResult.getDefaultInstance());
               }
               LOG.info("{} is up at {}", from, from.address());
-              seen.heardNanos = ports.scheduler().nowNanos();
+              silences.end(from.name());
               seen.gone = false;
               var host =
                   named(from)
@@ -267,28 +256,15 @@ final class HostWatch {
     if (consensus.leadingTerm() == 0) {
       return;
     }
-    long now = ports.scheduler().nowNanos();
-    // Beats that arrived while this process stood still have not been read yet.
-    long pause = now - sweptNanos > OWN_PAUSE_NANOS ? now - sweptNanos : 0;
-    sweptNanos = now;
     graces.review();
-    long soonest = LeaderLink.BEAT_NANOS;
+    long soonest = silences.sweep(host -> markDown(host, "its heartbeats have stopped"));
     for (Roster.Host host : roster.hosts()) {
-      Watched seen = watch(host.peer().name());
-      seen.heardNanos += Math.min(pause, now - seen.heardNanos);
-      long allowed = LeaderLink.SILENCE_NANOS + graces.beforeDownNanos(host.peer().name());
-      long left = allowed - (now - seen.heardNanos);
-      if (seen.gone || left <= 0) {
-        markDown(host, "its heartbeats have stopped");
-      } else {
-        soonest = Math.min(soonest, left);
+      if (watch(host.peer().name()).gone) {
+        markDown(host, "its process is gone");
       }
     }
     if (soonest < LeaderLink.BEAT_NANOS) {
       earlySweep = ports.scheduler().after(Math.max(soonest, LEAST_GAP_NANOS), this::sweep);
-    }
-    if (pause != 0) {
-      ports.probe().count("controller_leader_paused");
     }
     voters.review();
     beckon();

@@ -1,5 +1,7 @@
 package io.tenure.core.controller;
 
+import static java.util.function.Predicate.not;
+
 import io.tenure.core.controller.raft.Consensus;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
@@ -15,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +29,7 @@ final class LeaderLink {
   /** Three beats, and some slack. */
   static final long SILENCE_NANOS = Duration.ofMillis(1_300).toNanos();
 
-  private static final long SUCCESSION_NANOS = Duration.ofSeconds(8).toNanos();
+  static final long SUCCESSION_NANOS = Duration.ofSeconds(8).toNanos();
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderLink.class);
 
@@ -47,6 +50,10 @@ final class LeaderLink {
   private int term;
   private String lastLeaderName = "";
   private long heardNanos;
+  private long allowedRestNanos;
+  private long sentNanos;
+  private long sentGraceNanos;
+  private boolean answered;
   private Roster.@Nullable DiskReading frozen;
 
   LeaderLink(
@@ -80,6 +87,14 @@ final class LeaderLink {
           }
         });
     consensus.onLeadership(this::ownLeadershipChanged);
+  }
+
+  /** Has that process send the leader a beat at once. */
+  static HostBeatReply summons(long incarnation, Address leader) {
+    return HostBeatReply.newBuilder()
+        .setIncarnation(incarnation)
+        .setRedirect(leader.text())
+        .build();
   }
 
   void start() {
@@ -147,19 +162,39 @@ final class LeaderLink {
     triedThisBeat.clear();
     strain.beat();
     boolean silent =
-        ports.scheduler().nowNanos() - heardNanos > SILENCE_NANOS + strain.graceNanos();
+        ports.scheduler().nowNanos() - heardNanos
+            > SILENCE_NANOS + allowedRestNanos + strain.graceNanos();
     if (silent && consensus.leadingTerm() == 0) {
       drop();
     }
-    if (leader != null) {
-      beat(leader);
-    } else {
-      (awaitsSuccessor() ? contacts.likely() : contacts.some()).forEach(this::tryOnce);
-      consensus.voterAddresses().stream()
-          .filter(voter -> !voter.equals(ports.self().address()))
-          .forEach(this::tryOnce);
+    if (!resting()) {
+      (leader != null ? List.of(leader) : candidates()).forEach(this::tryOnce);
     }
     onBeat.forEach(Runnable::run);
+  }
+
+  private List<Address> candidates() {
+    return Stream.concat(
+            (awaitsSuccessor() ? contacts.likely() : contacts.some()).stream(),
+            consensus.voterAddresses().stream().filter(not(ports.self().address()::equals)))
+        .toList();
+  }
+
+  /** A host that has fallen behind tells its leader at once, as it may not be on time again. */
+  private boolean resting() {
+    long rest = restNanos();
+    return rest > 0
+        && ports.scheduler().nowNanos() - sentNanos < rest + BEAT_NANOS / 8
+        && (leader == null || strain.ownGraceNanos() <= sentGraceNanos);
+  }
+
+  /** A beat with no answer may be lost, unless answers are known to be slow. */
+  private long restNanos() {
+    long longest = Silences.longestRestNanos(roster);
+    if (leader == null) {
+      return longest;
+    }
+    return answered ? allowedRestNanos : Math.min(longest, strain.graceNanos());
   }
 
   /**
@@ -179,6 +214,9 @@ final class LeaderLink {
 
   private void beat(Address to) {
     if (identity.synced()) {
+      sentNanos = ports.scheduler().nowNanos();
+      sentGraceNanos = strain.ownGraceNanos();
+      answered = false;
       Roster.DiskReading disk = frozen == null ? readDisk() : frozen;
       messenger.send(
           to,
@@ -188,7 +226,7 @@ final class LeaderLink {
               .setFreeBytes(disk.freeBytes())
               .setCapacityBytes(disk.capacityBytes())
               .setVoterSerial(consensus.serial())
-              .setGraceNanos(strain.ownGraceNanos())
+              .setGraceNanos(sentGraceNanos)
               .build());
     }
   }
@@ -205,8 +243,11 @@ final class LeaderLink {
         }
         roster.refusal(reply.getRefused());
       }
-      case REDIRECT -> tryOnce(new Address(reply.getRedirect()));
-      case INTRODUCTION -> contacts.heard(new Address(reply.getIntroduction()));
+      case REDIRECT -> {
+        answered = false;
+        tryOnce(new Address(reply.getRedirect()));
+      }
+      case INTRODUCTION -> contacts.introduced(new Address(reply.getIntroduction()));
       case OUTCOME_NOT_SET -> {}
     }
   }
@@ -228,6 +269,8 @@ final class LeaderLink {
       heard(from, accepted.getTerm());
       if (from.address().equals(leader) && consensus.leadingTerm() == 0) {
         strain.setClustersGrace(accepted.getGraceNanos());
+        allowedRestNanos = accepted.getRestNanos();
+        answered = true;
       }
       follower.leaderHas(from.address(), accepted.getIndex());
     }
@@ -260,6 +303,7 @@ final class LeaderLink {
   private void follow(Address address, int itsTerm) {
     leader = address;
     term = itsTerm;
+    allowedRestNanos = 0;
     identity.rememberLeader(address);
     beat(address);
     listeners.forEach(Runnable::run);

@@ -28,9 +28,8 @@ final class LogPublisher {
   private final Consensus consensus;
   private final Ledgers ledgers;
   private final RosterLedger roster;
+  private final Paced pushes;
   private long pushed;
-  private long restUntilNanos;
-  private boolean scheduled;
   private @Nullable Image image;
 
   LogPublisher(
@@ -46,6 +45,7 @@ final class LogPublisher {
     this.consensus = consensus;
     this.ledgers = ledgers;
     this.roster = roster;
+    pushes = new Paced(ports.scheduler(), this::push);
     messenger.serve(ControlFetch.class, Scope.CLUSTER, this::serve);
     ledgers.onApplied(this::schedule);
     consensus.onLeadership(this::leadershipChanged);
@@ -62,24 +62,17 @@ final class LogPublisher {
     image = null;
     // A new leader's first push says who leads, and carries at least its own first entry.
     pushed = ledgers.recent().beforeLast();
-    restUntilNanos = ports.scheduler().nowNanos();
+    pushes.rest(0);
     schedule();
   }
 
   private void schedule() {
-    if (consensus.leadingTerm() != 0 && !scheduled) {
-      scheduled = true;
-      long rest = restUntilNanos - ports.scheduler().nowNanos();
-      if (rest > 0) {
-        ports.scheduler().after(rest, this::push);
-      } else {
-        ports.scheduler().soon(this::push);
-      }
+    if (consensus.leadingTerm() != 0) {
+      pushes.request();
     }
   }
 
   private void push() {
-    scheduled = false;
     if (consensus.leadingTerm() == 0) {
       return;
     }
@@ -90,7 +83,7 @@ final class LogPublisher {
         messenger.send(host.peer().address(), push);
       }
     }
-    restUntilNanos = ports.scheduler().nowNanos() + roster.hosts().size() * PACE_NANOS;
+    pushes.rest(roster.hosts().size() * PACE_NANOS);
   }
 
   private ControlPush since(long index) {

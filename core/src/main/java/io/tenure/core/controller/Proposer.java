@@ -23,32 +23,42 @@ final class Proposer {
   private static final int MAX_OPEN_BATCHES = 4;
   private static final int MAX_CONFIRMATIONS = 100_000;
 
+  /**
+   * In a large cluster, the rest between rounds. Without it each host's report of a failover would
+   * be an entry of its own, and more would pass between two pushes than a host can catch up with.
+   */
+  private static final long PACE_NANOS_PER_HOST = 50_000;
+
   private final Scheduler scheduler;
   private final Identity identity;
   private final Consensus consensus;
   private final Ledgers ledgers;
+  private final Roster roster;
   private final CommandQueue queue = new CommandQueue();
+  private final Paced rounds;
   private int openBatches;
   private final List<Async<Done>> toConfirm = new ArrayList<>();
   private boolean confirming;
-  private boolean scheduled;
 
   Proposer(
       Scheduler scheduler,
       Messenger messenger,
       Identity identity,
       Consensus consensus,
-      Ledgers ledgers) {
+      Ledgers ledgers,
+      Roster roster) {
     this.scheduler = scheduler;
     this.identity = identity;
     this.consensus = consensus;
     this.ledgers = ledgers;
+    this.roster = roster;
+    rounds = new Paced(scheduler, this::flush);
     messenger.serve(ControlSubmit.class, Scope.CLUSTER, this::serve);
     consensus.onLeadership(this::refuseWaiting);
   }
 
   Async<ByteString> submit(ControlCommand command) {
-    schedule();
+    rounds.request();
     return queue.add(command, scheduler.nowNanos());
   }
 
@@ -61,7 +71,7 @@ final class Proposer {
     }
     var confirmed = new Async<Done>();
     toConfirm.add(confirmed);
-    schedule();
+    rounds.request();
     return confirmed;
   }
 
@@ -78,26 +88,19 @@ final class Proposer {
                     .build());
   }
 
-  private void schedule() {
-    if (!scheduled) {
-      scheduled = true;
-      scheduler.soon(this::flush);
-    }
-  }
-
   private void flush() {
-    scheduled = false;
     while (!queue.isEmpty() && openBatches < MAX_OPEN_BATCHES) {
       replicate(queue.takeBatch());
     }
     if (!toConfirm.isEmpty() && !confirming) {
       List<Async<Done>> round = takeConfirmations();
       confirming = true;
+      rest();
       Async<Done> confirmed = consensus.confirmLeadership();
       confirmed.always(
           () -> {
             confirming = false;
-            schedule();
+            rounds.request();
           });
       confirmed.always(() -> round.forEach(confirmed::forwardTo));
     }
@@ -105,17 +108,23 @@ final class Proposer {
 
   private void replicate(List<Pending> batch) {
     openBatches++;
+    rest();
     Async<List<ByteString>> committed =
         consensus.replicate(
             ControlBatch.newBuilder().addAllCommands(CommandQueue.commands(batch)).build());
     committed.always(
         () -> {
           openBatches--;
-          schedule();
+          rounds.request();
         });
     committed.whenDone(
         results -> CommandQueue.complete(batch, results),
         refusal -> CommandQueue.refuse(batch, refusal));
+  }
+
+  private void rest() {
+    int hosts = roster.hosts().size();
+    rounds.rest(hosts < Silences.LARGE_CLUSTER ? 0 : hosts * PACE_NANOS_PER_HOST);
   }
 
   private List<Async<Done>> takeConfirmations() {

@@ -12,7 +12,12 @@ public interface Roster {
    *
    * @param up false once the leader has missed its heartbeats, until it is heard again
    */
-  record Host(Peer peer, Map<String, String> tags, boolean up) {}
+  record Host(Peer peer, Map<String, String> tags, boolean up) {
+    /** Empty if it has no such tag. */
+    public String rack() {
+      return tags.getOrDefault("rack", "");
+    }
+  }
 
   /** A disk reading from a heartbeat, so somewhat stale. */
   record DiskReading(long freeBytes, long capacityBytes) {}

@@ -1,5 +1,7 @@
 package io.tenure.core.controller;
 
+import static java.util.Comparator.comparing;
+
 import io.tenure.core.controller.raft.Formats;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The roster, as a ledger. The leader's {@link HostWatch} decides what goes into it. */
@@ -38,7 +41,7 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
   }
 
   private final Peer self;
-  private final Map<String, Entry> entries = new TreeMap<>();
+  private final Map<String, Entry> entries = new HashMap<>();
   private final Set<Long> lostDisks = new TreeSet<>();
   private final Set<String> lostNames = new TreeSet<>();
   private final Set<String> lostAddresses = new TreeSet<>();
@@ -146,7 +149,7 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
             .addAllLostNames(lostNames)
             .addAllLostAddresses(lostAddresses)
             .addAllVoters(voters);
-    entries.values().forEach(entry -> snapshot.addHosts(entry.stored()));
+    byName().forEach(entry -> snapshot.addHosts(entry.stored()));
     return snapshot.build();
   }
 
@@ -173,9 +176,13 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
   @Override
   public List<Host> hosts() {
     if (sorted == null) {
-      sorted = entries.values().stream().map(Entry::host).toList();
+      sorted = byName().map(Entry::host).toList();
     }
     return sorted;
+  }
+
+  private Stream<Entry> byName() {
+    return entries.values().stream().sorted(comparing(entry -> entry.host().peer().name()));
   }
 
   @Override

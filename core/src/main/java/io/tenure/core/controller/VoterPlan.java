@@ -48,8 +48,8 @@ final class VoterPlan {
           }
         });
     for (Roster.Host host : hosts) {
-      if (rackOfVoter.replace(host.peer().name(), rack(host)) != null) {
-        votersPerRack.merge(rack(host), 1, Integer::sum);
+      if (rackOfVoter.replace(host.peer().name(), host.rack()) != null) {
+        votersPerRack.merge(host.rack(), 1, Integer::sum);
       }
     }
   }
@@ -97,7 +97,7 @@ final class VoterPlan {
 
   private Step add(List<Roster.Host> from) {
     int least = leastCrowd(from);
-    return new Add(from.stream().filter(host -> crowd(rack(host)) == least).toList());
+    return new Add(from.stream().filter(host -> crowd(host.rack()) == least).toList());
   }
 
   private List<Voter> with(Health health) {
@@ -105,14 +105,10 @@ final class VoterPlan {
   }
 
   private int leastCrowd(List<Roster.Host> among) {
-    return among.stream().mapToInt(host -> crowd(rack(host))).min().orElseThrow();
+    return among.stream().mapToInt(host -> crowd(host.rack())).min().orElseThrow();
   }
 
   private int crowd(String rack) {
     return votersPerRack.getOrDefault(rack, 0);
-  }
-
-  private static String rack(Roster.Host host) {
-    return host.tags().getOrDefault("rack", "");
   }
 }

@@ -22,7 +22,7 @@ final class OwnCard {
     Stream<String> others =
         roster.hosts().stream()
             .filter(host -> host.up() && !host.peer().name().equals(leader.name()))
-            .map(host -> Map.entry(seenInRack.merge(rack(host), 1, Integer::sum), host))
+            .map(host -> Map.entry(seenInRack.merge(host.rack(), 1, Integer::sum), host))
             .sorted(Comparator.comparingInt(Map.Entry::getKey))
             .map(ranked -> HostLists.address(ranked.getValue()));
     return Stream.concat(Stream.of(leader.address().text()), others).limit(DOORS).toList();
@@ -47,9 +47,5 @@ final class OwnCard {
 
   private static int steady(int measured, int published) {
     return Math.abs(measured - published) > published / 5 + NOISE_MICROS ? measured : published;
-  }
-
-  private static String rack(Roster.Host host) {
-    return host.tags().getOrDefault("rack", "");
   }
 }
