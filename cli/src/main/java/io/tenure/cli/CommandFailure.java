@@ -1,6 +1,7 @@
 package io.tenure.cli;
 
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** Ends a command with one message and no stack trace. */
@@ -32,6 +33,13 @@ public final class CommandFailure extends RuntimeException {
   public static CommandFailure of(ErrorCode code, String message) {
     return new CommandFailure(
         code == ErrorCode.INVALID ? BAD_INPUT : REFUSED, code, code + ": " + message);
+  }
+
+  /** What to throw for a task that failed on another thread. Any other cause is a bug. */
+  public static RuntimeException unwrap(ExecutionException failed) {
+    return failed.getCause() instanceof CommandFailure expected
+        ? expected
+        : new IllegalStateException(failed);
   }
 
   public int status() {

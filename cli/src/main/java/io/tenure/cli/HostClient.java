@@ -25,6 +25,9 @@ import tools.jackson.core.JacksonException;
 
 /** Calls one host's HTTP API. Anything but success is thrown as a {@link CommandFailure}. */
 public final class HostClient {
+  /** Longer than any call may wait at a host. */
+  static final Duration USUAL_TIMEOUT = Duration.ofSeconds(75);
+
   private static final int CONNECT_MS = 5_000;
 
   private final String base;
@@ -35,7 +38,7 @@ public final class HostClient {
   private final @Nullable SSLSocketFactory sockets;
 
   public HostClient(String url) {
-    this(url, null, Duration.ofSeconds(75));
+    this(url, null, USUAL_TIMEOUT);
   }
 
   /** An address without a scheme is taken as https if there is a certificate. */

@@ -1,7 +1,6 @@
 package io.tenure.cli;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -23,6 +22,6 @@ public final class HostOption {
   @Nullable Path tls;
 
   public HostClient client() {
-    return new HostClient(url, tls, Duration.ofSeconds(75));
+    return new HostClient(url, tls, HostClient.USUAL_TIMEOUT);
   }
 }

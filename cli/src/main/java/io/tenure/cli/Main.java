@@ -1,7 +1,7 @@
 package io.tenure.cli;
 
+import io.tenure.cli.file.Durations;
 import io.tenure.cli.file.Size;
-import io.tenure.cli.file.Units;
 import io.tenure.core.rpc.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,7 +44,7 @@ public final class Main {
     var root = new CommandLine(new Main());
     root.getCommandSpec().version("tenure " + Main.class.getPackage().getImplementationVersion());
     subcommandsFor(args).forEach(type -> root.addSubcommand(type));
-    return root.registerConverter(Duration.class, converter(Units::duration))
+    return root.registerConverter(Duration.class, converter(Durations::parse))
         .registerConverter(Size.class, converter(Size::parse))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

@@ -100,7 +100,7 @@ final class Session {
     // Revocations first: no thread may see the longer lease and still own what it revokes.
     for (Tenancy revoked : lease.getRevokedList()) {
       if (!ended) {
-        slot(new ObjectName(revoked.getClassName(), revoked.getId())).revoked(revoked.getEpoch());
+        slotOf(revoked).revoked(revoked.getEpoch());
       }
     }
     if (!ended) {
@@ -108,15 +108,14 @@ final class Session {
       noticeLapse();
       lease.getWantedList().forEach(this::wanted);
       for (Tenancy doubted : lease.getDoubtedList()) {
-        slot(new ObjectName(doubted.getClassName(), doubted.getId()))
-            .releaseIfStray(doubted.getEpoch());
+        slotOf(doubted).releaseIfStray(doubted.getEpoch());
       }
     }
   }
 
   void wanted(Tenancy tenancy) {
     if (!ended && tenancy.getSession() == id) {
-      slot(new ObjectName(tenancy.getClassName(), tenancy.getId())).wanted(tenancy.getEpoch());
+      slotOf(tenancy).wanted(tenancy.getEpoch());
     }
   }
 
@@ -126,6 +125,10 @@ final class Session {
       keeper.ended(this);
       new ArrayList<>(slots.values()).forEach(Slot::sessionEnded);
     }
+  }
+
+  private Slot slotOf(Tenancy tenancy) {
+    return slot(new ObjectName(tenancy.getClassName(), tenancy.getId()));
   }
 
   private void extend(Lease lease, long sentAt) {

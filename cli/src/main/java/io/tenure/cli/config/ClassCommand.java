@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,12 +34,7 @@ public final class ClassCommand implements Subcommand {
     @Parameters(paramLabel = "FILE", description = "YAML or JSON, as `class list --yaml` prints.")
     Path file;
 
-    @Option(
-        names = "--after",
-        paramLabel = "VERSION",
-        description = "Refuse unless this is still the latest version.")
-    @Nullable Long after;
-
+    @Mixin Precondition only;
     @Mixin ChangeOptions change;
     @Mixin HostOption host;
     @Mixin Output out;
@@ -48,7 +42,7 @@ public final class ClassCommand implements Subcommand {
     @Override
     public void run() {
       var body =
-          new ChangeBodies.Classes(ClassFile.read(file), after, change.comment, change.dryRun);
+          new ChangeBodies.Classes(ClassFile.read(file), only.after, change.comment, change.dryRun);
       var applied = host.client().post("/v1/classes", body, ClassRoutes.Applied.class);
       change.report(
           host.client(), applied.configuration(), out, applied, describe(applied.placement()));

@@ -73,15 +73,6 @@ public final class ConfigCommand implements Subcommand {
     }
   }
 
-  /** Guards a change that is stated relative to the latest version. */
-  static final class Precondition {
-    @Option(
-        names = "--after",
-        paramLabel = "VERSION",
-        description = "Refuse unless this is still the latest version.")
-    @Nullable Long after;
-  }
-
   /** The options of a change that may remove clusters. */
   static final class Removal {
     @Option(

@@ -219,9 +219,7 @@ final class Market {
     try {
       return future.get();
     } catch (ExecutionException failed) {
-      throw failed.getCause() instanceof CommandFailure expected
-          ? expected
-          : new IllegalStateException(failed);
+      throw CommandFailure.unwrap(failed);
     }
   }
 

@@ -4,6 +4,8 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.cli.lab.Lab;
 import io.tenure.cli.lab.LabHost;
+import io.tenure.host.api.config.ChangeBodies;
+import io.tenure.host.api.config.ConfigView;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -23,10 +25,6 @@ final class Stage {
 
   static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration POLL = Duration.ofMillis(100);
-
-  private record Configuration(long version, List<String> clusters, boolean settled) {}
-
-  private record Change(List<String> clusters, long after, String comment) {}
 
   private final Lab lab;
   private final HostClient operator;
@@ -76,8 +74,7 @@ final class Stage {
   boolean joined(String cluster) {
     return hosts(cluster)
         .allMatch(
-            host ->
-                host.client().get("/v1/config", Configuration.class).clusters().contains(cluster));
+            host -> host.client().get("/v1/config", ConfigView.class).clusters().contains(cluster));
   }
 
   void kill(String host) {
@@ -91,12 +88,14 @@ final class Stage {
   /** Returns when the new list of clusters is accepted. */
   void inject(List<String> clusters, String comment) throws InterruptedException {
     await("the last change to reach every host", () -> configuration().settled());
-    var change = new Change(clusters, configuration().version(), comment);
-    operator.post("/v1/config", change, Configuration.class);
+    var change =
+        new ChangeBodies.Inject(
+            clusters, configuration().version(), comment, false, null, null, false);
+    operator.post("/v1/config", change, ConfigView.class);
   }
 
-  private Configuration configuration() {
-    return operator.get("/v1/config", Configuration.class);
+  private ConfigView configuration() {
+    return operator.get("/v1/config", ConfigView.class);
   }
 
   private Stream<LabHost> hosts(String cluster) {

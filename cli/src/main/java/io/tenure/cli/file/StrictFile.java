@@ -54,10 +54,7 @@ public final class StrictFile {
       return Json.bind(mapperFor(file), text, type);
     } catch (JacksonException first) {
       JacksonException bad = misspeltKeyOr(first, file, text, type);
-      List<?> path =
-          bad.getPath().stream()
-              .map(at -> at.getPropertyName() != null ? at.getPropertyName() : "" + at.getIndex())
-              .toList();
+      List<String> path = Json.path(bad);
       int line = bad.getLocation() == null ? 1 : Math.max(1, bad.getLocation().getLineNr());
       throw failure(file, path.isEmpty() ? line : lineOf(file, path), Json.explain(bad));
     }
@@ -151,7 +148,7 @@ public final class StrictFile {
             new SimpleModule()
                 .addSerializer(Duration.class, asText(time -> time.toNanos() + "ns"))
                 .addSerializer(Size.class, asText(Size::toString))
-                .addDeserializer(Duration.class, scalar(Units::duration))
+                .addDeserializer(Duration.class, scalar(Durations::parse))
                 .addDeserializer(Size.class, scalar(Size::parse)))
         .build();
   }

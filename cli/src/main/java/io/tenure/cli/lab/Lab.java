@@ -175,9 +175,7 @@ public final class Lab implements AutoCloseable {
 
   /** The others are told when they are resumed or started. */
   private List<LabHost> running() {
-    return hosts().stream()
-        .filter(host -> host.state().equals(LabHost.RUNNING) && HostProcess.isAlive(host))
-        .toList();
+    return hosts().stream().filter(host -> host.running() && HostProcess.isAlive(host)).toList();
   }
 
   private void tellCuts(List<LabHost> hosts) {

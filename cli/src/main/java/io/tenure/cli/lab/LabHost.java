@@ -35,6 +35,11 @@ public record LabHost(
     return cluster + "/" + name;
   }
 
+  /** As the lab's commands left it; the process may have died since. */
+  public boolean running() {
+    return state.equals(RUNNING);
+  }
+
   public HostClient client() {
     return new HostClient(http, tls == null ? null : Path.of(tls), Duration.ofSeconds(30));
   }

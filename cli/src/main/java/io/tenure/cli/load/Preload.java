@@ -98,7 +98,7 @@ final class Preload {
           States.make(holding.id(), 1, site.draws.inventoryBytes(), site.draws.random()),
           Callback.of(
               written -> settle(holding, began, again),
-              failure -> site.letGo(holding, false, released -> again.accept(failure))));
+              failure -> site.release(holding, released -> again.accept(failure))));
     }
   }
 

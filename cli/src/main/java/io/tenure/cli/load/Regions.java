@@ -5,6 +5,9 @@ import io.tenure.cli.HostClient;
 import io.tenure.cli.lab.Lab;
 import io.tenure.cli.lab.LabHost;
 import io.tenure.client.Options;
+import io.tenure.core.controller.ClusterController.Member;
+import io.tenure.host.api.config.ConfigView;
+import io.tenure.host.status.Status;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,14 +21,6 @@ final class Regions {
   /** A group as found from a lab or a host. */
   record Found(List<String> joined, Map<String, List<String>> hosts) {}
 
-  private record Configuration(List<String> clusters) {}
-
-  private record Status(List<Cluster> clusters) {
-    record Cluster(String name, List<Host> hosts) {}
-
-    record Host(String address) {}
-  }
-
   private Regions() {}
 
   static Found inLab(Path folder) {
@@ -35,7 +30,7 @@ final class Regions {
         host -> hosts.computeIfAbsent(host.cluster(), _ -> new ArrayList<>()).add(host.address()));
     LabHost running =
         all.stream()
-            .filter(host -> host.state().equals("running"))
+            .filter(LabHost::running)
             .findFirst()
             .orElseThrow(
                 () ->
@@ -46,13 +41,13 @@ final class Regions {
   static Found through(HostClient host) {
     var hosts = new LinkedHashMap<String, List<String>>();
     for (Status.Cluster cluster : host.get("/v1/status", Status.class).clusters()) {
-      hosts.put(cluster.name(), cluster.hosts().stream().map(Status.Host::address).toList());
+      hosts.put(cluster.name(), cluster.hosts().stream().map(Member::address).toList());
     }
     return new Found(joined(host), hosts);
   }
 
   private static List<String> joined(HostClient host) {
-    return host.get("/v1/config", Configuration.class).clusters();
+    return host.get("/v1/config", ConfigView.class).clusters();
   }
 
   /** {@code driven} names the clusters that this process drives; none means all. */

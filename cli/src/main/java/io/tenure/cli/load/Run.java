@@ -100,9 +100,7 @@ record Run(Workload workload, List<Driver> drivers, Consumer<String> progress) {
       } catch (TimeoutException stillGoing) {
         progress.accept(status.get());
       } catch (ExecutionException failed) {
-        throw failed.getCause() instanceof CommandFailure expected
-            ? expected
-            : new IllegalStateException(failed);
+        throw CommandFailure.unwrap(failed);
       }
     }
   }

@@ -76,23 +76,25 @@ final class Site {
             }));
   }
 
-  /** Releases or deletes, and says whether that was acknowledged. */
-  void letGo(Holding holding, boolean delete, Consumer<Boolean> then) {
+  void release(Holding holding, Consumer<Boolean> then) {
+    holding.release(timedParting(then));
+  }
+
+  void delete(Holding holding, Consumer<Boolean> then) {
+    holding.delete(timedParting(then));
+  }
+
+  /** Says whether a release or delete was acknowledged. Both count as releases. */
+  private Callback<Empty> timedParting(Consumer<Boolean> then) {
     long due = loop.nowNanos();
-    Callback<Empty> callback =
-        Callback.of(
-            done -> {
-              meter.done(Measure.RELEASE, due);
-              then.accept(true);
-            },
-            failure -> {
-              meter.refused(Measure.RELEASE, due, failure);
-              then.accept(false);
-            });
-    if (delete) {
-      holding.delete(callback);
-    } else {
-      holding.release(callback);
-    }
+    return Callback.of(
+        done -> {
+          meter.done(Measure.RELEASE, due);
+          then.accept(true);
+        },
+        failure -> {
+          meter.refused(Measure.RELEASE, due, failure);
+          then.accept(false);
+        });
   }
 }

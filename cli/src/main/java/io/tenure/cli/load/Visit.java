@@ -92,18 +92,17 @@ final class Visit implements Callback<Holding> {
   }
 
   private void end(Holding holding) {
-    if (plan.ending() == Ending.ABANDON) {
-      onEnd.accept(holding);
-      return;
+    switch (plan.ending()) {
+      case RELEASE -> site.release(holding, done -> parted(holding, done));
+      case DELETE -> site.delete(holding, done -> parted(holding, done));
+      case ABANDON -> onEnd.accept(holding);
     }
-    site.letGo(
-        holding,
-        plan.ending() == Ending.DELETE,
-        done -> {
-          if (done && flawless && site.workload.mode == Workload.Mode.CYCLES) {
-            site.meter.done(Measure.CYCLE, due);
-          }
-          onEnd.accept(holding);
-        });
+  }
+
+  private void parted(Holding holding, boolean acknowledged) {
+    if (acknowledged && flawless && site.workload.mode == Workload.Mode.CYCLES) {
+      site.meter.done(Measure.CYCLE, due);
+    }
+    onEnd.accept(holding);
   }
 }

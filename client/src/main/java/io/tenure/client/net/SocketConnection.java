@@ -123,6 +123,7 @@ final class SocketConnection implements Connection {
     int unsent = out.remaining();
     boolean reachedBefore = reached;
     try {
+      // A write that throws may have sent some of it.
       reached |= unsent > 0;
       boolean full = wire.write(out);
       reached = reachedBefore || out.remaining() < unsent;

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.core.rpc.Refusal;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -81,11 +82,15 @@ public final class Json {
 
   /** What is wrong and under which key, in words that name no Java type. */
   public static String explain(JacksonException failure) {
-    String where =
-        failure.getPath().stream()
-            .map(at -> at.getPropertyName() != null ? at.getPropertyName() : "" + at.getIndex())
-            .collect(joining("."));
+    String where = String.join(".", path(failure));
     return (where.isEmpty() ? "" : where + ": ") + cause(failure);
+  }
+
+  /** The keys and list indexes that lead to the fault. */
+  public static List<String> path(JacksonException failure) {
+    return failure.getPath().stream()
+        .map(at -> at.getPropertyName() != null ? at.getPropertyName() : "" + at.getIndex())
+        .toList();
   }
 
   private static String cause(JacksonException failure) {

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * a refused connection is reported.
  */
 public final class LabNetwork implements Network {
-  private static final Logger log = LoggerFactory.getLogger(LabNetwork.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LabNetwork.class);
 
   /** The body of {@code POST /v1/lab/cuts}, which replaces the cuts in force. */
   public record Cuts(List<Cut> cuts) {}
@@ -50,7 +50,7 @@ public final class LabNetwork implements Network {
         Cuts.class,
         (_, body) -> {
           cuts = body.cuts();
-          log.info("The lab's cuts are now {}", cuts);
+          LOG.info("The lab's cuts are now {}", cuts);
           return Async.DONE;
         });
     return this;

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps a host's certificate current, off the core's thread, and warns before it runs out. */
 public final class CertificateWatch {
-  private static final Logger log = LoggerFactory.getLogger(CertificateWatch.class);
+  private static final Logger LOG = LoggerFactory.getLogger(CertificateWatch.class);
   private static final int PERIOD_SECONDS = 2;
   private static final Duration NOTICE = Duration.ofDays(30);
 
@@ -63,7 +63,7 @@ public final class CertificateWatch {
     try {
       changed = file.reload();
       if (changed) {
-        log.info("Reloaded {}; it expires at {}", file.path(), expiry());
+        LOG.info("Reloaded {}; it expires at {}", file.path(), expiry());
       }
       requireNamed(file, advertised);
       Duration left = Duration.between(Instant.now(), expiry());
@@ -86,7 +86,7 @@ public final class CertificateWatch {
 
   private void warn(String warning) {
     if (!warning.equals(lastWarning)) {
-      log.warn(warning);
+      LOG.warn(warning);
     }
     lastWarning = warning;
   }

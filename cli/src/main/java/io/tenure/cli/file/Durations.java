@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parses durations. A bare number is refused, since its unit would be a guess. */
-public final class Units {
+public final class Durations {
   private static final Pattern QUANTITY =
       Pattern.compile("(\\d{1,19}(?:\\.\\d{1,9})?) ?([a-zA-Z]+)");
   private static final Map<String, Long> NANOS =
@@ -20,9 +20,9 @@ public final class Units {
           "h", 3_600_000_000_000L,
           "d", 86_400_000_000_000L);
 
-  private Units() {}
+  private Durations() {}
 
-  public static Duration duration(String text) {
+  public static Duration parse(String text) {
     Matcher parts = QUANTITY.matcher(text.strip());
     Long unit = parts.matches() ? NANOS.get(parts.group(2)) : null;
     if (unit == null) {
