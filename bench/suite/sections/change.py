@@ -7,7 +7,7 @@ from contextlib import ExitStack, contextmanager
 
 from suite import world
 from suite.api import GameServer, ask, game_server
-from suite.bench import Bench, Json, sleep_until
+from suite.bench import Bench, Json, sleep_until, wait_for
 from suite.lab import Lab, group
 from suite.load import Load, offering
 
@@ -19,18 +19,19 @@ STAYING = [cluster for cluster in JOINED if cluster != RETIRED]
 STEADY_SECONDS = 12
 ADD_SECONDS = 8
 PROBES = 8
+HANDOVER_LIMIT_SECONDS = 600
 
 
 def planned(bench: Bench) -> Json:
     """Adds a cluster, then retires a reachable one that has a fifth of the traffic."""
-    seconds = STEADY_SECONDS + ADD_SECONDS + bench.seconds(15, 120)
+    seconds = STEADY_SECONDS + ADD_SECONDS + bench.seconds(45, 120)
     with _loaded(bench, "inventory", seconds) as (lab, load, claim):
         load.wait_until(STEADY_SECONDS)
         added = time.time()
         ask(lab.hosts(HEIR)[0], "/v1/config/add", {"clusters": [SPARE]})
         load.wait_until(STEADY_SECONDS + ADD_SECONDS)
         retired = time.time()
-        figures = _retire(lab, load, claim, strand=False)
+        figures = _retire(lab, claim, strand=False)
         report = load.report(*STAYING)
     steady = report.typical_5s(before=added)
     add = report.worst_5s(added, retired)
@@ -53,7 +54,7 @@ def outage(bench: Bench) -> Json:
         lab.control("cut", RETIRED, ",".join([*STAYING, SPARE]))
         sleep_until(cut + 10)
         retired = time.time()
-        figures = _retire(lab, load, claim, strand=True)
+        figures = _retire(lab, claim, strand=True)
         report = load.report(*STAYING)
     steady = report.typical_5s(before=cut)
     return figures | {
@@ -86,22 +87,28 @@ def _loaded(
         yield lab, stack.enter_context(offering(lab, workload, 25, seconds)), claim
 
 
-def _retire(lab: Lab, load: Load, claim: Callable[[], object], strand: bool) -> Json:
-    """Times count from the operator's request. The handover is followed while the load lasts."""
-    host = lab.hosts(HEIR)[0]
+def inherited_records(lab: Lab) -> int:
+    counters = (ask(host, "/v1/counters") for host in lab.hosts(HEIR))
+    return sum(each.get("handover_inherited", 0) for each in counters)
+
+
+def is_handed_over(lab: Lab) -> bool:
+    status = ask(lab.hosts(HEIR)[0], "/v1/config/status")
+    return len(status["unfinished"]) == len(status["stranded"])
+
+
+def _retire(lab: Lab, claim: Callable[[], object], strand: bool) -> Json:
+    """Times count from the operator's request. The handover may outlast the load."""
     began = time.monotonic()
-    ask(host, "/v1/config/retire", {"clusters": [RETIRED], "heir": HEIR, "strand": strand})
+    change = {"clusters": [RETIRED], "heir": HEIR, "strand": strand}
+    ask(lab.hosts(HEIR)[0], "/v1/config/retire", change)
     accepted = time.monotonic()
     claim()
     granted = time.monotonic()
-    handed_over = None
-    while handed_over is None and time.time() < load.start() + load.seconds:
-        time.sleep(1)
-        status = ask(host, "/v1/config/status")
-        if len(status["unfinished"]) == len(status["stranded"]):
-            handed_over = time.monotonic() - began
+    wait_for("the handover", lambda: is_handed_over(lab), HANDOVER_LIMIT_SECONDS, every=1)
     return {
         "acceptedSeconds": accepted - began,
         "grantedSeconds": granted - began,
-        "handoverSeconds": handed_over,
+        "handoverSeconds": time.monotonic() - began,
+        "inheritedRecords": inherited_records(lab),
     }

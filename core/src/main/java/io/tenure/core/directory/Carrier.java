@@ -45,30 +45,48 @@ public final class Carrier {
       return Async.DONE;
     }
     return (isChosen(old) ? Async.of(old) : directory.resolve(name, 0))
-        .then(chosen -> chosen.getFirstHome() == 0 ? Async.DONE : offer(name, carried(chosen)));
+        .then(
+            chosen ->
+                chosen.getFirstHome() == 0 ? Async.DONE : offer(name, carried(chosen), false));
   }
 
-  /** Every member is waited for, so that the slowest sets the pace and none is left without. */
-  private Async<Done> offer(String name, DirectoryEntry.Builder entry) {
+  /**
+   * Each old member carries every name, so it asks only a majority unless that fails. All that it
+   * asks are waited for, so that the slowest sets the pace and none is left without.
+   */
+  private Async<Done> offer(String name, DirectoryEntry.Builder entry, boolean toAll) {
+    var slot = new Slot(atlas, courier, name);
+    List<Integer> members = slot.current.getMembersList();
     List<Async<DirectoryEntry>> votes =
-        new Slot(atlas, courier, name)
-            .offerInBackground(entry).stream()
-                .map(vote -> vote.recover(Carrier::asAbstention))
-                .toList();
-    return Async.all(votes).then(all -> count(name, entry, all));
+        slot.offerInBackground(toAll ? members : slot.ownMajority(), entry).stream()
+            .map(vote -> vote.recover(Carrier::asAbstention))
+            .toList();
+    return Async.all(votes)
+        .then(
+            all ->
+                isSafe(entry.getBallot(), all, members.size())
+                    ? Async.DONE
+                    : offer(name, toAll ? outbidding(entry, all) : entry, true));
   }
 
-  private Async<Done> count(String name, DirectoryEntry.Builder entry, List<DirectoryEntry> votes) {
-    long ballot = entry.getBallot();
-    long accepted = votes.stream().filter(vote -> vote.getBallot() == ballot).count();
-    if (accepted > votes.size() / 2 || votes.stream().anyMatch(DirectoryEntry::getDecided)) {
-      return Async.DONE;
+  private static boolean isSafe(long ballot, List<DirectoryEntry> votes, int members) {
+    int accepted = 0;
+    for (DirectoryEntry vote : votes) {
+      if (vote.getDecided()) {
+        return true;
+      }
+      accepted += vote.getBallot() == ballot ? 1 : 0;
     }
+    return accepted > members / 2;
+  }
+
+  private static DirectoryEntry.Builder outbidding(
+      DirectoryEntry.Builder entry, List<DirectoryEntry> votes) {
     long promised = votes.stream().mapToLong(DirectoryEntry::getPromised).max().orElse(0);
-    if (ballot != MARK || promised <= ballot) {
+    if (entry.getBallot() != MARK || promised <= MARK) {
       throw Acceptor.outbid();
     }
-    return offer(name, entry.setBallot(((promised >>> 32) + 1) << 32 | MARK));
+    return entry.setBallot(((promised >>> 32) + 1) << 32 | MARK);
   }
 
   private static Async<DirectoryEntry> asAbstention(Refusal refusal) {

@@ -15,6 +15,7 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.Ids;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The clusters that keep one name's entry under one configuration, and the calls to them. */
 final class Slot {
@@ -45,11 +46,28 @@ final class Slot {
         list, DirectoryCall.newBuilder().setStep(Step.READ_EARLIER).setEarlier(list.getIndex()));
   }
 
+  /**
+   * This cluster's place in the list and those after it, round to a majority. One that has left the
+   * list takes the last place, which is its successor's. So any majority of an earlier list's
+   * members reach every member between them.
+   */
+  List<Integer> ownMajority() {
+    List<Integer> members = current.getMembersList();
+    int own = 0;
+    while (own < members.size() - 1 && !atlas.isOurs(members.get(own))) {
+      own++;
+    }
+    return IntStream.rangeClosed(own, own + members.size() / 2)
+        .mapToObj(place -> members.get(place % members.size()))
+        .toList();
+  }
+
   /** The votes come as they are stored. */
-  List<Async<DirectoryEntry>> offerInBackground(DirectoryEntry.Builder entry) {
+  List<Async<DirectoryEntry>> offerInBackground(
+      List<Integer> members, DirectoryEntry.Builder entry) {
     var call = DirectoryCall.newBuilder().setStep(Step.ACCEPT).setEntry(entry);
     Errand.Builder errand = errand(call).setPriority(Errand.Priority.SWEEP);
-    return current.getMembersList().stream()
+    return members.stream()
         .map(member -> courier.ask(member, errand).map(ErrandAnswer::getEntry))
         .toList();
   }

@@ -66,7 +66,7 @@ public final class ObjectService {
       Layout layout) {
     var atlas = new Atlas(group, controller, ports.self().cluster());
     var desks = new Desks(ports, messenger, controller, group, shards);
-    var pace = Pace.gentle(ports.scheduler());
+    var pace = Pace.gentle(ports.scheduler(), pressure);
     var intake = new Intake(ports.scheduler(), ports.probe(), pressure, shards::behind);
     var courier = new Courier(ports.scheduler(), messenger, atlas, desks, pace, intake::admit);
     var records =
@@ -94,7 +94,7 @@ public final class ObjectService {
     var looseEnds = new LooseEnds(ports, atlas, courier, sessions, records, arrivals);
     var carrier = new Carrier(atlas, courier, directory);
     var chores = new Chores(atlas, courier, sessions, records, carrier, looseEnds);
-    var notices = new Notices(ports.scheduler(), records, owners);
+    var notices = new Notices(Pace.brisk(ports.scheduler(), pressure), records, owners);
     tally = new HandoverTally(messenger, controller, atlas);
     bulkHandover =
         new BulkHandover(ports, settings, pace, atlas, shards, desks, chores, notices, tally);

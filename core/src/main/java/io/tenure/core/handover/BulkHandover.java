@@ -11,15 +11,19 @@ import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.ShardsDrained;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BulkHandover {
   private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int SHARDS_AT_ONCE = 8;
+
+  /** Enough to fill the widest window of the {@link Pace}. */
+  private static final int SHARDS_AT_ONCE = 64;
 
   /** Every host reports to one leader, so a report that says little or nothing new can wait. */
   private static final int TICKS_BETWEEN_REPORTS = 8;
@@ -42,12 +48,27 @@ public final class BulkHandover {
   private final Chores chores;
   private final Notices notices;
   private final HandoverTally tally;
+  private final Map<Duty, Progress> duties = new LinkedHashMap<>();
+
+  /** Shards that have come here since the last tick. */
+  private final Set<Primary> arrived = new LinkedHashSet<>();
+
+  /** Those that are running, queued, or resting until the next tick. */
   private final Map<Primary, Sweep> sweeps = new LinkedHashMap<>();
-  private final ArrayDeque<Sweep> queue = new ArrayDeque<>();
-  private List<Duty> duties = List.of();
+
+  private final ArrayDeque<Sweep> queue = new ArrayDeque<>(0);
+  private final List<Sweep> resting = new ArrayList<>();
   private int running;
   private int ticksToReport;
   private boolean progressed;
+
+  /** The shards that this host has swept to the end for one duty. */
+  private static final class Progress {
+    final BitSet shards = new BitSet();
+
+    /** Whether any of them has forgotten records on the strength of earlier lists' end. */
+    boolean coversEarlier;
+  }
 
   public BulkHandover(
       Ports ports,
@@ -68,118 +89,128 @@ public final class BulkHandover {
     this.chores = chores;
     this.notices = notices;
     this.tally = tally;
+    shards.onServe(arrived::add);
   }
 
   public void start() {
     ports.scheduler().every(TICK_NANOS, this::tick);
   }
 
+  /** A host may serve thousands of shards, so only a new duty has it go through them all. */
   private void tick() {
-    duties = Duty.all(atlas, settings);
-    sweeps.keySet().removeIf(primary -> duties.isEmpty() || !primary.serving());
-    if (duties.isEmpty()) {
-      return;
+    List<Duty> now = Duty.all(atlas, settings);
+    List<Duty> added = now.stream().filter(duty -> !duties.containsKey(duty)).toList();
+    var before = new LinkedHashMap<>(duties);
+    duties.clear();
+    now.forEach(duty -> duties.put(duty, before.getOrDefault(duty, new Progress())));
+    if (!added.isEmpty()) {
+      shards.primaries().stream()
+          .filter(primary -> !arrived.contains(primary))
+          .forEach(primary -> takeUp(primary, added));
     }
-    for (Primary primary : shards.primaries()) {
-      Sweep sweep = sweeps.computeIfAbsent(primary, Sweep::new);
-      sweep.giveNotice();
-      if (!sweep.busy && !sweep.open().isEmpty()) {
-        sweep.busy = true;
-        queue.add(sweep);
-      }
-    }
+    arrived.forEach(primary -> takeUp(primary, now));
+    arrived.clear();
+    queue.addAll(resting);
+    resting.clear();
     startMore();
-    if (--ticksToReport <= 0 || (progressed && running == 0)) {
+    if (!duties.isEmpty() && (--ticksToReport <= 0 || (progressed && running == 0))) {
       ticksToReport = 1 + TICKS_BETWEEN_REPORTS / 2 + ports.random().nextInt(TICKS_BETWEEN_REPORTS);
       progressed = false;
       duties.forEach(this::report);
     }
   }
 
-  private void startMore() {
-    while (running < SHARDS_AT_ONCE && !queue.isEmpty()) {
-      Sweep sweep = queue.remove();
-      running++;
-      Async.attempt(sweep::run)
-          .always(
-              () -> {
-                sweep.busy = false;
-                running--;
-                ports.scheduler().after(0, this::startMore);
-              });
+  private void takeUp(Primary primary, List<Duty> news) {
+    int table = primary.shard().table();
+    boolean concerned = false;
+    for (Duty duty : news) {
+      if (duty.table() == table) {
+        concerned = true;
+        // Only a seat's first holder grants.
+        if (duty.role() == Duty.Role.BEQUEATH && duty.holderSince() == 0) {
+          Async.attempt(() -> notices.give(desk(primary), duty));
+        }
+      }
+    }
+    if (concerned && !sweeps.containsKey(primary)) {
+      var sweep = new Sweep(primary);
+      sweeps.put(primary, sweep);
+      queue.add(sweep);
     }
   }
 
-  private void report(Duty duty) {
-    var report = ShardsDrained.newBuilder();
-    boolean coversEarlier = false;
-    for (Sweep sweep : sweeps.values()) {
-      Boolean covers = sweep.done.get(duty);
-      if (covers != null) {
-        report.addShards(sweep.primary.shard().index());
-        coversEarlier |= covers;
-      }
+  private void startMore() {
+    // Counted first, or sweeps that end at once would all be run in this turn.
+    for (int room = SHARDS_AT_ONCE - running; room > 0 && !queue.isEmpty(); room--) {
+      Sweep sweep = queue.remove();
+      running++;
+      Async.attempt(sweep::run).always(() -> ended(sweep));
     }
-    if (report.getShardsCount() > 0) {
+  }
+
+  private void ended(Sweep sweep) {
+    running--;
+    if (sweep.primary.serving() && !sweep.open().isEmpty()) {
+      resting.add(sweep);
+    } else {
+      sweeps.remove(sweep.primary);
+    }
+    ports.scheduler().after(0, this::startMore);
+  }
+
+  private void report(Duty duty, Progress progress) {
+    if (!progress.shards.isEmpty()) {
       var fact =
           Drained.newBuilder()
               .setTable(duty.table())
               .setSubject(duty.subject())
               .setIndex(duty.index())
               .setMember(duty.member())
-              .setCoversEarlier(coversEarlier)
+              .setCoversEarlier(progress.coversEarlier)
               .setVersion(atlas.version());
-      tally.report(report.setFact(fact).build());
+      var report = ShardsDrained.newBuilder().setFact(fact);
+      progress.shards.stream().forEach(report::addShards);
+      tally.report(report.build());
     }
+  }
+
+  private Desk desk(Primary primary) {
+    Desk desk = primary.serving() ? desks.at(primary.shard()) : null;
+    if (desk == null) {
+      throw Refusals.unavailable("the shard has moved");
+    }
+    return desk;
   }
 
   /** One shard's progress. */
   private final class Sweep {
     final Primary primary;
-
-    /** With each, whether the shard has forgotten records on the strength of earlier lists' end. */
-    final Map<Duty, Boolean> done = new LinkedHashMap<>();
-
-    final List<Duty> noticed = new ArrayList<>(0);
-
     @Nullable Pass pass;
     List<Duty> passDuties = List.of();
-    boolean busy;
 
     Sweep(Primary primary) {
       this.primary = primary;
     }
 
     List<Duty> open() {
-      return duties.stream()
-          .filter(duty -> duty.table() == primary.shard().table() && !done.containsKey(duty))
-          .toList();
-    }
-
-    void giveNotice() {
-      for (Duty duty : open()) {
-        // Only a seat's first holder grants.
-        if (duty.role() == Duty.Role.BEQUEATH
-            && duty.holderSince() == 0
-            && !noticed.contains(duty)) {
-          noticed.add(duty);
-          Async.attempt(() -> notices.give(desk(), duty));
-        }
-      }
-    }
-
-    private Desk desk() {
-      Desk desk = primary.serving() ? desks.at(primary.shard()) : null;
-      if (desk == null) {
-        throw Refusals.unavailable("the shard has moved");
-      }
-      return desk;
+      ShardId shard = primary.shard();
+      var open = new ArrayList<Duty>();
+      duties.forEach(
+          (duty, progress) -> {
+            if (duty.table() == shard.table() && !progress.shards.get(shard.index())) {
+              open.add(duty);
+            }
+          });
+      return open;
     }
 
     Async<Done> run() {
-      Desk desk = desk();
+      if (open().isEmpty()) {
+        return Async.DONE;
+      }
+      Desk desk = desk(primary);
       // A pass goes on while its duties stand, so that changes elsewhere do not restart it.
-      Pass begun = pass != null && duties.containsAll(passDuties) ? pass : null;
+      Pass begun = pass != null && allStand(passDuties) ? pass : null;
       pass = null;
       Async<Pass> ready = begun != null ? Async.of(begun) : pace.inTurn(() -> begin(desk));
       return ready.then(
@@ -191,7 +222,7 @@ public final class BulkHandover {
                         pass = through ? null : current;
                         if (through) {
                           progressed = true;
-                          passDuties.forEach(duty -> done.put(duty, coversEarlier(desk, duty)));
+                          passDuties.forEach(duty -> noteDone(desk, duty));
                         }
                         return Done.DONE;
                       }));
@@ -209,14 +240,21 @@ public final class BulkHandover {
       }
       return Async.all(closing)
           .then(closed -> desk.confirm())
-          .map(
-              confirmed ->
-                  new Pass(pace, desk, chores.passOn(desk, open), () -> duties.containsAll(open)));
+          .map(confirmed -> new Pass(pace, desk, chores.passOn(desk, open), () -> allStand(open)));
     }
 
-    private boolean coversEarlier(Desk desk, Duty duty) {
-      return duty.role() != Duty.Role.CARRY
-          && desk.mark(Desk.seatMark(duty.subject())).getFinishedBelow() >= duty.index();
+    private boolean allStand(List<Duty> some) {
+      return duties.keySet().containsAll(some);
+    }
+
+    private void noteDone(Desk desk, Duty duty) {
+      Progress progress = duties.get(duty);
+      if (progress != null) {
+        progress.coversEarlier |=
+            duty.role() != Duty.Role.CARRY
+                && desk.mark(Desk.seatMark(duty.subject())).getFinishedBelow() >= duty.index();
+        progress.shards.set(desk.index());
+      }
     }
   }
 }

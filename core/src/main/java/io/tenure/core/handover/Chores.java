@@ -1,5 +1,7 @@
 package io.tenure.core.handover;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Carrier;
 import io.tenure.core.record.Atlas;
@@ -18,6 +20,7 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.wire.Empty;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What a sweep does with each record that it meets. */
 public final class Chores {
@@ -54,7 +57,7 @@ public final class Chores {
     return new Pass.Chore() {
       @Override
       public boolean concerns(Key key) {
-        return duties.stream().anyMatch(duty -> duty.covers(key));
+        return covering(key) != null;
       }
 
       @Override
@@ -63,15 +66,24 @@ public final class Chores {
       }
 
       @Override
-      public Async<Done> run(Key key) {
-        // A chain's duties come newest first, and the newest covers the records of the others.
-        Duty duty = duties.stream().filter(each -> each.covers(key)).findFirst().orElseThrow();
+      public Async<Done> run(Key key, int bytes) {
+        Duty duty = requireNonNull(covering(key));
         return switch (duty.role()) {
           case RECOMMIT -> recommit(desk, key, duty);
-          case BEQUEATH, STAND_IN -> bequeath(desk, key);
+          case BEQUEATH, STAND_IN -> bequeath(desk, key, bytes);
           case CARRY ->
               carrier.carry(key.id(), desk.read(key.bytes(), DirectoryEntry.getDefaultInstance()));
         };
+      }
+
+      // A chain's duties come newest first, and the newest covers the records of the others.
+      private @Nullable Duty covering(Key key) {
+        for (Duty duty : duties) {
+          if (duty.covers(key)) {
+            return duty;
+          }
+        }
+        return null;
       }
     };
   }
@@ -85,15 +97,15 @@ public final class Chores {
       }
 
       @Override
-      public Async<Done> run(Key key) {
-        ByteString bytes = key.bytes();
+      public Async<Done> run(Key key, int bytes) {
+        ByteString stored = key.bytes();
         if (isGarbage(desk, key)) {
           return desk.pin(atlas.version())
-              .then(pinned -> desk.inTurn(bytes, () -> desk.primary().remove(bytes)));
+              .then(pinned -> desk.inTurn(stored, () -> desk.primary().remove(stored)));
         }
         if (key.kind() == Key.Kind.HOME) {
           looseEnds.note(
-              desk, key.subject(), key.id(), desk.read(bytes, Head.getDefaultInstance()));
+              desk, key.subject(), key.id(), desk.read(stored, Head.getDefaultInstance()));
         }
         return Async.DONE;
       }
@@ -120,9 +132,11 @@ public final class Chores {
         });
   }
 
-  private Async<Done> bequeath(Desk desk, Key key) {
+  private Async<Done> bequeath(Desk desk, Key key, int bytes) {
     var errand =
-        Courier.errand(desk.table(), key.subject(), key.id()).setPriority(Errand.Priority.SWEEP);
+        Courier.errand(desk.table(), key.subject(), key.id())
+            .setPriority(Errand.Priority.SWEEP)
+            .setToFetch(bytes);
     return courier.askHolder(errand.setAdopt(Empty.getDefaultInstance())).map(done -> Done.DONE);
   }
 

@@ -58,13 +58,15 @@ public final class Housekeeper {
             .map(
                 it -> List.of(it.chain().getTable(), it.chain().getSubject(), it.list().getIndex()))
             .toList();
-    for (List<Integer> list : unfinished) {
-      if (!now.contains(list)) {
-        shards.primaries().stream()
-            .filter(p -> p.shard().table() == list.getFirst())
-            .forEach(due::add);
-      }
-    }
+    unfinished.stream()
+        .filter(list -> !now.contains(list))
+        .map(List::getFirst)
+        .distinct()
+        .forEach(
+            table ->
+                shards.primaries().stream()
+                    .filter(primary -> primary.shard().table() == table)
+                    .forEach(due::add));
     unfinished = now;
   }
 

@@ -1,7 +1,6 @@
 package io.tenure.core.handover;
 
 import io.tenure.core.ownership.Owners;
-import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.Desk;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Pace;
@@ -20,8 +19,8 @@ public final class Notices {
   private final SeatRecords records;
   private final Owners owners;
 
-  public Notices(Scheduler scheduler, SeatRecords records, Owners owners) {
-    pace = Pace.brisk(scheduler);
+  public Notices(Pace pace, SeatRecords records, Owners owners) {
+    this.pace = pace;
     this.records = records;
     this.owners = owners;
   }
@@ -35,7 +34,7 @@ public final class Notices {
           }
 
           @Override
-          public Async<Done> run(Key key) {
+          public Async<Done> run(Key key, int bytes) {
             return desk.read(key.bytes(), Head.getDefaultInstance()).getOwned()
                 ? tell(desk, key)
                 : Async.DONE;

@@ -5,6 +5,7 @@ import io.tenure.core.record.Desk;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Pace;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.Primary;
 import io.tenure.core.shard.ShardId;
 import java.util.ArrayDeque;
@@ -26,7 +27,7 @@ final class Pass {
       return 0;
     }
 
-    Async<?> run(Key key);
+    Async<?> run(Key key, int bytes);
   }
 
   private static final int KEYS_SCANNED = 128;
@@ -73,14 +74,14 @@ final class Pass {
     }
   }
 
-  private Async<List<Boolean>> step() {
+  private Async<List<Done>> step() {
     for (int seen = 0; !scanned && met.size() < batch && seen < KEYS_SCANNED; ) {
       List<ByteString> keys = scan.next(batch);
       keys.stream().map(Key::parse).filter(chore::concerns).forEach(met::add);
       seen += keys.size();
       scanned = keys.isEmpty();
     }
-    var started = new ArrayList<Async<Boolean>>();
+    var started = new ArrayList<Async<Done>>();
     if (scanned || met.size() >= batch) {
       int bytes = 0;
       while (!met.isEmpty() && started.size() < batch && bytes < BATCH_BYTES) {
@@ -88,11 +89,16 @@ final class Pass {
         Async<Integer> size = Async.attempt(() -> Async.of(chore.bytes(key)));
         bytes += size.recover(unreadable -> Async.of(0)).now();
         started.add(
-            size.then(known -> chore.run(key).map(done -> true))
-                .recover(refusal -> Async.of(!failed.add(key))));
+            size.then(known -> chore.run(key, known).map(done -> Done.DONE))
+                .recover(refusal -> putOff(key)));
       }
       pace.chargeBytes(bytes);
     }
     return Async.all(started);
+  }
+
+  private Async<Done> putOff(Key key) {
+    failed.add(key);
+    return Async.DONE;
   }
 }

@@ -27,6 +27,7 @@ public record Activations(
 
   public Async<Grant.Builder> activate(Desk desk, Activate claim) {
     scouts.earn();
+    survey.earn();
     return new Search(this, desk, claim, grants.admit(claim.getSession())).start();
   }
 }

@@ -19,13 +19,10 @@ import java.util.List;
  * rush of roamers or of new names goes by the directory alone.
  */
 public final class Scouts {
-  /** Enough for the bursts of ordinary traffic. */
-  private static final int MAX_CREDIT = 256;
-
   private final Probe probe;
   private final Atlas atlas;
   private final Courier courier;
-  private int credit = MAX_CREDIT;
+  private final Allowance allowance = new Allowance();
 
   /** The answer with which a seat sent the object. */
   record Find(int seat, ErrandAnswer answer) {}
@@ -37,7 +34,7 @@ public final class Scouts {
   }
 
   void earn() {
-    credit = Math.min(credit + 1, MAX_CREDIT);
+    allowance.earn();
   }
 
   /** Completes only if one of them brings the object. */
@@ -48,11 +45,10 @@ public final class Scouts {
             .filter(seat -> seat.getRemovedVersion() == 0 && seat.getId() != forSeat)
             .map(Seat::getId)
             .toList();
-    if (seats.size() > credit) {
+    if (!allowance.trySpend(seats.size())) {
       probe.count("scouts_withheld");
       return find;
     }
-    credit -= seats.size();
     var fetch = Fetch.newBuilder().setForSeat(forSeat).build();
     for (int seat : seats) {
       Async.attempt(

@@ -10,6 +10,7 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
@@ -43,6 +44,7 @@ final class Search {
   private @Nullable Async<Scouts.Find> scouted;
   private long furthest;
   private int hops;
+  private boolean heardDirectory;
   private boolean surveyed;
   private boolean contended;
 
@@ -73,6 +75,11 @@ final class Search {
   private Async<Grant.Builder> leave(Head own) {
     var minted = parts.atlas().minted(claim.getId());
     Lead known = own.getKind() == Head.Kind.MOVED ? Lead.from(seat, own) : inherited();
+    // Clients repeat a refused claim every half second, and only the blocked seat can have news.
+    Lead deadEnd = parts.survey().deadEnd(desk.table(), claim.getId(), nowNanos());
+    if (deadEnd != null && deadEnd.seat() != 0) {
+      return follow(deadEnd.orLater(known));
+    }
     if (minted.isPresent()) {
       int first = Ids.seatOf(minted.get().session());
       if (parts.atlas().findChain(desk.table(), first) == null) {
@@ -85,17 +92,20 @@ final class Search {
       sendScouts();
     }
     if (known.seat() != 0) {
-      hinted = parts.directory().hint(name).map(entry -> hint = Lead.from(entry));
+      hinted = parts.directory().hint(name).map(entry -> hint = heard(entry));
       return follow(known);
     }
     return await(
         parts.directory().resolve(name, claim.getCreate() ? seat : 0),
         0,
         entry ->
-            entry.getFirstHome() == 0
-                ? Async.refused(Refusals.notFound())
-                : follow(Lead.from(entry)),
+            entry.getFirstHome() == 0 ? Async.refused(Refusals.notFound()) : follow(heard(entry)),
         refusal -> detour(hint, refusal));
+  }
+
+  private Lead heard(DirectoryEntry entry) {
+    heardDirectory = true;
+    return Lead.from(entry);
   }
 
   /** The latest that the seats inherited by this cluster have on the name; saves the directory. */
@@ -223,25 +233,33 @@ final class Search {
     if (hint.generation() > blocked.generation()) {
       return follow(hint);
     }
-    // Clients repeat such a claim every half second, and each survey costs every cluster.
-    if (refusal.code() == ErrorCode.UNAVAILABLE
-        && parts.survey().wasJustInVain(desk.table(), claim.getId(), nowNanos())) {
+    Survey survey = parts.survey();
+    Lead deadEnd = survey.deadEnd(desk.table(), claim.getId(), nowNanos());
+    if (deadEnd != null && deadEnd.generation() >= blocked.generation()) {
       throw refusal;
+    }
+    // The seats know more than the directory only if it has missed a move, which is rare.
+    if (heardDirectory && !survey.canAfford(desk.table())) {
+      parts.ports().probe().count("survey_withheld");
+      throw giveUp(blocked, refusal);
     }
     surveyed = true;
     parts.ports().probe().count("search_surveyed_seats");
-    return parts
-        .survey()
-        .ask(desk.table(), claim.getId())
+    return survey
+        .findWayRound(desk.table(), claim.getId(), blocked.seat())
         .then(
-            sightings -> {
-              Lead best = sightings.lead().orLater(hint);
+            found -> {
+              Lead best = found.orLater(hint);
               if (best.generation() <= blocked.generation()) {
-                parts.survey().noteInVain(desk.table(), claim.getId(), nowNanos());
-                throw refusal;
+                throw giveUp(blocked, refusal);
               }
               return follow(best);
             });
+  }
+
+  private Refusal giveUp(Lead blocked, Refusal refusal) {
+    parts.survey().noteDeadEnd(desk.table(), claim.getId(), blocked, nowNanos());
+    return refusal;
   }
 
   private Async<Visit> visitHome(boolean firstHome, @Nullable Parcel parcel) {

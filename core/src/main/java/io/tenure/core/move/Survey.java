@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every seat what it has on a name, for when the trail of pointers is broken. */
@@ -37,8 +38,12 @@ public final class Survey {
   private final Owners owners;
   private final Function<ShardId, Async<List<HostNote>>> placement;
 
-  /** When each name was last looked for in vain, the earliest first. */
-  private final LinkedHashMap<String, Long> inVain = new LinkedHashMap<>();
+  private final Allowance allowance = new Allowance();
+
+  /** The names whose searches have just failed, the earliest first. */
+  private final LinkedHashMap<String, DeadEnd> deadEnds = new LinkedHashMap<>();
+
+  private record DeadEnd(Lead lead, long atNanos) {}
 
   /** One seat's answer, or why there is none. */
   public record Sighting(int seat, ErrandAnswer answer, @Nullable Refusal refusal) {
@@ -81,28 +86,49 @@ public final class Survey {
   }
 
   public Async<Sightings> ask(int table, String id, Peek peek) {
-    return Async.all(
-            atlas.chains(table).stream()
-                .map(chain -> ask(Courier.errand(table, chain.getSubject(), id).setPeek(peek)))
-                .toList())
-        .map(Sightings::new);
+    return ask(table, id, peek, _ -> true);
   }
 
   Async<Sightings> ask(int table, String id) {
     return ask(table, id, Peek.getDefaultInstance());
   }
 
-  void noteInVain(int table, String id, long nowNanos) {
-    inVain.putLast(Directory.name(table, id), nowNanos);
-    while (inVain.size() > MAX_REMEMBERED
-        || nowNanos - inVain.firstEntry().getValue() > FRESH_NANOS) {
-      inVain.pollFirstEntry();
+  /** The best lead that any seat has, but for the one that is known not to answer. */
+  Async<Lead> findWayRound(int table, String id, int blocked) {
+    Peek glance = Peek.newBuilder().setGlance(true).build();
+    return ask(table, id, glance, seat -> seat != blocked).map(Sightings::lead);
+  }
+
+  void earn() {
+    allowance.earn();
+  }
+
+  /** Whether to ask the seats although the directory has been heard. Not in a rush. */
+  boolean canAfford(int table) {
+    return allowance.trySpend(atlas.chains(table).size());
+  }
+
+  void noteDeadEnd(int table, String id, Lead lead, long nowNanos) {
+    deadEnds.putLast(Directory.name(table, id), new DeadEnd(lead, nowNanos));
+    while (deadEnds.size() > MAX_REMEMBERED
+        || nowNanos - deadEnds.firstEntry().getValue().atNanos() > FRESH_NANOS) {
+      deadEnds.pollFirstEntry();
     }
   }
 
-  boolean wasJustInVain(int table, String id, long nowNanos) {
-    Long then = inVain.get(Directory.name(table, id));
-    return then != null && nowNanos - then <= FRESH_NANOS;
+  /** Where a search for the name has just failed, with no way round; null if none has. */
+  @Nullable Lead deadEnd(int table, String id, long nowNanos) {
+    DeadEnd last = deadEnds.get(Directory.name(table, id));
+    return last != null && nowNanos - last.atNanos() <= FRESH_NANOS ? last.lead() : null;
+  }
+
+  private Async<Sightings> ask(int table, String id, Peek peek, IntPredicate seats) {
+    return Async.all(
+            atlas.chains(table).stream()
+                .filter(chain -> seats.test(chain.getSubject()))
+                .map(chain -> ask(Courier.errand(table, chain.getSubject(), id).setPeek(peek)))
+                .toList())
+        .map(Sightings::new);
   }
 
   private Async<Sighting> ask(Errand.Builder errand) {
@@ -128,9 +154,7 @@ public final class Survey {
         peek.getPlacement() && record.head().getKind() == Head.Kind.HELD
             ? placement.apply(record.desk().primary().shard())
             : Async.of(List.of());
-    return record
-        .desk()
-        .confirm()
+    return (peek.getGlance() ? Async.DONE : record.desk().confirm())
         .then(confirmed -> notes)
         .map(all -> answer.addAllPlacement(all).build());
   }

@@ -102,7 +102,6 @@ final class Bundles {
    * The first errand is always answered, if only as a plain one; any other may have to go alone.
    */
   private void handOut(List<Rider> riders, ErrandAnswer answer) {
-    pace.chargeBytes(answer.getSerializedSize());
     pace.holdOff(TimeUnit.MILLISECONDS.toNanos(answer.getRestMs()));
     List<ErrandOutcome> outcomes = answer.getOutcomesList();
     if (outcomes.isEmpty()) {
@@ -124,10 +123,13 @@ final class Bundles {
   private Async<ErrandAnswer.Builder> doAll(
       Desk desk, Errand bundle, Function<Errand, Async<ErrandAnswer>> work) {
     var outcomes = new ArrayList<>(List.of(outcome(bundle, work)));
+    long toFetch = bundle.getToFetch();
     for (Errand rider : bundle.getRidersList()) {
+      toFetch += rider.getToFetch();
       boolean here = desks.shardOf(desk.table(), Ids.hash(rider.getId())).index() == desk.index();
       outcomes.add(here ? outcome(rider, work) : Async.of(ErrandOutcome.getDefaultInstance()));
     }
+    pace.chargeBytes(bundle.getSerializedSize() + toFetch);
     return Async.all(outcomes)
         .map(
             all -> {
@@ -137,7 +139,6 @@ final class Bundles {
                 answer.addOutcomes(all.get(i));
                 bytes += all.get(i).getSerializedSize();
               }
-              pace.chargeBytes(bytes + bundle.getSerializedSize());
               return answer;
             });
   }

@@ -2,6 +2,7 @@ package io.tenure.core.record;
 
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Pressure;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
@@ -9,27 +10,31 @@ import java.util.LinkedHashSet;
 import java.util.function.Supplier;
 
 /**
- * Keeps all of one host's background work, whoever asks for it, to a small share of its time. Work
- * comes in short steps, and each is paid for by a rest. The rest grows with the time that the step
- * took and with how late it began, so cold code, a slow disk and busy cores all slow the work down.
+ * Keeps all of one host's work for handover, whoever asks for it, to the time that its clients
+ * leave. Work comes in short steps, and each is paid for by a rest. The rest grows with the time
+ * that the step took and with the host's {@link Pressure}, so cold code, a slow disk and busy cores
+ * all slow the work down.
  */
 public final class Pace {
   /** How long another host's step may wait for its turn. */
   static final int PATIENCE_MS = 10_000;
 
   /** The least rest. It stands for the commits and messages that follow from a step. */
-  private static final long STEP_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long STEP_NANOS = Duration.ofMillis(1).toNanos();
 
   /** The rests after a quiet spell are so many times longer, since every host starts together. */
-  private static final int SLOW_START = 40;
+  private static final int SLOW_START = 200;
 
   /** The pace doubles in so much time spent resting, and halves in so much with nothing to do. */
-  private static final double DOUBLING_NANOS = Duration.ofSeconds(6).toNanos();
+  private static final double DOUBLING_NANOS = Duration.ofSeconds(4).toNanos();
 
   private static final double HALVING_NANOS = Duration.ofSeconds(12).toNanos();
-  private static final int REST_PER_WORK = 30;
-  private static final int REST_PER_LATENESS = 4;
-  private static final long BYTES_PER_SECOND = 8 << 20;
+
+  /** Most of what a step costs comes later, as its commits are sent, written and answered. */
+  private static final int UNSEEN_PER_WORK = 4;
+
+  /** What moving state counts as. It comes to 32 MiB a second at ease, and 7 under pressure. */
+  private static final int WORK_NANOS_PER_BYTE = 5;
 
   /** So that one pause of the process, or one rush, does not stop the work for minutes. */
   private static final long MAX_DEBT_NANOS = Duration.ofSeconds(3).toNanos();
@@ -37,6 +42,8 @@ public final class Pace {
   private static final int MAX_WAITING = 1024;
 
   private final Scheduler scheduler;
+  private final Pressure pressure;
+  private final Window window;
   private final int slowStart;
   private final LinkedHashSet<Runnable> waiting = new LinkedHashSet<>();
   private double slowness;
@@ -44,33 +51,38 @@ public final class Pace {
   private long heldUntilNanos;
   private boolean timerSet;
 
-  private Pace(Scheduler scheduler, int slowStart) {
+  private Pace(Scheduler scheduler, Pressure pressure, int slowStart) {
     this.scheduler = scheduler;
+    this.pressure = pressure;
+    window = new Window(scheduler);
     this.slowStart = slowStart;
     slowness = slowStart;
     paidUpNanos = scheduler.nowNanos();
     heldUntilNanos = paidUpNanos;
   }
 
-  public static Pace gentle(Scheduler scheduler) {
-    return new Pace(scheduler, SLOW_START);
+  public static Pace gentle(Scheduler scheduler, Pressure pressure) {
+    return new Pace(scheduler, pressure, SLOW_START);
   }
 
   /** For work that has a deadline, and involves no other host. */
-  public static Pace brisk(Scheduler scheduler) {
-    return new Pace(scheduler, 1);
+  public static Pace brisk(Scheduler scheduler, Pressure pressure) {
+    return new Pace(scheduler, pressure, 1);
   }
 
   /** Runs a step of this host's own in its turn. Each caller has one waiting at most. */
   public <T> Async<T> inTurn(Supplier<Async<T>> step) {
-    var result = new Async<T>();
-    enqueue(() -> Async.attempt(step).forwardTo(result));
-    return result;
+    return window.enter(
+        () -> {
+          var result = new Async<T>();
+          enqueue(() -> Async.attempt(step).forwardTo(result));
+          return result;
+        });
   }
 
   /** Pays for the state that a step moves. */
   public void chargeBytes(long bytes) {
-    owe(bytes * 1_000_000_000L / BYTES_PER_SECOND);
+    chargeWork(bytes * WORK_NANOS_PER_BYTE);
   }
 
   /** Runs another host's step in its turn, unless that is too long in coming. */
@@ -93,16 +105,17 @@ public final class Pace {
     return result;
   }
 
-  /** Runs a step that may not wait, as a client could be behind it. Later steps pay for it. */
+  /** Runs a step now, whether or not it is its turn. Later steps pay for it. */
   void atOnce(Runnable step) {
-    run(step, 0);
+    chargeStep();
+    finish(step);
   }
 
   /** Runs the end of a step that is paid for already, and charges only the time that it takes. */
   void finish(Runnable work) {
     long start = scheduler.nowNanos();
     work.run();
-    owe((scheduler.nowNanos() - start) * REST_PER_WORK);
+    chargeWork(scheduler.nowNanos() - start);
   }
 
   /** Pays the least for a step, which may be one that this host gives to another. */
@@ -136,23 +149,19 @@ public final class Pace {
       return;
     }
     timerSet = true;
-    long now = scheduler.nowNanos();
-    long due = now + Math.max(debtNanos(), heldUntilNanos - now);
-    scheduler.after(
-        due - now,
+    pressure.after(
+        Math.max(debtNanos(), heldUntilNanos - scheduler.nowNanos()),
         () -> {
           if (!waiting.isEmpty()) {
-            run(waiting.removeFirst(), scheduler.nowNanos() - due);
+            atOnce(waiting.removeFirst());
           }
           timerSet = false;
           setTimer();
         });
   }
 
-  private void run(Runnable step, long lateNanos) {
-    chargeStep();
-    finish(step);
-    owe(lateNanos * REST_PER_LATENESS);
+  private void chargeWork(long nanos) {
+    owe(nanos * UNSEEN_PER_WORK + pressure.restNanos(nanos));
   }
 
   private void owe(long nanos) {

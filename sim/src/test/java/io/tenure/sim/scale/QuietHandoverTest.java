@@ -72,6 +72,38 @@ class QuietHandoverTest {
   }
 
   @Test
+  void eachOldKeeperOffersANameToOnlyAMajority() {
+    populate(3, 4, 4);
+    int[] offers = {0};
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof Errand errand
+                  && errand.hasDirectory()
+                  && !flight.from().cluster().equals(flight.to().cluster())) {
+                offers[0] += 1 + errand.getRidersCount();
+              }
+            });
+    retire();
+
+    assertThat(world.pollWithin(Duration.ofMinutes(3), this::handedOver)).isTrue();
+    // The four that stay ask two others each, and the retired one asks three.
+    assertThat(offers[0]).isBetween(OBJECTS, 11 * OBJECTS);
+    everyObjectIsThere();
+  }
+
+  @Test
+  void distanceDoesNotSetThePaceOfManyShards() {
+    populate(3, 256, 256);
+    SMALL.forEach(small -> world.network().roundTrip("big", small, Duration.ofMillis(300)));
+    retire();
+
+    assertThat(world.pollWithin(Duration.ofSeconds(45), this::handedOver)).isTrue();
+    everyObjectIsThere();
+  }
+
+  @Test
   void ownersAreAskedToLeaveLongBeforeTheHandoverReachesThem() {
     populate(3, 16, 16);
     SimClient game = group.client("big");

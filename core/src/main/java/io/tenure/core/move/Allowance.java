@@ -1,0 +1,21 @@
+package io.tenure.core.move;
+
+/** Holds the errands that a host can do without to one for each activation that it has served. */
+final class Allowance {
+  /** Enough for the bursts of ordinary traffic. */
+  private static final int MOST = 256;
+
+  private int left = MOST;
+
+  void earn() {
+    left = Math.min(left + 1, MOST);
+  }
+
+  boolean trySpend(int errands) {
+    if (errands > left) {
+      return false;
+    }
+    left -= errands;
+    return true;
+  }
+}

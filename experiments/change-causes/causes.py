@@ -1,0 +1,238 @@
+#!/usr/bin/env python3
+"""The benchmark's retirement and outage, with one cause removed at a time. See README.md."""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import sys
+import tempfile
+import threading
+import time
+from collections import Counter
+from contextlib import ExitStack
+from datetime import UTC, datetime
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "bench"))
+
+from suite import world
+from suite.api import ask
+from suite.bench import ROOT, Bench, Failed, Json, run
+from suite.lab import Lab, classes, group
+from suite.load import Load, Report, offering
+from suite.machine import Machine
+from suite.sections.change import (
+    HEIR,
+    JOINED,
+    RETIRED,
+    SPARE,
+    STAYING,
+    inherited_records,
+    is_handed_over,
+)
+
+WARMUP = 25
+STEADY = 12
+KINDS = {"core": "core", "disk": "disk", "C1 C": "jit", "C2 C": "jit", "GC T": "gc", "G1 C": "gc"}
+
+
+def threads(pid: int) -> list[tuple[int, str]]:
+    found = []
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        try:
+            found.append((int(task.name), KINDS.get((task / "comm").read_text()[:4], "other")))
+        except OSError:
+            continue
+    return found
+
+
+class Sampler(threading.Thread):
+    """By second: each kind of thread's time on a processor, and its time waiting for one."""
+
+    def __init__(self, pids: dict[int, str]) -> None:
+        super().__init__(daemon=True)
+        self.pids = pids
+        self.seconds: dict[int, Counter[str]] = {}
+        self.stopped = False
+
+    def run(self) -> None:
+        last: dict[int, tuple[int, int]] = {}
+        while not self.stopped:
+            time.sleep(1 - time.time() % 1)
+            spent = self.seconds.setdefault(round(time.time()) - 1, Counter())
+            for pid, role in self.pids.items():
+                try:
+                    for task, kind in threads(pid):
+                        words = Path(f"/proc/{pid}/task/{task}/schedstat").read_text().split()
+                        ran, waited = int(words[0]), int(words[1])
+                        before = last.get(task, (ran, waited))
+                        last[task] = (ran, waited)
+                        for key in ("all", f"{role} {kind}", *([kind] if role != "load" else [])):
+                            spent[key] += ran - before[0]
+                            spent[f"{key} wait"] += waited - before[1]
+                except OSError:
+                    continue
+
+
+def restrain_compilers(lab: Lab, how: str) -> None:
+    cores = lab.bench.machine.cores
+    for host in lab.hosts():
+        for task, kind in threads(host.pid):
+            if how == "idle" and kind == "jit":
+                os.sched_setscheduler(task, os.SCHED_IDLE, os.sched_param(0))
+            elif how == "apart":
+                os.sched_setaffinity(task, cores[-4:] if kind == "jit" else cores[:-4])
+
+
+def act(lab: Lab, event: str) -> None:
+    host = lab.hosts(HEIR)[0]
+    if event in ("add", "return"):
+        ask(host, "/v1/config/add", {"clusters": [SPARE if event == "add" else RETIRED]})
+    elif event in ("retire", "strand"):
+        change = {"clusters": [RETIRED], "heir": HEIR, "strand": event == "strand"}
+        ask(host, "/v1/config/retire", change)
+    elif event in ("cut", "freeze"):
+        others = [",".join([*STAYING, SPARE])] if event == "cut" else []
+        lab.control(event, RETIRED, *others)
+    elif event in ("idle", "apart"):
+        restrain_compilers(lab, event)
+    elif event == "command":
+        lab.control("heal")
+
+
+def loads(lab: Lab, stack: ExitStack, options: argparse.Namespace) -> list[Load]:
+    """The first drives the clusters that stay. The other players may have their own."""
+    workload = world.workload(JOINED, options.rate) | {"objects": options.objects}
+    events = {event: second for second, event in options.events}
+    if "leave" not in events:
+        return [stack.enter_context(offering(lab, workload, WARMUP, options.seconds))]
+    preload = stack.enter_context(offering(lab, workload, 0, 1, "--preload-only"))
+    preload.finish()
+    start = datetime.fromtimestamp(int(time.time()) + 6, UTC).strftime("%FT%TZ")
+
+    def offer(clusters: list[str], more: Json) -> Load:
+        words = ("--skip-preload", "--start-at", start, "--clusters", ",".join(clusters))
+        return stack.enter_context(offering(lab, workload | more, WARMUP, options.seconds, *words))
+
+    others = [preload, offer([RETIRED], {"steps": [{"from": f"{events['leave']}s", "rate": 0.1}]})]
+    if "arrive" in events:
+        at_heir = {RETIRED: {"hosts": [host.address for host in lab.hosts(HEIR)]}}
+        arrivals = {
+            "clusters": workload["clusters"] | at_heir,
+            "rate": 0.1,
+            "steps": [{"from": f"{events['arrive']}s", "rate": options.rate}],
+            "resident-share": 0,
+            "objects": options.objects * 85 // 90 - 10,
+        }
+        others.append(offer([RETIRED], arrivals))
+    return [offer(STAYING, {}), *others]
+
+
+def report(load: Load, *clusters: str) -> Report:
+    merge = load.lab.bench.tenure("load", "--merge", load.folder / "saved.json", "--json")
+    return Report(json.loads(run([*merge, "--clusters", ",".join(clusters)])))
+
+
+def longest_stalls(lab: Lab) -> dict[tuple[int, str], int]:
+    """By second, in the clusters that stay. Turns and syncs are logged only with stalls.patch."""
+    longest: dict[tuple[int, str], int] = {}
+    for host in lab.hosts():
+        if host.cluster in STAYING:
+            pauses = (lab.bench.scratch / f"pauses-{host.pid}").read_text()
+            log = (host.data.parent / "host.log").read_text()
+            for at, kind, ms in [
+                *re.findall(r"\[(\d+)ms\] (Safepoint).*Total: (\d+)\d{6} ns", pauses),
+                *re.findall(r"STALL (\d+) (\w+) (\d+)", log),
+            ]:
+                key = (int(at) // 1000, kind)
+                longest[key] = max(longest.get(key, 0), int(ms))
+    return longest
+
+
+def follow_handover(lab: Lab, load: Load) -> list[str]:
+    """Every five seconds, how many records a second the heir took. A star marks the end."""
+    rates, before = [], inherited_records(lab)
+    while time.time() + 5 < load.start() + load.seconds and "*" not in rates:
+        time.sleep(5)
+        now = inherited_records(lab)
+        rates.append(str((now - before) // 5))
+        before = now
+        if is_handed_over(lab):
+            rates.append("*")
+    return rates
+
+
+def play(bench: Bench, options: argparse.Namespace) -> None:
+    topology = world.topology(bench, [*JOINED, SPARE]) | {
+        "joined": JOINED,
+        "clusters": {cluster: {"hosts": options.hosts} for cluster in [*JOINED, SPARE]},
+        "classes": classes(replicas=options.hosts),
+    }
+    java = f"-Xlog:safepoint:file={bench.scratch}/pauses-%p:timemillis {options.java}"
+    with group(bench, topology, java) as lab, ExitStack() as stack:
+        load, *others = loads(lab, stack, options)
+        roles = {HEIR: "heir", RETIRED: "gone", SPARE: "spare"}
+        pids = {host.pid: roles.get(host.cluster, "rest") for host in lab.hosts()}
+        start = int(load.start())
+        sampler = Sampler(pids | {load.process.pid: "load"})
+        sampler.start()
+        for second, event in options.events:
+            load.wait_until(second)
+            act(lab, event)
+        inherited = follow_handover(lab, load)
+        if any(each.process.wait() for each in [load, *others]):
+            raise Failed(f"a load failed; see {bench.scratch}")
+        sampler.stopped = True
+        stalls = longest_stalls(lab)
+    run(bench.tenure("check", *(each.folder / "history.jsonl" for each in [load, *others])))
+    rest = [cluster for cluster in STAYING if cluster != HEIR]
+    reports = [report(load, *clusters) for clusters in (STAYING, [HEIR], rest)]
+    steady = [each.typical_5s(before=start + STEADY) for each in reports]
+    print("steady p99 of all, heir, rest:", *(f"{each:.1f}" for each in steady), "start", start)
+    marks = [(0, "nothing"), *(each for each in options.events if each[0] >= STEADY)]
+    for (since, event), (until, _) in zip(marks, [*marks[1:], (options.seconds, "")], strict=True):
+        if until > since:
+            worst = [each.worst_5s(start + since, start + until) for each in reports]
+            print(event, *(f"{w / s:.2f}" for w, s in zip(worst, steady, strict=True)), end="; ")
+    print("inherited a second:", *inherited)
+    columns = ["all", "jit", "core", "heir core", "load other", "core wait"]
+    print(f"second, p99 of heir, rest | tenths of a core: {', '.join(columns)} | pause, turn, sync")
+    for second in range(start + STEADY - 3, start + options.seconds):
+        if second - start > 30 and (second - start) % options.every:
+            continue
+        spent = sampler.seconds.get(second, Counter())
+        points = [each.seconds(second, second + 1) for each in reports[1:]]
+        print(
+            second - start,
+            *(round(point[0]["localP99Ms"]) for point in points if point),
+            "|",
+            *(round(spent[column] / 1e8) for column in columns),
+            "|",
+            *(stalls.get((second, kind), 0) for kind in ("Safepoint", "turn", "sync")),
+        )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("seconds", type=int)
+    add("events", nargs="*", type=lambda it: (int(it.split(":")[0]), it.split(":")[1]))
+    add("--java", default="", help="options for the hosts")
+    add("--hosts", type=int, default=3, help="in each cluster, and replicas")
+    add("--rate", type=int, default=3_000)
+    add("--objects", type=int, default=60_000)
+    add("--every", type=int, default=1, help="after 30 s, show one second in so many")
+    add("--dir", default="/var/tmp")
+    add("--keep", action="store_true", help="leave the logs")
+    options = parser.parse_args()
+    os.environ["JAVA_HOME"] = java_home = run([ROOT / "bin/find-jdk"]).strip()
+    scratch = Path(tempfile.mkdtemp(prefix="tenure-causes-", dir=options.dir))
+    play(Bench(ROOT, scratch, True, Machine.here(), Path(java_home)), options)
+    if not options.keep:
+        shutil.rmtree(scratch)
+
+
+if __name__ == "__main__":
+    main()
