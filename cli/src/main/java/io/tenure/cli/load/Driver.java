@@ -71,8 +71,12 @@ final class Driver implements AutoCloseable {
     return traffic.values().stream().mapToLong(at -> at.site().count(pool)).sum();
   }
 
-  CompletableFuture<?> preload(Region.Pool pool, boolean keep, long existing, LongAdder progress) {
-    return forEach(at -> new Preload(at.site(), pool, keep, existing, progress).start());
+  CompletableFuture<?> preload(Region.Pool pool, long existing, LongAdder progress) {
+    return forEach(at -> Preload.create(at.site(), pool, existing, progress));
+  }
+
+  CompletableFuture<?> holdResidents(LongAdder progress) {
+    return forEach(at -> Preload.holdResidents(at.site(), progress));
   }
 
   /** Offers the load from {@code startNanos}, and completes when the last visit has ended. */

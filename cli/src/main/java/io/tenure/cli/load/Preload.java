@@ -4,10 +4,12 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.client.Callback;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Brings one pool's objects into being and home, many at a time. It overwrites nothing. */
@@ -25,27 +27,44 @@ final class Preload {
 
   private final Site site;
   private final Region.Pool pool;
-  private final boolean keep;
+  private final BiConsumer<Holding, Callback<Empty>> lastStep;
   private final LongAdder progress;
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
   private double window = FEWEST_AT_ONCE;
   private int next;
   private int loaded;
 
-  /**
-   * Objects that are kept stay held and are saved now and then, until their client closes. Those
-   * that a workload of {@code existing} objects has are skipped.
-   */
-  Preload(Site site, Region.Pool pool, boolean keep, long existing, LongAdder progress) {
+  private Preload(
+      Site site,
+      Region.Pool pool,
+      int skipped,
+      LongAdder progress,
+      BiConsumer<Holding, Callback<Empty>> lastStep) {
     this.site = site;
     this.pool = pool;
-    this.keep = keep;
     this.progress = progress;
-    next = loaded = site.count(pool, existing);
-    progress.add(loaded);
+    this.lastStep = lastStep;
+    next = loaded = skipped;
+    progress.add(skipped);
   }
 
-  CompletableFuture<Boolean> start() {
+  /** Leaves each object free. Those that a workload of {@code existing} objects has are skipped. */
+  static CompletableFuture<Boolean> create(
+      Site site, Region.Pool pool, long existing, LongAdder progress) {
+    return new Preload(site, pool, site.count(pool, existing), progress, Holding::release).start();
+  }
+
+  /** Leaves each resident held, until its client closes. */
+  static CompletableFuture<Boolean> holdResidents(Site site, LongAdder progress) {
+    BiConsumer<Holding, Callback<Empty>> keep =
+        (holding, then) -> {
+          site.keep(holding);
+          then.done(Empty.getDefaultInstance());
+        };
+    return new Preload(site, Region.Pool.RESIDENT, 0, progress, keep).start();
+  }
+
+  private CompletableFuture<Boolean> start() {
     if (loaded == site.count(pool)) {
       finished.complete(true);
     }
@@ -103,26 +122,7 @@ final class Preload {
   }
 
   private void settle(Holding holding, long began, Consumer<Failure> again) {
-    if (keep) {
-      site.watch(holding);
-      saveLater(holding, site.draws.random().nextLong(site.workload.residentSave.toNanos()));
-      counted(began);
-    } else {
-      holding.release(Callback.of(done -> counted(began), again));
-    }
-  }
-
-  private void saveLater(Holding holding, long delayNanos) {
-    site.loop.after(
-        delayNanos,
-        () -> {
-          if (holding.isOwned()) {
-            site.write(
-                holding,
-                site.draws.inventoryBytes(),
-                saved -> saveLater(holding, site.workload.residentSave.toNanos()));
-          }
-        });
+    lastStep.accept(holding, Callback.of(done -> counted(began), again));
   }
 
   private void counted(long began) {

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a process's drivers through the phases together, saying how far they are. */
@@ -31,12 +32,16 @@ record Run(Workload workload, List<Driver> drivers, Consumer<String> progress) {
   }
 
   void preload(long existing) throws InterruptedException {
-    load("Preloading", List.of(Pool.values()), false, existing);
+    var done = new LongAdder();
+    Supplier<String> status = announce("Preloading", done, Pool.values());
+    for (Pool pool : Pool.values()) {
+      await(driver -> driver.preload(pool, existing, done), status);
+    }
   }
 
   /** The measured window starts on a whole second, so that the series of processes line up. */
   void offer(@Nullable Instant startAt) throws InterruptedException {
-    load("Activating the objects held throughout", List.of(Pool.RESIDENT), true, 0);
+    holdResidents();
     Instant now = Instant.now();
     long nowNanos = System.nanoTime();
     if (startAt != null && startAt.plus(workload.warmup).isBefore(now)) {
@@ -73,21 +78,23 @@ record Run(Workload workload, List<Driver> drivers, Consumer<String> progress) {
     return results;
   }
 
-  private void load(String doing, List<Pool> pools, boolean keep, long existing)
-      throws InterruptedException {
+  private void holdResidents() throws InterruptedException {
+    var done = new LongAdder();
+    Supplier<String> status =
+        announce("Activating the objects held throughout", done, Pool.RESIDENT);
+    await(driver -> driver.holdResidents(done), status);
+  }
+
+  /** Says how many objects the pools have, and returns what to say while they are worked on. */
+  private Supplier<String> announce(String doing, LongAdder done, Pool... pools) {
     long total =
-        pools.stream()
+        Stream.of(pools)
             .mapToLong(pool -> drivers.stream().mapToLong(driver -> driver.count(pool)).sum())
             .sum();
-    var done = new LongAdder();
     if (total > 0) {
       progress.accept(doing + ": " + total);
     }
-    for (Pool pool : pools) {
-      await(
-          driver -> driver.preload(pool, keep, existing, done),
-          () -> doing + ": " + done + " of " + total);
-    }
+    return () -> doing + ": " + done + " of " + total;
   }
 
   private void await(Function<Driver, CompletableFuture<?>> phase, Supplier<String> status)

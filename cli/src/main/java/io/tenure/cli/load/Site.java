@@ -56,6 +56,12 @@ final class Site {
         });
   }
 
+  /** Saves the object now and then, for as long as it is owned. */
+  void keep(Holding holding) {
+    watch(holding);
+    saveLater(holding, draws.random().nextLong(workload.residentSave.toNanos()));
+  }
+
   /** Writes the next version, and says whether that was acknowledged. */
   void write(Holding holding, int bytes, Consumer<Boolean> then) {
     long version = holding.contents().getVersion() + 1;
@@ -82,6 +88,19 @@ final class Site {
 
   void delete(Holding holding, Consumer<Boolean> then) {
     holding.delete(timedParting(then));
+  }
+
+  private void saveLater(Holding holding, long delayNanos) {
+    loop.after(
+        delayNanos,
+        () -> {
+          if (holding.isOwned()) {
+            write(
+                holding,
+                draws.inventoryBytes(),
+                saved -> saveLater(holding, workload.residentSave.toNanos()));
+          }
+        });
   }
 
   /** Says whether a release or delete was acknowledged. Both count as releases. */
