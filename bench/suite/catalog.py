@@ -23,6 +23,7 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "placer": interfaces.placer,
     "rack-killed": repair.killed,
     "rack-silent": repair.silent,
+    "repair-at-peak": repair.at_peak,
     "frozen-readings": repair.frozen_readings,
     "host-at-peak": repair.host_at_peak,
     "clients": interfaces.clients,

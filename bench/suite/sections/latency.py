@@ -11,6 +11,7 @@ from suite.machine import SERVERS
 
 # A load is sustained while the queue does not grow. One 10% too great passes this in two seconds.
 SUSTAINED_P50_MS = 100
+FIRST_RATE = 24_000
 STEP = 1.5
 OVERLOAD = 2.5
 CALM_SECONDS = 5
@@ -61,15 +62,20 @@ def overload(bench: Bench) -> Json:
 
 
 def _greatest_load(lab: Lab) -> float:
+    rate = lab.bench.machine.scaled(FIRST_RATE)
+    _offer(lab, rate / 2, warmup=0, seconds=8, preload=True)
+    return greatest_load(lab, _workload(lab, rate))
+
+
+def greatest_load(lab: Lab, preloaded: Json) -> float:
     """Steps until one load is sustained and one is not, then halves the gap twice: within 11%."""
 
     def sustained(rate: float) -> bool:
-        report = _offer(lab, rate, warmup=2, seconds=3)
+        report = offer(lab, preloaded | {"rate": rate}, 2, 3, "--skip-preload")
         say(f"{rate:.0f}/s: local p50 {report.p50('local')} ms, {report.refused} refused")
         return report.refused == 0 and report.p50("local") < SUSTAINED_P50_MS
 
-    rate: float = lab.bench.machine.scaled(24_000)
-    _offer(lab, rate / 2, warmup=0, seconds=8, preload=True)
+    rate: float = lab.bench.machine.scaled(FIRST_RATE)
     rising = sustained(rate)
     factor = STEP if rising else 1 / STEP
     while sustained(rate * factor) == rising:

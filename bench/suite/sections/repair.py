@@ -10,6 +10,7 @@ from suite.api import ask
 from suite.bench import Bench, Json, timed, wait_for
 from suite.lab import Host, Lab, classes, group
 from suite.load import offering, preload
+from suite.sections.latency import greatest_load
 
 RACKS: Json = {"clusters": {"use": {"hosts": 8, "racks": 4}}}
 STEADY_SECONDS = 15
@@ -46,6 +47,33 @@ def silent(bench: Bench) -> Json:
         "longestWriteSeconds": report.longest("write") / 1000,
         "refused": report.refused,
         "evicted": report.evicted,
+    }
+
+
+def at_peak(bench: Bench) -> Json:
+    """Rebuilds one host of four, which had a million small objects, at 80% of the greatest load."""
+    data: Json = {"objects": 1_500_000, "state-median": "192B", "resident-share": 0.01}
+    with group(bench, {"clusters": {"use": {"hosts": 4, "racks": 4}}, "shards": 128}) as lab:
+        preload(lab, data)
+        ask(lab.hosts()[0], "/v1/repair/pause", {})
+        survivor = _lose_rack(lab, "r4", signal.SIGKILL)
+        # Nobody waits for a drained host to return.
+        ask(survivor, "/v1/drains/r4", {})
+        rate = 0.8 * greatest_load(lab, data)
+        with offering(lab, data | {"rate": rate}, 10, 60, "--skip-preload") as load:
+            load.wait_until(STEADY_SECONDS)
+            ask(survivor, "/v1/repair/resume", {})
+            began = time.time()
+            seconds = wait_for("the repair", lambda: _backlog(survivor)[0] == 0, 600, every=1)
+            report = load.report()
+    steady = report.typical_5s(before=began)
+    return {
+        "rate": rate,
+        "refused": report.refused,
+        "evicted": report.evicted,
+        "repairSeconds": seconds,
+        "steadyP99Ms": steady,
+        "repairP99Ratio": report.worst_5s(began, min(began + seconds, load.start() + 60)) / steady,
     }
 
 

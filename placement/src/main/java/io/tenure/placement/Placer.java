@@ -166,7 +166,7 @@ public final class Placer {
   }
 
   /** The least load of any host that is willing to take a replica. */
-  int leastLoad() {
+  public int leastLoad() {
     return (int)
         offers.stream()
             .filter(offer -> offer.cost.leaving() == 0)

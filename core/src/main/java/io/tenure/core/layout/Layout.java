@@ -193,6 +193,8 @@ public final class Layout {
   }
 
   private Async<Terrain> terrain() {
-    return surveyor.fetch().map(survey -> new Terrain(survey, roster, orders.drained(), map));
+    return surveyor
+        .fetch()
+        .map(survey -> new Terrain(survey, roster.hosts(), orders.drained(), map.states()));
   }
 }

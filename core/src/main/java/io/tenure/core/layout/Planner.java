@@ -2,6 +2,7 @@ package io.tenure.core.layout;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
@@ -10,16 +11,17 @@ import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.LayoutCommand;
 import io.tenure.core.wire.ShardPlacement;
+import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.SurveyedHost;
 import io.tenure.placement.Rule;
 import io.tenure.placement.Site;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -45,8 +47,6 @@ final class Planner {
   // Following up reads every shard, so a large cluster does it less often.
   private static final long FOLLOW_UP_NANOS_PER_SHARD = 50_000;
 
-  // Tens of milliseconds: the leader must get back to its heartbeats.
-  private static final long EFFORT_LIMIT = 2_048;
   private static final long BREATH_NANOS = MILLISECONDS.toNanos(1);
   private static final int SHARDS_PER_TURN = 1_024;
   private static final int MAX_TURNS = 4;
@@ -69,6 +69,8 @@ final class Planner {
   private final SequencedSet<Integer> turns = new LinkedHashSet<>();
   private List<Object> diskVerdicts = List.of();
   private Scheduler.@Nullable Timer glance;
+  // Counts changes of leader. A plan from before one may have been overtaken.
+  private long offices;
   private long plannedEdition;
   private int putOff;
   private boolean mapChanged;
@@ -113,6 +115,7 @@ final class Planner {
   }
 
   private void leadershipChanged() {
+    offices++;
     if (glance != null) {
       glance.cancel();
     }
@@ -151,8 +154,8 @@ final class Planner {
   }
 
   /**
-   * A pass holds up this thread, which terms and clients are waiting for, and while much is under
-   * way it finds no move that it can afford. So it waits for that to end, or to stand still.
+   * While much is under way a pass finds no move that it can afford. So it waits for that to end,
+   * or to stand still.
    */
   private void followUpNow() {
     followingUp = false;
@@ -216,65 +219,86 @@ final class Planner {
       return orders.commit(LayoutCommand.newBuilder().setPlannedVersion(version));
     }
     plannedEdition = tables.edition();
-    List<ShardPlacement> changes = changes(surveyor.survey());
-    return changes.isEmpty() ? Async.DONE : map.place(changes);
-  }
-
-  private List<ShardPlacement> changes(HostSurvey survey) {
+    HostSurvey survey = surveyor.survey();
     diskVerdicts = diskVerdicts(survey);
     noteLosses(survey);
-    var terrain = new Terrain(survey, roster, orders.drained(), map);
-    var budget = new MoveBudget(map.states(), !orders.paused() && terrain.everyDiskKnown());
-    var changes = new ArrayList<ShardPlacement>();
-    // Clients are served between turns. A turn also reads the whole map, so there are few of them.
+    long office = offices;
+    Async<Done> placed =
+        work(nextTurn(), survey).then(outcomes -> office == offices ? place(outcomes) : Async.DONE);
+    map.planningUntil(placed);
+    return placed;
+  }
+
+  /** One table's terms open while the next is planned. But each turn reads the whole map. */
+  private Turn nextTurn() {
+    var parts = new ArrayList<Turn.Part>();
     int allowance = Math.max(SHARDS_PER_TURN, map.states().size() / MAX_TURNS);
-    for (int left = turns.size(); left > 0 && allowance > 0; left--) {
+    while (!turns.isEmpty() && allowance > 0) {
       Table table = tables.find(turns.removeFirst());
       if (table != null) {
-        changes.addAll(takeTurn(table, terrain, budget));
+        Integer from = resumeAt.remove(table.number());
+        // A pass that is under way is finished first; what changed meanwhile gets a pass after it.
+        if (from == null) {
+          due.remove(table.number());
+        }
+        parts.add(new Turn.Part(table, from == null ? 0 : from));
         allowance -= controller.shardCount();
       }
     }
-    if (budget.exceeded()) {
-      ports.probe().count("layout_move_put_off");
-    }
-    return changes;
+    Set<String> awaited = lostAtNanos.keySet().stream().filter(this::mayReturn).collect(toSet());
+    return new Turn(parts, controller.shardCount(), awaited);
   }
 
-  private Collection<ShardPlacement> takeTurn(Table table, Terrain terrain, MoveBudget budget) {
-    Integer from = resumeAt.remove(table.number());
-    // A pass that is under way is finished first; what changed meanwhile gets a pass after it.
-    if (from == null) {
-      due.remove(table.number());
-    }
-    var plan =
-        new TablePlan(table, controller.shardCount(), terrain, budget::take, this::mayReturn);
-    int stoppedAt = plan.conform(from == null ? 0 : from, EFFORT_LIMIT);
-    int conforming = plan.changes().size();
-    if (stoppedAt > 0) {
-      ports.probe().count("layout_plan_sliced");
-      resumeAt.put(table.number(), stoppedAt);
-    } else if (conforming == 0) {
-      plan.balance();
-    }
-    if (stoppedAt > 0 || due.contains(table.number())) {
-      turns.add(table.number());
-    }
-    log(table, plan, conforming);
-    return plan.changes();
+  /** Off this thread, which has clients to serve and heartbeats to answer. */
+  private Async<List<Turn.Outcome>> work(Turn turn, HostSurvey survey) {
+    List<Roster.Host> hosts = roster.hosts();
+    List<Target> drained = List.copyOf(orders.drained());
+    List<ShardState> states = List.copyOf(map.states());
+    boolean paused = orders.paused();
+    var outcomes = new Async<List<Turn.Outcome>>();
+    ports
+        .scheduler()
+        .elsewhere(
+            () -> {
+              var terrain = new Terrain(survey, hosts, drained, states);
+              return turn.take(
+                  terrain, new MoveBudget(states, !paused && terrain.everyDiskKnown()));
+            },
+            outcomes::complete);
+    return outcomes;
   }
 
-  private void log(Table table, TablePlan plan, int conforming) {
+  private Async<Done> place(List<Turn.Outcome> outcomes) {
+    var changes = new ArrayList<ShardPlacement>();
+    for (Turn.Outcome outcome : outcomes) {
+      int table = outcome.table().number();
+      if (outcome.putOff()) {
+        ports.probe().count("layout_move_put_off");
+      }
+      if (outcome.stoppedAt() > 0) {
+        ports.probe().count("layout_plan_sliced");
+        resumeAt.put(table, outcome.stoppedAt());
+      }
+      if (outcome.stoppedAt() > 0 || due.contains(table)) {
+        turns.add(table);
+      }
+      log(outcome);
+      changes.addAll(outcome.changes());
+    }
+    return changes.isEmpty() ? Async.DONE : map.place(changes);
+  }
+
+  private void log(Turn.Outcome plan) {
     if (plan.changes().isEmpty()) {
       return;
     }
     // Balancing goes a few shards at a time, many times a second.
-    LOG.atLevel(conforming > 0 ? Level.INFO : Level.DEBUG)
+    LOG.atLevel(plan.conforming() ? Level.INFO : Level.DEBUG)
         .log(
             "placing {} shards of {} anew, {}",
             plan.changes().size(),
-            table.name(),
-            conforming > 0 ? "as rules or hosts have changed" : "for balance");
+            plan.table().name(),
+            plan.conforming() ? "as rules or hosts have changed" : "for balance");
     plan.changes().stream()
         .map(ShardPlacement::getUnmet)
         .filter(unmet -> !unmet.isEmpty())

@@ -102,7 +102,8 @@ final class TablePlan {
     // The first shards chose before they could know which hosts the later ones must have. Evening
     // that out now is free; later it would cost a copy.
     for (int round = 0; round < REVISIONS; round++) {
-      drafts.replaceAll(this::revise);
+      int leastLoad = placer.leastLoad();
+      drafts.replaceAll(draft -> even(draft, leastLoad) ? draft : revise(draft));
     }
     drafts.forEach(d -> record(d.shard(), primaries.order(d.shard(), d.hosts()), true));
     return at < shards.size() ? at : 0;
@@ -184,10 +185,16 @@ final class TablePlan {
     return new Draft(shard, usable, copies, best);
   }
 
+  /**
+   * Whether no host is so much lighter than the draft's new ones that it could take their place.
+   */
+  private boolean even(Draft draft, int leastLoad) {
+    return draft.copies().isEmpty()
+        || draft.hosts().stream()
+            .allMatch(host -> draft.usable().contains(host) || placer.load(host) <= leastLoad + 1);
+  }
+
   private Draft revise(Draft draft) {
-    if (draft.copies().isEmpty()) {
-      return draft;
-    }
     placer.move(draft.hosts(), draft.usable());
     List<String> hosts = Objects.requireNonNullElse(placer.place(draft.copies()), draft.hosts());
     placer.move(draft.usable(), hosts);

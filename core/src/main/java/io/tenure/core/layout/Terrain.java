@@ -2,7 +2,6 @@ package io.tenure.core.layout;
 
 import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.Tables.Table;
-import io.tenure.core.shard.ShardMap;
 import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.ShardPlacement;
@@ -13,6 +12,7 @@ import io.tenure.placement.Placer.Access;
 import io.tenure.placement.Rule;
 import io.tenure.placement.Site;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,16 +38,22 @@ final class Terrain {
   private final Map<Integer, List<ShardState>> shards = new HashMap<>();
   private final Map<String, Integer> held = new HashMap<>();
 
-  Terrain(HostSurvey survey, Roster roster, List<Target> drained, ShardMap map) {
+  Terrain(
+      HostSurvey survey,
+      List<Roster.Host> roster,
+      List<Target> drained,
+      Collection<ShardState> states) {
+    var byName = new HashMap<String, Roster.Host>();
+    roster.forEach(host -> byName.put(host.peer().name(), host));
     for (SurveyedHost surveyed : survey.getHostsList()) {
-      Roster.Host host = roster.host(surveyed.getName());
+      Roster.Host host = byName.get(surveyed.getName());
       if (host != null) {
         Site site = withDisk(site(host), surveyed);
         boolean draining = drained.stream().anyMatch(target -> target.covers(site));
         hosts.put(site.name(), new Host(site, surveyed, draining, host.up()));
       }
     }
-    for (ShardState shard : map.states()) {
+    for (ShardState shard : states) {
       shards.computeIfAbsent(shard.getPlacement().getTable(), _ -> new ArrayList<>()).add(shard);
       moved(List.of(), shard.getPlacement().getHostsList());
     }

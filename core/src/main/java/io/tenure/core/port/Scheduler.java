@@ -1,5 +1,8 @@
 package io.tenure.core.port;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
 /** Time, and work that waits for it. */
 public interface Scheduler {
   /** Monotonic. Only differences mean anything, and only within one process. */
@@ -12,6 +15,14 @@ public interface Scheduler {
 
   /** Runs once the input at hand is handled, which is how work gathers into batches. */
   void soon(Runnable task);
+
+  /**
+   * Runs a long computation where it holds nothing up, and then hands over its result. It may read
+   * only what nothing changes meanwhile, and use no port.
+   */
+  default <T> void elsewhere(Supplier<T> computation, Consumer<T> then) {
+    soon(() -> then.accept(computation.get()));
+  }
 
   /** Repeats for as long as the process lives, first after one period. */
   default void every(long periodNanos, Runnable task) {

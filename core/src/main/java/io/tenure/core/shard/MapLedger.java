@@ -32,6 +32,7 @@ final class MapLedger
   private final NavigableMap<ShardId, ShardState> states = new TreeMap<>();
   private final List<Consumer<List<ShardId>>> listeners = new ArrayList<>();
   private final Function<ShardMapCommand, Async<ShardMapResult>> commit;
+  private Async<?> plan = Async.DONE;
   private long recoveredAt;
 
   MapLedger(Controller controller) {
@@ -62,6 +63,15 @@ final class MapLedger
   @Override
   public Async<Done> place(List<ShardPlacement> placements) {
     return submit(placements, part -> ShardMapCommand.newBuilder().addAllPlace(part));
+  }
+
+  @Override
+  public void planningUntil(Async<?> placed) {
+    plan = placed;
+  }
+
+  boolean planning() {
+    return !plan.isDone();
   }
 
   Async<Done> issue(List<TermIssue> issues) {

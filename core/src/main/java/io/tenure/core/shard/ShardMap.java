@@ -25,4 +25,7 @@ public interface ShardMap {
    * placed host that is not usable is left out, after a moment's wait for a substitute.
    */
   Async<Done> place(List<ShardPlacement> placements);
+
+  /** Substitutes may be on their way until this ends, so that moment's wait is longer. */
+  void planningUntil(Async<?> placed);
 }

@@ -85,32 +85,38 @@ final class Succession {
   }
 
   /**
-   * Whether the open term is plainly the one that the shard should have. Every change of a host has
-   * all shards looked at, and for most of them this is all that is asked.
+   * Whether the latest term is plainly the one that the shard should have. For most shards that are
+   * looked at, this is all that is asked.
    */
   static boolean stands(ShardState state, Hosts hosts) {
-    ShardTerm open = state.getOpen();
+    ShardTerm term = Terms.latest(state);
     ShardPlacement placement = state.getPlacement();
-    if (state.hasNext()
-        || state.getRecovering()
-        || !state.hasOpen()
-        || open.getMembersCount() != placement.getHostsCount()
-        || open.getMembersCount() != placement.getReplicas()
-        || open.getReplicas() != placement.getReplicas()
-        || open.getRelaxed() != placement.getRelaxed()
-        || !open.getUnmet().equals(placement.getUnmet())) {
+    if (state.getRecovering()
+        || term.getMembersCount() == 0
+        || term.getMembersCount() != placement.getHostsCount()
+        || term.getMembersCount() != placement.getReplicas()
+        || term.getReplicas() != placement.getReplicas()
+        || term.getRelaxed() != placement.getRelaxed()
+        || !term.getUnmet().equals(placement.getUnmet())) {
       return false;
     }
-    for (int at = 0; at < open.getMembersCount(); at++) {
-      ShardMember member = open.getMembers(at);
+    for (int at = 0; at < term.getMembersCount(); at++) {
+      ShardMember member = term.getMembers(at);
       if (member.getLeaving()
           || !hosts.stillRuns(member)
           || !placement.getHostsList().contains(member.getHost())) {
         return false;
       }
     }
-    String primary = open.getMembers(0).getHost();
-    return primary.equals(placement.getHosts(0)) && state.getCompleteList().contains(primary);
+    for (String host : state.getCompleteList()) {
+      if (!placement.getHostsList().contains(host) && hosts.usable(host) != null) {
+        return false;
+      }
+    }
+    String primary = term.getMembers(0).getHost();
+    return state.hasNext()
+        ? !state.getDeclinedList().contains(primary)
+        : primary.equals(placement.getHosts(0)) && state.getCompleteList().contains(primary);
   }
 
   /** The term that the shard should have, unnumbered; null if too few hosts are usable. */

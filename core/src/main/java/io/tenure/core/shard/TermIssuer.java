@@ -30,10 +30,15 @@ final class TermIssuer implements Succession.Hosts {
   /** Going on short-handed fails the writes under way, so the planner gets this long first. */
   private static final int SUBSTITUTE_WAIT_TICKS = 10;
 
-  /** The wait is counted in ticks, or the planner's own work on this thread would use it up. */
+  /** While the planner is at work, a tick counts for only one part in so many. */
+  private static final int WHOLE_TICK = 8;
+
+  /** The wait is counted in ticks, or other work on this thread would use it up. */
   private static final long TICK_NANOS = Duration.ofMillis(30).toNanos();
 
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private record Standing(Peer process, boolean usable) {}
 
   private final Ports ports;
   private final Controller controller;
@@ -44,6 +49,7 @@ final class TermIssuer implements Succession.Hosts {
   private final Backlog<ShardId> backlog;
   private final Set<ShardId> committing = new HashSet<>();
   private final Map<String, Async<Done>> substituteWaits = new HashMap<>();
+  private Map<String, Standing> reviewed = Map.of();
 
   TermIssuer(
       Ports ports,
@@ -57,7 +63,7 @@ final class TermIssuer implements Succession.Hosts {
     this.roster = roster;
     this.map = map;
     this.health = health;
-    backlog = new Backlog<>(ports.scheduler(), this::review);
+    backlog = new Backlog<>(ports.scheduler(), MapLedger.SHARDS_PER_COMMAND, this::review);
     canvass = new Canvass(ports.scheduler(), messenger, controller, backlog::add);
   }
 
@@ -68,15 +74,38 @@ final class TermIssuer implements Succession.Hosts {
             backlog.addAll(shards);
           }
         });
-    health.onChange(this::reviewAll);
-    controller.onLeadership(this::reviewAll);
+    health.onChange(this::hostsChanged);
+    controller.onLeadership(
+        () -> {
+          reviewed = Map.of();
+          hostsChanged();
+        });
   }
 
-  private void reviewAll() {
+  /** A lost host is heard of several times, and a rack one host at a time, so it looks at few. */
+  private void hostsChanged() {
     // The end of a roll call brings another review, and none could issue much before it.
-    if (controller.leading() && !health.callingRoll()) {
-      substituteWaits.keySet().removeIf(health::usable);
-      map.states().forEach(state -> backlog.add(ShardId.of(state.getPlacement())));
+    if (!controller.leading() || health.callingRoll()) {
+      return;
+    }
+    substituteWaits.keySet().removeIf(health::usable);
+    var now = new HashMap<String, Standing>();
+    for (Roster.Host host : roster.hosts()) {
+      now.put(host.peer().name(), new Standing(host.peer(), health.usable(host.peer().name())));
+    }
+    var changed = new HashSet<>(now.keySet());
+    changed.addAll(reviewed.keySet());
+    changed.removeIf(name -> Objects.equals(now.get(name), reviewed.get(name)));
+    reviewed = now;
+    reviewShardsOf(changed);
+  }
+
+  private void reviewShardsOf(Set<String> hosts) {
+    for (ShardState state : map.states()) {
+      // Any host's disk may matter to a shard that is recovering.
+      if (state.getRecovering() || (!hosts.isEmpty() && Terms.involves(state, hosts))) {
+        backlog.add(ShardId.of(state.getPlacement()));
+      }
     }
   }
 
@@ -103,6 +132,9 @@ final class TermIssuer implements Succession.Hosts {
       canvass.forget(shard);
       return null;
     }
+    if (awaitsSubstitute(state)) {
+      return null;
+    }
     TermIssue.Builder issue = TermIssue.newBuilder();
     String primary = Succession.survivor(state, this);
     if (primary == null) {
@@ -110,8 +142,7 @@ final class TermIssuer implements Succession.Hosts {
     } else {
       canvass.forget(shard);
     }
-    ShardTerm term =
-        primary == null || awaitsSubstitute(state) ? null : Succession.term(state, primary, this);
+    ShardTerm term = primary == null ? null : Succession.term(state, primary, this);
     if (term == null || isCurrent(state, term)) {
       return null;
     }
@@ -164,24 +195,24 @@ final class TermIssuer implements Succession.Hosts {
     boolean waiting = false;
     for (String host : state.getPlacement().getHostsList()) {
       if (!health.usable(host)) {
-        waiting |= !substituteWaits.computeIfAbsent(host, _ -> startWait()).isDone();
+        waiting |= !substituteWaits.computeIfAbsent(host, this::startWait).isDone();
       }
     }
     return waiting;
   }
 
-  private Async<Done> startWait() {
+  private Async<Done> startWait(String host) {
     var wait = new Async<Done>();
-    wait.always(this::reviewAll);
-    countDown(wait, SUBSTITUTE_WAIT_TICKS);
+    wait.always(() -> reviewShardsOf(Set.of(host)));
+    countDown(wait, SUBSTITUTE_WAIT_TICKS * WHOLE_TICK);
     return wait;
   }
 
-  private void countDown(Async<Done> wait, int ticks) {
-    if (ticks == 0) {
+  private void countDown(Async<Done> wait, int parts) {
+    if (parts <= 0) {
       wait.complete(Done.DONE);
     } else {
-      int left = health.callingRoll() ? ticks : ticks - 1;
+      int left = health.callingRoll() ? parts : parts - (map.planning() ? 1 : WHOLE_TICK);
       ports.scheduler().after(TICK_NANOS, () -> countDown(wait, left));
     }
   }

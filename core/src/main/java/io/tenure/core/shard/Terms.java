@@ -5,7 +5,9 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Small questions about terms and their members. */
@@ -44,6 +46,13 @@ final class Terms {
       }
     }
     return false;
+  }
+
+  /** Whether any of these hosts is placed, a member, or about to be one. */
+  static boolean involves(ShardState state, Set<String> hosts) {
+    return !Collections.disjoint(hosts, state.getPlacement().getHostsList())
+        || !Collections.disjoint(hosts, hosts(state.getOpen()))
+        || !Collections.disjoint(hosts, hosts(state.getNext()));
   }
 
   /** The member's process, if the roster has it as up and not restarted since. */

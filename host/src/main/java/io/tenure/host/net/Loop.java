@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One of a host's threads. A turn handles whatever the sockets, timers and disk have ready, then
@@ -95,6 +96,25 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   public void soon(Runnable task) {
     putOff.add(task);
     queueEndOfTurn();
+  }
+
+  @Override
+  public <T> void elsewhere(Supplier<T> computation, Consumer<T> then) {
+    Runnable compute =
+        () -> {
+          T result = computation.get();
+          execute(() -> then.accept(result));
+        };
+    Thread.ofPlatform()
+        .name("computation")
+        .daemon()
+        .uncaughtExceptionHandler(
+            (_, bug) -> {
+              if (!thread.isShuttingDown()) {
+                onBug.accept(bug);
+              }
+            })
+        .start(compute);
   }
 
   /** The only way in from another thread. */

@@ -10,12 +10,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a machine's program: its clock, its thread and its end of the network. */
 final class SimProcess implements Scheduler, Network {
   private static final long WALL_AT_START_MILLIS = 1_800_000_000_000L;
   private static final long BUSY_NANOS = 20_000;
+  private static final long LONGEST_COMPUTATION_NANOS = 50_000_000;
   private static final int MAX_TASKS_AT_ONE_INSTANT = 4096;
 
   private final World world;
@@ -166,6 +169,12 @@ final class SimProcess implements Scheduler, Network {
         world.schedule(0, this, drain);
       }
     }
+  }
+
+  /** It takes a while, and reads its input only at the end, so that a live view would show. */
+  @Override
+  public <T> void elsewhere(Supplier<T> computation, Consumer<T> then) {
+    after(random.nextLong(LONGEST_COMPUTATION_NANOS), () -> then.accept(computation.get()));
   }
 
   @Override
