@@ -42,7 +42,13 @@ async def repeat(
         last = response.failure
         unsure |= last.code == wire.UNKNOWN and not request.HasField("read")
         delay = last.retry_after_ms / 1000 + random.uniform(backoff / 2, backoff)
-        if last.code not in PASSING or time.monotonic() + delay > deadline or not needed():
+        # Giving up while unsure costs the object, so unmet rules then get time to mend.
+        mending = unsure and last.code == wire.RULES_UNMET and last.retry_after_ms > 0
+        passing = mending or last.code in PASSING
+        # Sent to a busy host at the last moment, a write would end unknown and cost the object.
+        busy = not unsure and last.code == wire.OVERLOADED and request.HasField("write")
+        latest = deadline - (min(ATTEMPT_SECONDS, seconds / 3) if busy else 0)
+        if not passing or time.monotonic() + delay > latest or not needed():
             # A refusal says nothing about an earlier attempt that went unanswered.
             raise TenureError(wire.UNKNOWN if unsure else last.code, last.message)
         await asyncio.sleep(delay)

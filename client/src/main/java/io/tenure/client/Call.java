@@ -77,7 +77,17 @@ abstract class Call {
   }
 
   final boolean worthRepeating(long delayNanos) {
-    return deadline - context.now() > delayNanos && needed();
+    return deadline - context.now() > delayNanos + timeToAnswerNanos() && needed();
+  }
+
+  /**
+   * A write that has only been refused costs nothing if it stops. Sent to a busy host at the last
+   * moment, it would end unknown and cost the object.
+   */
+  private long timeToAnswerNanos() {
+    return kind == Request.CallCase.WRITE && !unsure && last.getCode() == ErrorCode.OVERLOADED
+        ? Math.min(ATTEMPT_TIMEOUT_NANOS, context.options().timeout().toNanos() / 3)
+        : 0;
   }
 
   final boolean claims() {
@@ -115,11 +125,14 @@ abstract class Call {
     }
   }
 
-  /** A replica that stalls is soon back, but a full disk is better reported than waited for. */
+  /**
+   * A replica that stalls is soon back, but a full disk is better reported than waited for. Not so
+   * after an unknown attempt, when the report would cost the owner its object.
+   */
   private boolean rulesMayMend() {
     return last.getCode() == ErrorCode.RULES_UNMET
         && last.getRetryAfterMs() > 0
-        && ++rulesRefusals <= MAX_RULES_REPEATS;
+        && (unsure || ++rulesRefusals <= MAX_RULES_REPEATS);
   }
 
   private void backOff() {

@@ -13,6 +13,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Written;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +94,35 @@ class RepeatTest {
       rig.next(WRITE).answer(Response.newBuilder().setFailure(unmet));
     }
     assertThat(result.code).isEqualTo(ErrorCode.RULES_UNMET);
+  }
+
+  @Test
+  void anUnknownWriteOutwaitsUnmetRulesAndKeepsItsObject() {
+    Holding holding = rig.hold("p", 1);
+    var result = rig.write(holding, "x");
+    rig.next(WRITE).refuse(ErrorCode.UNKNOWN);
+    var unmet = Failure.newBuilder().setCode(ErrorCode.RULES_UNMET).setRetryAfterMs(200);
+    for (int attempt = 0; attempt < 6; attempt++) {
+      rig.next(WRITE).answer(Response.newBuilder().setFailure(unmet));
+    }
+    rig.next(WRITE).answer(Response.newBuilder().setWritten(Written.newBuilder().setVersion(1)));
+    assertThat(result.code).isNull();
+    assertThat(holding.isOwned()).isTrue();
+  }
+
+  @Test
+  void aWriteThatABusyHostRefusesIsNotSentTooLateToBeAnswered() {
+    Holding holding = rig.hold("p", 1);
+    var result = rig.write(holding, "x");
+    rig.pass(1);
+    while (result.code == null) {
+      List<Rig.Sent> arrived = List.copyOf(rig.unanswered);
+      rig.unanswered.clear();
+      rig.pass(arrived.isEmpty() ? 10 : 3_000);
+      arrived.forEach(sent -> sent.refuse(ErrorCode.OVERLOADED));
+    }
+    assertThat(result.code).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(holding.isOwned()).isTrue();
   }
 
   @Test

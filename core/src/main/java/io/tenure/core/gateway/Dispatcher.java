@@ -136,6 +136,7 @@ final class Dispatcher implements Gateway {
     if (desk == null) {
       return forward(to.shard(), caller, request);
     }
+    intake.requireTime(request, desk.primary().waitNanos());
     return Refusals.harmless(sessions.catchUp(to.target().session()))
         .then(
             caughtUp -> objectCalls.perform(caller, request, to.target(), to.objectClass(), desk));

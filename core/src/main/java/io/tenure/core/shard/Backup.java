@@ -14,8 +14,9 @@ final class Backup {
    *
    * @param through the position synced, or -1 if the run needed no sync
    * @param question the last read whose confirmation was asked for before the run was sent
+   * @param work its part of the link's {@link Arrears}
    */
-  record Sent(Backup backup, long through, long question) {}
+  record Sent(Backup backup, long through, long question, long work) {}
 
   final ShardMember member;
   final Leader leader;
@@ -25,6 +26,7 @@ final class Backup {
   private final long startsAfter;
   private @Nullable TermStart unsentStart;
   private long sent;
+  private long unsentWork;
   private long synced = -1;
   private long answered;
   private long toldCommitted;
@@ -75,7 +77,19 @@ final class Backup {
 
   void retire() {
     retired = true;
+    link.arrears().forgive(unsentWork);
     link.release();
+  }
+
+  long waitNanos() {
+    return link.arrears().waitNanos();
+  }
+
+  /** The tail has a new entry. */
+  void owe(long work) {
+    unsentWork += work;
+    link.arrears().owe(work);
+    wake();
   }
 
   /** Has a run sent in the next batch. */
@@ -117,10 +131,13 @@ final class Backup {
       run.addEntries(entry);
       left -= entry.getSerializedSize();
     }
+    long work = unsentWork;
     if (sent < tail.last()) {
+      work = Math.min(work, room - left);
       wake();
     }
-    return new Sent(this, run.hasStart() || left < room ? sent : -1, leader.questions());
+    unsentWork -= work;
+    return new Sent(this, run.hasStart() || left < room ? sent : -1, leader.questions(), work);
   }
 
   /** The caller then advances the leader. */

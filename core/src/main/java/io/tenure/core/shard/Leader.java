@@ -187,9 +187,22 @@ final class Leader {
   Async<Done> append(ShardEntry entry, ShardEntry whole, boolean save) {
     replica.disk().append(entry);
     Async<Done> result = tail.add(entry, whole, save);
-    backups.forEach(Backup::wake);
+    long work = Arrears.workOf(whole);
+    for (Backup backup : backups) {
+      backup.owe(work);
+    }
     syncSoon();
+    host.outbox().owe(work);
     return result;
+  }
+
+  /** How long a further change would wait for the slowest member. */
+  long waitNanos() {
+    long longest = host.outbox().waitNanos();
+    for (Backup backup : backups) {
+      longest = Math.max(longest, backup.waitNanos());
+    }
+    return longest;
   }
 
   Async<Done> confirm() {

@@ -100,8 +100,8 @@ final class Leaders {
     outbox.dropUnusedLinks();
   }
 
-  boolean behind() {
-    return budget.crowded();
+  int uncommitted() {
+    return budget.entries();
   }
 
   Outbox outbox() {

@@ -39,6 +39,7 @@ final class Link {
   private static final class Flight {
     final ShardBatch batch;
     final List<Backup.Sent> runs;
+    final Arrears.Lot lot;
     int ticks;
     boolean early;
     boolean sentAsOldest;
@@ -46,9 +47,10 @@ final class Link {
     /** The empty batch that was sent after this one, to learn whether the way is clear; or 0. */
     long chaser;
 
-    Flight(ShardBatch batch, List<Backup.Sent> runs) {
+    Flight(ShardBatch batch, List<Backup.Sent> runs, Arrears.Lot lot) {
       this.batch = batch;
       this.runs = runs;
+      this.lot = lot;
     }
   }
 
@@ -56,6 +58,7 @@ final class Link {
   private final @Nullable Address address;
   private final Messenger messenger;
   private final ShardLookahead lookahead;
+  private final Arrears arrears;
   private final Consumer<Link> onReady;
   private final Queue<Backup> waiting = new ArrayDeque<>();
   private final List<Flight> flights = new ArrayList<>(WINDOW);
@@ -74,13 +77,19 @@ final class Link {
       long lastBatch,
       Messenger messenger,
       ShardLookahead lookahead,
+      Arrears arrears,
       Consumer<Link> onReady) {
     this.peer = peer;
     this.address = address;
     this.lastBatch = lastBatch;
     this.messenger = messenger;
     this.lookahead = lookahead;
+    this.arrears = arrears;
     this.onReady = onReady;
+  }
+
+  Arrears arrears() {
+    return arrears;
   }
 
   void retain() {
@@ -136,6 +145,7 @@ final class Link {
     Prefetcher.inGroups(answered, lookahead::forAdvancing, Leader::advance);
     if (!flight.early) {
       flights.remove(flight);
+      arrears.clear(flight.lot);
       quietTicks = 0;
     }
     if (busy() && flights.getFirst().early && !flights.getFirst().sentAsOldest) {
@@ -146,7 +156,7 @@ final class Link {
 
   /** Repeats what is unanswered, less and less often, and complains of a late peer. */
   void tick(PeerComplaint.Builder complaint) {
-    flights.removeIf(flight -> flight.runs.stream().allMatch(run -> run.backup().retired()));
+    dropRetired();
     for (Flight flight : flights) {
       int ticks = ++flight.ticks;
       if (ticks == 2 || ticks == 4 || ticks % 8 == 0) {
@@ -160,6 +170,16 @@ final class Link {
       complaint.addStuck(peer);
     } else if (age >= LATE_TICKS) {
       complaint.addLate(peer);
+    }
+  }
+
+  private void dropRetired() {
+    for (var each = flights.iterator(); each.hasNext(); ) {
+      Flight flight = each.next();
+      if (flight.runs.stream().allMatch(run -> run.backup().retired())) {
+        each.remove();
+        arrears.forgive(flight.lot.work());
+      }
     }
   }
 
@@ -190,18 +210,21 @@ final class Link {
     ShardBatch.Builder batch = batch(++lastBatch);
     var runs = new ArrayList<Backup.Sent>(waiting.size());
     int room = BATCH_BYTES;
+    long work = 0;
     while (room > 0 && !waiting.isEmpty()) {
       Backup backup = waiting.remove();
       if (!backup.retired()) {
         ShardRun.Builder builder = ShardRun.newBuilder();
-        runs.add(backup.write(builder, room));
+        Backup.Sent sent = backup.write(builder, room);
+        runs.add(sent);
+        work += sent.work();
         ShardRun run = builder.build();
         batch.addRuns(run);
         room -= run.getSerializedSize();
       }
     }
     if (!runs.isEmpty()) {
-      var flight = new Flight(batch.build(), runs);
+      var flight = new Flight(batch.build(), runs, arrears.begin(work));
       flights.add(flight);
       transmit(flight);
     }

@@ -33,6 +33,8 @@ final class Outbox {
   private final Map<PeerKey, Link> links = new LinkedHashMap<>();
   private final List<Link> ready = new ArrayList<>();
   private final List<Leader> unsynced = new ArrayList<>();
+  private final Arrears ownArrears;
+  private long unsyncedWork;
   private boolean flushDue;
   private boolean ticking;
 
@@ -42,6 +44,7 @@ final class Outbox {
     this.roster = roster;
     this.store = store;
     lookahead = new ShardLookahead(store);
+    ownArrears = new Arrears(ports.scheduler());
     this.complaints = complaints;
     messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);
   }
@@ -58,6 +61,7 @@ final class Outbox {
               ports.random().nextLong(1L << 62),
               messenger,
               lookahead,
+              new Arrears(ports.scheduler()),
               this::ready);
         });
   }
@@ -65,6 +69,17 @@ final class Outbox {
   void sync(Leader leader) {
     unsynced.add(leader);
     flushSoon();
+  }
+
+  /** A leader has a new entry, and has asked for a sync. */
+  void owe(long work) {
+    unsyncedWork += work;
+    ownArrears.owe(work);
+  }
+
+  /** How long a further change would wait for this host's own disk. */
+  long waitNanos() {
+    return ownArrears.waitNanos();
   }
 
   void dropUnusedLinks() {
@@ -95,8 +110,11 @@ final class Outbox {
       List<Leader> leaders = new ArrayList<>(unsynced);
       unsynced.clear();
       leaders.forEach(leader -> marks.add(leader.mark()));
+      Arrears.Lot lot = ownArrears.begin(unsyncedWork);
+      unsyncedWork = 0;
       store.sync(
           () -> {
+            ownArrears.clear(lot);
             marks.forEach(Leader.SyncMark::reached);
             Prefetcher.inGroups(leaders, lookahead::forAdvancing, Leader::advance);
           });

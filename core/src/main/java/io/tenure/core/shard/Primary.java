@@ -50,6 +50,9 @@ public interface Primary {
   /** Completes if the members, asked after this call, still follow this primary. Batched. */
   Async<Done> confirm();
 
+  /** How long a change would queue for a member that is slow; zero if none is. */
+  long waitNanos();
+
   /** Whether the layout bends a {@code prefer} rule. */
   boolean relaxed();
 

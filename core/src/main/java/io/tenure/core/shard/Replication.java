@@ -150,8 +150,8 @@ public final class Replication implements Shards {
   }
 
   @Override
-  public boolean behind() {
-    return leaders.behind();
+  public boolean behind(int changes) {
+    return leaders.uncommitted() >= changes;
   }
 
   @Override

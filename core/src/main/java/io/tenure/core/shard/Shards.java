@@ -30,8 +30,8 @@ public interface Shards {
   /** False while this host's disk is too full for its copies to count toward a save. */
   boolean hasRoom();
 
-  /** Whether so many changes wait for their replicas that new work should be turned away. */
-  boolean behind();
+  /** Whether at least so many of this host's changes wait for their replicas. */
+  boolean behind(int changes);
 
   List<Primary> primaries();
 

@@ -102,6 +102,11 @@ final class Spell implements Primary {
   }
 
   @Override
+  public long waitNanos() {
+    return leader.waitNanos();
+  }
+
+  @Override
   public boolean relaxed() {
     return leader.term().getRelaxed();
   }

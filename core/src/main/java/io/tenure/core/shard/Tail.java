@@ -26,9 +26,8 @@ final class Tail {
       return new Budget(32_768, 48 << 20);
     }
 
-    /** By count alone, so that a few large states turn nobody away. */
-    boolean crowded() {
-      return entries >= maxEntries / 3;
+    int entries() {
+      return entries;
     }
 
     private boolean spent() {

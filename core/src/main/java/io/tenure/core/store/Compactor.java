@@ -32,6 +32,7 @@ final class Compactor {
   private boolean sweeping;
   private boolean wanted;
   private long reserveBytes;
+  private long usefulSpareBytes;
   private boolean hasRoom = true;
 
   Compactor(Ports ports, Log log, Segments segments, Collection<LogReplica> replicas) {
@@ -61,6 +62,11 @@ final class Compactor {
     hasRoom = segments.roomBytes() > reserveBytes;
   }
 
+  /** A burst of writes leaves more spare files than will be needed. They go one at a time. */
+  void trimSpare() {
+    segments.trimSpare(usefulSpareBytes);
+  }
+
   void consider() {
     long segmentBytes = segments.targetBytes();
     long checkpoint = checkpointBytes();
@@ -82,7 +88,10 @@ final class Compactor {
     long ample = Math.max(segments.liveBytes(), REPLAY_SEGMENTS * segmentBytes);
     long allowed = Math.max(slack, Math.min(ample, usable / 2));
     long stride = Math.max(REPLAY_SEGMENTS * segmentBytes, REPLAY_CHECKPOINTS * checkpoint);
-    segments.trimSpares(ports.disk().freeBytes() < reserveBytes + kept ? 0 : allowed + slack);
+    usefulSpareBytes = allowed + slack;
+    if (ports.disk().freeBytes() < reserveBytes + kept) {
+      segments.dropSpares();
+    }
 
     boolean due = wanted || (newest - sweptThrough) * segmentBytes > stride;
     if (due || garbage > allowed) {

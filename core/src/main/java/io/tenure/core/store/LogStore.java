@@ -148,8 +148,9 @@ public final class LogStore implements Store {
       compactor.checkRoom();
     }
     if (++ticksInSegment == SPARE_TICKS) {
-      segments.trimSpares(0);
+      segments.dropSpares();
     }
+    compactor.trimSpare();
     scrub.step();
   }
 }

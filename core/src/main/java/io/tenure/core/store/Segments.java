@@ -111,12 +111,17 @@ final class Segments {
     }
   }
 
-  /** Gives the spares back to the file system, but for those that fit in so many bytes. */
-  void trimSpares(long keepBytes) {
-    for (long held = spareBytes(); !spares.isEmpty() && held > keepBytes; ) {
-      String name = spares.removeLast();
-      held -= disk.open(name).size();
-      disk.delete(name);
+  /** Gives one spare back to the file system, unless they all fit in so many bytes. */
+  void trimSpare(long keepBytes) {
+    if (spareBytes() > keepBytes) {
+      disk.delete(spares.removeLast());
+    }
+  }
+
+  /** Gives them all back, which can hold up every sync on the disk for half a second. */
+  void dropSpares() {
+    while (!spares.isEmpty()) {
+      disk.delete(spares.removeLast());
     }
   }
 

@@ -18,6 +18,10 @@ final class Sweep {
   private static final int FRAME_ROWS = 1024;
   private static final int REPLICA_COST_BYTES = 512;
   private static final int LEAST_STEP_BYTES = 16 << 10;
+
+  /** A sweep that owes nothing queues no more than this, which matters on a slow disk. */
+  private static final int MOST_BYTES_AHEAD = 256 << 10;
+
   private static final long PAUSE_NANOS = 1_000_000;
 
   private final Scheduler scheduler;
@@ -30,6 +34,7 @@ final class Sweep {
   private final long appendedBefore;
   private final ByteBuffer rows = ByteBuffer.allocate(FRAME_ROWS * Row.BYTES);
   private long ownBytes;
+  private long ownBytesSynced;
   private long restingSince;
   private boolean behind;
   private boolean inSnapshot;
@@ -68,7 +73,8 @@ final class Sweep {
     behind = owedBytes() > 0;
     if (replicas.isEmpty()) {
       log.anchor(firstSegment, this::finish);
-    } else if (log.isBackedUp()) {
+    } else if (log.isBackedUp() || (!behind && ownBytes - ownBytesSynced > MOST_BYTES_AHEAD)) {
+      ownBytesSynced = ownBytes;
       log.sync(this::step);
     } else {
       scheduler.after(behind ? 0 : PAUSE_NANOS, this::step);

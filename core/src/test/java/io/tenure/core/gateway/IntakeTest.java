@@ -1,6 +1,7 @@
 package io.tenure.core.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Scheduler;
@@ -13,6 +14,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Write;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,24 +35,27 @@ class IntakeTest {
   private final List<Request> started = new ArrayList<>();
   private final List<Refusal> refusals = new ArrayList<>();
   private final Pressure pressure = new Pressure(turns);
-  private boolean replicasBehind;
-  private final Intake intake = new Intake(turns, _ -> {}, pressure, () -> replicasBehind);
+  private int uncommitted;
+  private final Intake intake = new Intake(turns, _ -> {}, pressure, n -> uncommitted >= n);
 
   @Test
-  void aFloodGivesTheThreadBackAndOwnersOvertakeIt() {
+  void aFloodGivesTheThreadBackAndOwnersOvertakeItOnceItIsLong() {
     offer(ACTIVATE, 1_000);
+    turns.millis++;
     offer(RELEASE, 1);
     assertThat(started).hasSize(128);
 
     turns.next(1);
-    assertThat(started).hasSize(256).element(128).isEqualTo(RELEASE);
+    assertThat(started).hasSize(256).containsOnly(ACTIVATE);
+    turns.next(100);
+    assertThat(started).hasSize(384).element(256).isEqualTo(RELEASE);
     turns.finish(1);
     assertThat(started).hasSize(1_001);
     assertThat(refusals).isEmpty();
   }
 
   @Test
-  void onlyActivationsAreShedForWaitingAndThenAllIsAsBefore() {
+  void activationsAreShedForWaitingFirstAndThenAllIsAsBefore() {
     offer(RELEASE, 10_000);
     offer(ACTIVATE, 500);
     turns.finish(10);
@@ -61,6 +66,24 @@ class IntakeTest {
     assertThat(refusals.getFirst().failure().getRetryAfterMs()).isPositive();
     offer(ACTIVATE, 1);
     assertThat(started.getLast()).isEqualTo(ACTIVATE);
+  }
+
+  @Test
+  void anOwnerIsRefusedLongBeforeItsClientWouldGiveUp() {
+    offer(RELEASE, 10_000);
+    turns.finish(100);
+    assertThat(started).hasSize(11 * 128);
+    assertThat(refusals).hasSize(10_000 - 11 * 128);
+  }
+
+  @Test
+  void aSlowReplicaTurnsActivationsAwayBeforeOwners() {
+    intake.requireTime(ACTIVATE, Duration.ofMillis(200).toNanos());
+    intake.requireTime(LARGE_WRITE, Duration.ofMillis(900).toNanos());
+    assertThatThrownBy(() -> intake.requireTime(ACTIVATE, Duration.ofMillis(300).toNanos()))
+        .isInstanceOf(Refusal.class);
+    assertThatThrownBy(() -> intake.requireTime(LARGE_WRITE, Duration.ofSeconds(2).toNanos()))
+        .isInstanceOf(Refusal.class);
   }
 
   @Test
@@ -87,11 +110,25 @@ class IntakeTest {
 
   @Test
   void whileTheReplicasAreBehindOnlyOwnersAreServed() {
-    replicasBehind = true;
+    uncommitted = 11_000;
     offer(ACTIVATE, 1);
     offer(RELEASE, 1);
     assertThat(started).containsExactly(RELEASE);
     assertThat(refusals).hasSize(1);
+  }
+
+  @Test
+  void inARushTheReplicasMustCatchUpMuchFurther() {
+    for (int waiting : List.of(10_000, 11_000, 3_000, 1_000)) {
+      uncommitted = waiting;
+      offer(ACTIVATE, 1);
+    }
+    assertThat(refusals).hasSize(2);
+
+    turns.millis += 300;
+    uncommitted = 10_000;
+    offer(ACTIVATE, 1);
+    assertThat(started).hasSize(3);
   }
 
   @Test

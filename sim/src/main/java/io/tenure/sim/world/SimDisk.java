@@ -51,6 +51,7 @@ public final class SimDisk {
   private final Set<Unsynced> unsynced = new LinkedHashSet<>();
   private Snapshot files = new Snapshot();
   private long latencyNanos = USUAL_LATENCY.toNanos();
+  private long bytesPerSecond = Long.MAX_VALUE;
   private long capacityBytes = 1L << 40;
   private long foreignBytes;
   private final ArrayDeque<Runnable> writeListeners = new ArrayDeque<>();
@@ -66,6 +67,11 @@ public final class SimDisk {
   /** For writes from now on. */
   public void latency(Duration usual) {
     latencyNanos = usual.toNanos();
+  }
+
+  /** Each file takes writes no faster than this. There is no limit unless one is set. */
+  public void bandwidth(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
   }
 
   /** 1 TiB unless set. */
@@ -235,7 +241,7 @@ public final class SimDisk {
               files.small.put(name, contents);
             }
           };
-      begin(name, contents.size(), either, apply, synced);
+      begin(name, contents.size(), contents.size(), either, apply, synced);
     }
 
     @Override
@@ -259,6 +265,7 @@ public final class SimDisk {
           ByteBuffer view = data.duplicate();
           begin(
               name,
+              view.remaining(),
               offset + view.remaining() - pages.size(),
               () -> tear(pages, offset, view),
               () -> {
@@ -312,7 +319,8 @@ public final class SimDisk {
       return capacityBytes;
     }
 
-    private void begin(String name, long growth, Unsynced write, Runnable apply, Runnable synced) {
+    private void begin(
+        String name, int bytes, long growth, Unsynced write, Runnable apply, Runnable synced) {
       if (!process.alive()) {
         return;
       }
@@ -321,6 +329,7 @@ public final class SimDisk {
         writeListeners.remove().run();
       }
       long took = latencyNanos / 2 + random.nextLong(latencyNanos * 3 / 2 + 1);
+      took += bytes * 1_000_000_000L / bytesPerSecond;
       long done = busyUntil.merge(name, world.nowNanos() + took, Math::max);
       BooleanSupplier finish =
           () -> {

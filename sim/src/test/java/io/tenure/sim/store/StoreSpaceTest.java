@@ -42,6 +42,39 @@ class StoreSpaceTest {
   }
 
   @Test
+  void surplusFilesGoOneASecond() {
+    for (int key = 0; key < 10_000; key++) {
+      rig.put(1, key, 1000);
+    }
+    rig.sync();
+    rig.replica(1).drop();
+    int files = rig.machine.disk().list().size();
+    rig.world.runFor(Duration.ofSeconds(20));
+    assertThat(files - rig.machine.disk().list().size()).isBetween(10, 20);
+  }
+
+  @Test
+  void aSweepDoesNotFillASlowDisksQueue() {
+    var large = new Rig(1, 1L << 30);
+    for (int key = 0; key < 5_000; key++) {
+      large.put(key % 8 == 0 ? 2 : 1, key, 10_000);
+    }
+    large.sync();
+    large.world.runFor(Duration.ofSeconds(5));
+    long sweeps = large.world.probe("store_swept");
+    large.machine.disk().bandwidth(2 << 20);
+    large.replica(1).drop();
+    while (large.world.probe("store_swept") == sweeps) {
+      large.world.runFor(Duration.ofMillis(500));
+      long began = large.world.nowNanos();
+      large.put(2, 0, 100);
+      large.sync();
+      assertThat(Duration.ofNanos(large.world.nowNanos() - began))
+          .isLessThan(Duration.ofMillis(500));
+    }
+  }
+
+  @Test
   void recordsThatAreCreatedAndDeletedLeaveNothing() {
     for (int key = 0; key < 20_000; key++) {
       rig.put(1, key, 500);

@@ -1,0 +1,92 @@
+package io.tenure.sim.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Holding;
+import io.tenure.core.Settings;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Owners save more than a disk can take, and no other host could stand in for it. */
+class SlowReplicasTest {
+  private static final int OWNERS = 1_500;
+  private static final int STATE_BYTES = 32_000;
+  private static final int SAVES_A_SECOND = 100;
+
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private final SimClient game;
+  private final List<Holding> held = new ArrayList<>();
+  private int saves;
+
+  SlowReplicasTest() {
+    group.addCluster("use", 3, 3);
+    group.init(32);
+    group.found(List.of("use"), List.of(SimGroup.INVENTORY));
+    group.awaitServing();
+    game = group.client("use");
+    for (int i = 0; i < OWNERS; i++) {
+      held.add(world.await(game.mint("inventory")));
+    }
+  }
+
+  @Test
+  void oneSlowDiskCostsNoOwnerItsObject() {
+    group.hosts().getLast().disk().bandwidth(SAVES_A_SECOND * STATE_BYTES);
+    saveTooMuch();
+  }
+
+  @Test
+  void norDoThree() {
+    group.hosts().forEach(host -> host.disk().bandwidth(SAVES_A_SECOND * STATE_BYTES));
+    saveTooMuch();
+  }
+
+  @Test
+  void norDoesOneWhoseCallsComeByWayOfOtherHosts() {
+    var slow = group.hosts().getLast();
+    world.network().cut(List.of(game.machine()), List.of(slow));
+    world.runFor(Duration.ofSeconds(5));
+    slow.disk().bandwidth(SAVES_A_SECOND * STATE_BYTES);
+    saveTooMuch();
+  }
+
+  @Test
+  void aPauseTurnsNobodyAway() {
+    var paused = group.hosts().getLast();
+    paused.pause();
+    world.after(Duration.ofMillis(400), paused::resume);
+    for (Holding holding : held) {
+      save(holding);
+      game.mint("inventory");
+      world.runFor(Duration.ofMillis(1));
+    }
+    world.runUntil(Duration.ofSeconds(1), () -> saves == OWNERS);
+    assertThat(world.probe("call_shed")).isZero();
+  }
+
+  /** For 20 s, at three times the disk's pace. */
+  private void saveTooMuch() {
+    for (int i = 0; i < 20 * 3 * SAVES_A_SECOND; i++) {
+      save(held.get(i % OWNERS));
+      world.runFor(Duration.ofSeconds(1).dividedBy(3 * SAVES_A_SECOND));
+    }
+    assertThat(saves).as("the disk was kept busy").isGreaterThan(20 * SAVES_A_SECOND / 2);
+    world.runFor(Duration.ofSeconds(20));
+    assertThat(held.stream().filter(Holding::isOwned).count()).isEqualTo(OWNERS);
+    assertThat(world.probe("call_shed_for_slow_replica")).isPositive();
+    group.check("use");
+  }
+
+  private void save(Holding holding) {
+    var state = new byte[STATE_BYTES];
+    world.random().nextBytes(state);
+    game.write(holding, ByteString.copyFrom(state)).whenDone(_ -> saves++, _ -> {});
+  }
+}
