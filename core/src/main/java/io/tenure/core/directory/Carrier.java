@@ -47,37 +47,45 @@ public final class Carrier {
     return (isChosen(old) ? Async.of(old) : directory.resolve(name, 0))
         .then(
             chosen ->
-                chosen.getFirstHome() == 0 ? Async.DONE : offer(name, carried(chosen), false));
+                chosen.getFirstHome() == 0 ? Async.DONE : offerToMajority(name, carried(chosen)));
   }
 
-  /**
-   * Each old member carries every name, so it asks only a majority unless that fails. All that it
-   * asks are waited for, so that the slowest sets the pace and none is left without.
-   */
-  private Async<Done> offer(String name, DirectoryEntry.Builder entry, boolean toAll) {
+  /** Each old member carries every name, so between them they reach the whole list. */
+  private Async<Done> offerToMajority(String name, DirectoryEntry.Builder entry) {
     var slot = new Slot(atlas, courier, name);
-    List<Integer> members = slot.current.getMembersList();
-    List<Async<DirectoryEntry>> votes =
-        slot.offerInBackground(toAll ? members : slot.ownMajority(), entry).stream()
-            .map(vote -> vote.recover(Carrier::asAbstention))
-            .toList();
-    return Async.all(votes)
-        .then(
-            all ->
-                isSafe(entry.getBallot(), all, members.size())
-                    ? Async.DONE
-                    : offer(name, toAll ? outbidding(entry, all) : entry, true));
+    return votes(slot, slot.ownMajority(), entry)
+        .then(votes -> isSafe(slot, entry, votes) ? Async.DONE : offerToAll(name, entry));
   }
 
-  private static boolean isSafe(long ballot, List<DirectoryEntry> votes, int members) {
+  private Async<Done> offerToAll(String name, DirectoryEntry.Builder entry) {
+    var slot = new Slot(atlas, courier, name);
+    return votes(slot, slot.current.getMembersList(), entry)
+        .then(
+            votes ->
+                isSafe(slot, entry, votes)
+                    ? Async.DONE
+                    : offerToAll(name, outbidding(entry, votes)));
+  }
+
+  /** All are waited for, so that the slowest sets the pace and none is left without. */
+  private static Async<List<DirectoryEntry>> votes(
+      Slot slot, List<Integer> members, DirectoryEntry.Builder entry) {
+    return Async.all(
+        slot.offerInBackground(members, entry).stream()
+            .map(vote -> vote.recover(Carrier::asAbstention))
+            .toList());
+  }
+
+  private static boolean isSafe(
+      Slot slot, DirectoryEntry.Builder entry, List<DirectoryEntry> votes) {
     int accepted = 0;
     for (DirectoryEntry vote : votes) {
       if (vote.getDecided()) {
         return true;
       }
-      accepted += vote.getBallot() == ballot ? 1 : 0;
+      accepted += vote.getBallot() == entry.getBallot() ? 1 : 0;
     }
-    return accepted > members / 2;
+    return accepted > slot.current.getMembersCount() / 2;
   }
 
   private static DirectoryEntry.Builder outbidding(

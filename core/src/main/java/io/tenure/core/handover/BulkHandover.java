@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BulkHandover {
   private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Clients get the thread between slices of shards, which cold code is slow to go through. */
+  private static final long SLICE_GAP_NANOS = Duration.ofMillis(5).toNanos();
 
   /** Enough to fill the widest window of the {@link Pace}. */
   private static final int SHARDS_AT_ONCE = 64;
@@ -104,11 +108,9 @@ public final class BulkHandover {
     duties.clear();
     now.forEach(duty -> duties.put(duty, before.getOrDefault(duty, new Progress())));
     if (!added.isEmpty()) {
-      shards.primaries().stream()
-          .filter(primary -> !arrived.contains(primary))
-          .forEach(primary -> takeUp(primary, added));
+      takeUp(shards.primaries().iterator(), added);
     }
-    arrived.forEach(primary -> takeUp(primary, now));
+    takeUp(List.copyOf(arrived).iterator(), now.stream().filter(before::containsKey).toList());
     arrived.clear();
     queue.addAll(resting);
     resting.clear();
@@ -117,6 +119,15 @@ public final class BulkHandover {
       ticksToReport = 1 + TICKS_BETWEEN_REPORTS / 2 + ports.random().nextInt(TICKS_BETWEEN_REPORTS);
       progressed = false;
       duties.forEach(this::report);
+    }
+  }
+
+  private void takeUp(Iterator<Primary> primaries, List<Duty> news) {
+    for (int i = 0; i < SHARDS_AT_ONCE && primaries.hasNext(); i++) {
+      takeUp(primaries.next(), news);
+    }
+    if (primaries.hasNext() && !news.isEmpty()) {
+      ports.scheduler().after(SLICE_GAP_NANOS, () -> takeUp(primaries, news));
     }
   }
 
