@@ -19,6 +19,9 @@ final class Compactor {
   /** Checkpoints take at most one part in this many of what is written. */
   private static final int REPLAY_CHECKPOINTS = 4;
 
+  /** One part in this many of the free space may go to making sweeps cheaper. */
+  private static final int SPARE_ROOM_PARTS = 16;
+
   private final Ports ports;
   private final Log log;
   private final Segments segments;
@@ -86,7 +89,10 @@ final class Compactor {
     // As much garbage as data, unless the disk is short. A small store may have what it writes
     // between checkpoints, since freeing that sooner would only add passes over the index.
     long ample = Math.max(segments.liveBytes(), REPLAY_SEGMENTS * segmentBytes);
-    long allowed = Math.max(slack, Math.min(ample, usable / 2));
+    // Twice as much, where it will not be missed, leaves under half as much to move.
+    long spareRoom = usable / SPARE_ROOM_PARTS;
+    long generous = Math.min(2 * segments.liveBytes(), spareRoom);
+    long allowed = Math.max(Math.max(slack, generous), Math.min(ample, usable / 2));
     long stride = Math.max(REPLAY_SEGMENTS * segmentBytes, REPLAY_CHECKPOINTS * checkpoint);
     usefulSpareBytes = allowed + slack;
     if (ports.disk().freeBytes() < reserveBytes + kept) {
@@ -98,7 +104,8 @@ final class Compactor {
       long movable = Math.min(stride, (usable - checkpoint) / 2);
       List<Segment> condemned = sparsest(sealed, garbage + checkpoint - allowed * 3 / 4, movable);
       if (due || garbageBytes(condemned) > wasteBytes(condemned, checkpoint)) {
-        sweep(condemned);
+        sweep(
+            condemned, (double) Math.min(stride, spareRoom) / writtenBytes(condemned, checkpoint));
       }
     }
   }
@@ -128,8 +135,12 @@ final class Compactor {
    */
   private long wasteBytes(List<Segment> condemned, long checkpoint) {
     long segmentBytes = segments.targetBytes();
-    long written = checkpoint + condemned.stream().mapToLong(segment -> segment.liveBytes).sum();
-    return checkpoint + written / segmentBytes * Batch.PAGE_BYTES + 2 * segmentBytes;
+    long files = writtenBytes(condemned, checkpoint) / segmentBytes;
+    return checkpoint + files * Batch.PAGE_BYTES + 2 * segmentBytes;
+  }
+
+  private static long writtenBytes(List<Segment> condemned, long checkpoint) {
+    return checkpoint + condemned.stream().mapToLong(segment -> segment.liveBytes).sum();
   }
 
   private static double fullness(Segment segment) {
@@ -140,7 +151,7 @@ final class Compactor {
     return some.stream().mapToLong(Segment::garbageBytes).sum();
   }
 
-  private void sweep(List<Segment> condemned) {
+  private void sweep(List<Segment> condemned, double leisure) {
     sweeping = true;
     wanted = false;
     Runnable done =
@@ -150,7 +161,8 @@ final class Compactor {
           ports.probe().count("store_swept");
           consider();
         };
-    new Sweep(ports.scheduler(), log, segments, List.copyOf(replicas), condemned, done).step();
+    new Sweep(ports.scheduler(), log, segments, List.copyOf(replicas), condemned, leisure, done)
+        .step();
   }
 
   /** What a sweep writes even if it moves nothing. */

@@ -29,6 +29,7 @@ final class Sweep {
   private final Segments segments;
   private final Deque<LogReplica> replicas;
   private final List<Segment> condemned;
+  private final double leisure;
   private final Runnable done;
   private final long firstSegment;
   private final long appendedBefore;
@@ -40,19 +41,24 @@ final class Sweep {
   private boolean inSnapshot;
   private int rowsLeft;
 
-  /** The condemned segments must all be older than the newest. */
+  /**
+   * @param condemned all older than the newest segment
+   * @param leisure how many bytes the clients may add for each of the sweep's, if more than one
+   */
   Sweep(
       Scheduler scheduler,
       Log log,
       Segments segments,
       List<LogReplica> replicas,
       List<Segment> condemned,
+      double leisure,
       Runnable done) {
     this.scheduler = scheduler;
     this.log = log;
     this.segments = segments;
     this.replicas = new ArrayDeque<>(replicas);
     this.condemned = condemned;
+    this.leisure = Math.max(1, leisure);
     this.done = done;
     firstSegment = Segment.numberOf(log.end());
     appendedBefore = log.appendedBytes();
@@ -92,11 +98,11 @@ final class Sweep {
   }
 
   /**
-   * Keeping up with the clients, byte for byte, bounds what they add during the pass. Going any
-   * faster would only take the thread from them.
+   * Keeping in step with the clients bounds what they add during the pass. Going any faster would
+   * only take the thread from them.
    */
   private long owedBytes() {
-    return log.appendedBytes() - appendedBefore - 2 * ownBytes;
+    return (long) ((log.appendedBytes() - appendedBefore - ownBytes) / leisure) - ownBytes;
   }
 
   private void finish() {
