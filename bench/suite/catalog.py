@@ -13,6 +13,7 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "jraft": cycles.jraft,
     "batched-peers": cycles.batched_peers,
     "latency": latency.half_load,
+    "bare": latency.bare,
     "overload": latency.overload,
     "memory": memory.measure,
     "regions": regions.tenure,

@@ -35,6 +35,13 @@ def half_load(bench: Bench) -> Json:
     }
 
 
+def bare(bench: Bench) -> Json:
+    """The same calls and bytes as `latency`, through the protocol's hops and syncs alone."""
+    greatest = bench.figures.get("latency", {}).get("greatestLoad") or bench.machine.scaled(32_000)
+    options = ["--rate", round(greatest / 2), "--clients", bench.machine.load_threads()]
+    return peers.measure(bench, "bare", 4, bench.seconds(15, 30), *map(str, options))
+
+
 def overload(bench: Bench) -> Json:
     """Half of the greatest load throughout, and a burst that makes it 2.5 times."""
     with three_servers(bench) as lab:
