@@ -3,9 +3,10 @@
 The simulator replaces the network and the disk, and runs MicroRaft only down the paths that its
 faults reach. So the code was read again, apart from its writing, beside what it relies on.
 
-Sources: MicroRaft 0.9; Netty's transport at 4.2.21, and its executor at 4.2.18, as the later source
-could not be had. The rows on the JDK, protobuf, the rest of Netty and Linux rest on their documented
-behaviour, not on a reading of their source. No real power cut or failing disk was tried.
+Sources: MicroRaft 0.9 and Netty's transport at 4.2.21. Those of the versions that we use could not be
+had for Netty's executor and TLS handler, read at 4.2.18, or for protobuf, read at 4.32.1 in place of
+4.36.2. The rows on the JDK and Linux rest on their documented behaviour, not on a reading of their
+source. No real power cut or failing disk was tried.
 
 ## What did not hold
 
@@ -18,6 +19,7 @@ behaviour, not on a reading of their source. No real power cut or failing disk w
 | One sender's requests arrive nearly in order, so one that 32 have overtaken may be dropped as a repeat | Not over two connections. A starved host reads either socket first, and dropped renewals and probes | Each lane has its own window (`LanesTest`). A host of 0.1.0 still has one, so during an upgrade it may drop a request, which is then asked again |
 | A peer advertises the address that was dialled | Not when `--join` has another name for it. The link was filed under one and removed under the other, so that peer was never reached again | A link is filed under the address dialled (`TcpNetworkTest`) |
 | The stack has room for all of an `Async`'s listeners | They were nested, and every call that waits for a shard's new primary listens to the same one. Enough of them would have stopped the host | They run in a row (`AsyncTest`) |
+| A string arrives as it was sent | Protobuf sends half of a surrogate pair as `?`, and so does `getBytes`. A Java caller that cut a name short in an emoji was granted the object of the name with `?` there, state and all. HTTP paths were already decoded strictly | The Java client and the import refuse such an id. Both cases of `IdTextTest` failed before. A host cannot tell, so clients of 0.1.0 keep the fault |
 
 The first also blinded the tests: a check that failed inside a follower's ledger could be swallowed.
 
@@ -32,6 +34,17 @@ The first also blinded the tests: a check that failed inside a follower's ledger
 | The clock decides only timeouts | Only `LEADER_LEASE` queries trust it, and we make none. So running it fast or skipping it is safe |
 | Installing a snapshot drops a conflicting tail | In the same task as the last chunk, so before our next write |
 | A store's exception is fatal | It is reported as `FATAL_FAILURE`, which stops the host |
+
+Our clock runs four times as fast, slows with grace and can skip a second. The library reads it in ten
+places, and each only stamps a heartbeat or compares one with the timeout. Its timers go by our
+executor and never read it.
+
+| We assume | The source |
+|---|---|
+| A skip makes the voter forget its leader, and nothing else | Yes. On a leader it would mean stepping down, but only a broken connection to the leader causes one |
+| Slowing the clock lengthens both the follower's and the leader's timeout | Both use one comparison. Heartbeats and resends keep their pace |
+| A late answer still counts | For the leader's quorum, always. A pre-vote names no round, so it counts in the one under way. But grace does not lengthen those rounds, and each begins with no votes: of five voters, two answers must be read within the same 250 ms |
+| An election's timer is of that election | No: it asks only whether the voter is a candidate, so one left from an earlier term can end a later election early. That costs a term |
 
 Two things remain. An exception in the library's own handlers is logged as an error and passed over.
 We made such lines visible for the controller's tests, with 300 seeds of faults, and for the seeded
@@ -52,6 +65,29 @@ first step grows with the log's age; we did not time that.
 | Rewriting a sector leaves its unchanged bytes alone, even in a power cut | Assumed, as SQLite does by default: a batch shares its first sector with the one before. Now stated in the manual |
 | Damage shows as a bad checksum | Not always: a read error stops the host, at each start. That is safe, and now stated |
 | The lock keeps a folder to one host | Between processes. Within one, a refused second attempt closes its descriptor, which on Linux frees the first's lock. Only tests do that |
+
+## Protobuf
+
+| We assume | The source |
+|---|---|
+| Parsing copies every `bytes` field | Unless the input is immutable *and* aliasing is turned on. Unknown fields are read by the same call |
+| An array that we wrap is never written again | Holds for the four: a key's bytes, a request's body, an imported state and the load's noise |
+| An encoder on an array needs no flush | Holds |
+| Sizes are bounded | Not by protobuf, whose limit is 2 GiB, but by our frames. A length is checked against what is left before anything is allocated |
+| Nesting is bounded | At 100, unknown groups included, with the usual exception. Only an errand's riders nest, by one level |
+| An older host keeps a field that it does not know | Yes, through `toBuilder` and on to the disk. No enum or `oneof` of 0.1.0 that a ledger applies has gained a case |
+| An unknown enum value is harmless | It reads as `UNRECOGNIZED`, which a setter throws on. A request's one enum is checked, and a failure is passed on whole, never rebuilt from its code |
+
+## TLS
+
+| We assume | The source of `SslHandler` |
+|---|---|
+| A write's listener is called once its bytes have left, or never will | Yes: the promise goes with the last record, and waiting writes fail when the connection or the handler goes |
+| It leaves alone a buffer of which we gave it a slice | It joins small writes in a buffer of its own |
+| What waits to be encrypted counts against the water mark | Yes |
+| With reading off, it reads nothing | It reads on until it has one whole record |
+| A flush is never dropped | It is skipped while a handshake task runs elsewhere. We write only after the handshake |
+| Closing does not wait for the peer | With a flush timeout of 1 ms it waits that long at most. Frames already read may be handled meanwhile, which is harmless |
 
 ## Sockets
 

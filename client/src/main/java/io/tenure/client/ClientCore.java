@@ -1,6 +1,7 @@
 package io.tenure.client;
 
 import io.tenure.client.port.ClientPorts;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Response;
@@ -38,7 +39,11 @@ public final class ClientCore {
   }
 
   public void activate(String className, String id, Claim claim, Callback<Holding> callback) {
-    claim(className, id, claim, callback);
+    if (Ids.isUnicode(id)) {
+      claim(className, id, claim, callback);
+    } else {
+      callback.failed(Failures.of(ErrorCode.INVALID, Ids.NOT_UNICODE));
+    }
   }
 
   /** Creates and activates an object under an id that Tenure chooses. */

@@ -8,6 +8,10 @@ import java.util.zip.CRC32;
 
 /** The arithmetic on object and session ids that clients and hosts must agree on. */
 public final class Ids {
+  /** Why an id that fails {@link #isUnicode} is refused. */
+  public static final String NOT_UNICODE =
+      "an object's id must be whole Unicode text, and this one has half of a surrogate pair";
+
   private static final int POSITION_BITS = 40;
   private static final Pattern MINTED =
       Pattern.compile("~([0-9a-z]{1,7})-([1-9][0-9]{0,18})-(0|[1-9][0-9]{0,19})");
@@ -16,6 +20,21 @@ public final class Ids {
   public record Minted(long session, long request) {}
 
   private Ids() {}
+
+  /**
+   * False if the id has half of a surrogate pair, as a name cut short in an emoji does. UTF-8 and
+   * protobuf turn that into a question mark without a word, which would name another object.
+   */
+  public static boolean isUnicode(String id) {
+    for (int at = 0; at < id.length(); ) {
+      int point = id.codePointAt(at);
+      if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+        return false;
+      }
+      at += Character.charCount(point);
+    }
+    return true;
+  }
 
   /** The 32-bit hash, unsigned, that picks an object's shard. */
   public static long hash(String id) {

@@ -2,6 +2,7 @@ package io.tenure.core.record;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +22,9 @@ public final class Refusals {
   public static void checkId(String id) {
     if (id.isEmpty()) {
       throw new Refusal(ErrorCode.INVALID, "an object's id may not be empty");
+    }
+    if (!Ids.isUnicode(id)) {
+      throw new Refusal(ErrorCode.INVALID, Ids.NOT_UNICODE);
     }
     if (id.length() * 3 > Limits.ID_BYTES
         && id.getBytes(StandardCharsets.UTF_8).length > Limits.ID_BYTES) {
