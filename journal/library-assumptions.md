@@ -35,7 +35,7 @@ The first also blinded the tests: a check that failed inside a follower's ledger
 | Installing a snapshot drops a conflicting tail | In the same task as the last chunk, so before our next write |
 | A store's exception is fatal | It is reported as `FATAL_FAILURE`, which stops the host |
 
-Our clock runs four times as fast, slows with grace and can skip a second. The library reads it in ten
+Our clock runs four times as fast, slows with grace and can skip a second. The library reads it in eleven
 places, and each only stamps a heartbeat or compares one with the timeout. Its timers go by our
 executor and never read it.
 
