@@ -73,18 +73,18 @@ final class Dispatcher implements Gateway {
   @Override
   public Async<Response> handle(Caller caller, Request request) {
     var response = new Async<Response>();
+    long id = request.getId();
     openCalls++;
     Async.attempt(() -> dispatch(caller, request))
         .whenDone(
-            answer -> respond(response, request, answer),
-            refusal ->
-                respond(response, request, Response.newBuilder().setFailure(refusal.failure())));
+            answer -> respond(response, id, answer),
+            refusal -> respond(response, id, Response.newBuilder().setFailure(refusal.failure())));
     return response;
   }
 
-  private void respond(Async<Response> response, Request request, Response.Builder answer) {
+  private void respond(Async<Response> response, long id, Response.Builder answer) {
     openCalls--;
-    response.complete(answer.setId(request.getId()).build());
+    response.complete(answer.setId(id).build());
   }
 
   private Async<Response.Builder> dispatch(Caller caller, Request request) {

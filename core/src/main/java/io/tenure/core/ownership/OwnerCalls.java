@@ -42,9 +42,10 @@ public final class OwnerCalls {
         desk,
         write.getHold(),
         record -> {
+          long version = write.getVersion();
           long last = record.head().getVersion();
-          boolean repeat = write.getVersion() == last && record.body().equals(write.getState());
-          if (write.getVersion() != last + 1 && !repeat) {
+          boolean repeat = version == last && record.body().equals(write.getState());
+          if (version != last + 1 && !repeat) {
             return desk.refuse(
                 new Refusal(
                     ErrorCode.WRONG_VERSION,
@@ -54,11 +55,11 @@ public final class OwnerCalls {
           Primary primary = desk.primary();
           // A repeat is committed again: the first try may have reached too few replicas to count.
           return record
-              .change(record.head().toBuilder().setVersion(write.getVersion()), write.getState())
+              .change(record.head().toBuilder().setVersion(version), write.getState())
               .map(
                   done ->
                       Written.newBuilder()
-                          .setVersion(write.getVersion())
+                          .setVersion(version)
                           .setRelaxed(primary.relaxed())
                           .build());
         });

@@ -62,6 +62,7 @@ final class Link {
   private final Consumer<Link> onReady;
   private final Queue<Backup> waiting = new ArrayDeque<>();
   private final List<Flight> flights = new ArrayList<>(WINDOW);
+  private long flightBytes;
   private long lastBatch;
   private int users;
   private int quietTicks;
@@ -144,7 +145,7 @@ final class Link {
     }
     Prefetcher.inGroups(answered, lookahead::forAdvancing, Leader::advance);
     if (!flight.early) {
-      flights.remove(flight);
+      land(flight);
       arrears.clear(flight.lot);
       quietTicks = 0;
     }
@@ -174,13 +175,17 @@ final class Link {
   }
 
   private void dropRetired() {
-    for (var each = flights.iterator(); each.hasNext(); ) {
-      Flight flight = each.next();
+    for (Flight flight : List.copyOf(flights)) {
       if (flight.runs.stream().allMatch(run -> run.backup().retired())) {
-        each.remove();
+        land(flight);
         arrears.forgive(flight.lot.work());
       }
     }
+  }
+
+  private void land(Flight flight) {
+    flights.remove(flight);
+    flightBytes -= flight.batch.getSerializedSize();
   }
 
   private void repeat(Flight flight) {
@@ -226,6 +231,7 @@ final class Link {
     if (!runs.isEmpty()) {
       var flight = new Flight(batch.build(), runs, arrears.begin(work));
       flights.add(flight);
+      flightBytes += flight.batch.getSerializedSize();
       transmit(flight);
     }
   }
@@ -248,11 +254,7 @@ final class Link {
   }
 
   private boolean hasRoom() {
-    long bytes = 0;
-    for (Flight flight : flights) {
-      bytes += flight.batch.getSerializedSize();
-    }
-    return flights.size() < (bytes < BATCH_BYTES ? SMALL_WINDOW : WINDOW);
+    return flights.size() < (flightBytes < BATCH_BYTES ? SMALL_WINDOW : WINDOW);
   }
 
   private void checkReady() {

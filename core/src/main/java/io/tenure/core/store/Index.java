@@ -79,12 +79,11 @@ final class Index {
     if (found == RowTable.ABSENT) {
       rows.add(row);
       segments.chargeCheckpoint(Row.BYTES);
-      count(rows.size() - 1, 1);
     } else {
-      count(found, -1);
+      count(rows.get(found), -1);
       rows.set(found, row);
-      count(found, 1);
     }
+    count(row, 1);
     if (row.isTombstone()) {
       tombstoneFloor = Math.min(tombstoneFloor, row.position());
     }
@@ -155,13 +154,12 @@ final class Index {
   }
 
   private void remove(int number) {
-    count(number, -1);
+    count(rows.get(number), -1);
     rows.remove(number);
     segments.chargeCheckpoint(-Row.BYTES);
   }
 
-  private void count(int number, int sign) {
-    Row row = rows.get(number);
+  private void count(Row row, int sign) {
     if (row.isTombstone()) {
       tombstones += sign;
     } else {
