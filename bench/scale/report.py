@@ -41,7 +41,15 @@ def show(out: Path, name: str, plot: Path | None, detail: bool) -> int:
 
         draw(run, series, plot)
     print("wrong answers:", everyone["wrongAnswers"], flush=True)
-    return _check(out, stayed) or len(everyone["wrongAnswers"])
+    # `check` sees only a sample of the objects, and `load` counts every hold that was lost.
+    lost = sum(
+        count
+        for cluster in stayed
+        for what, count in everyone["clusters"][cluster]["incidents"].items()
+        if what.startswith("lost")
+    )
+    print("holds lost in the clusters that stayed:", lost, flush=True)
+    return _check(out, stayed) or int(bool(everyone["wrongAnswers"] or lost))
 
 
 def _gather(out: Path, name: str) -> list[Any]:

@@ -3,7 +3,17 @@
 from collections.abc import Callable
 
 from suite.bench import Bench, Json
-from suite.sections import change, cycles, interfaces, latency, memory, regions, repair, sizes
+from suite.sections import (
+    change,
+    cycles,
+    interfaces,
+    latency,
+    memory,
+    regions,
+    repair,
+    scale,
+    sizes,
+)
 
 SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "cycles": cycles.tenure,
@@ -31,6 +41,8 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "commands": interfaces.commands,
     "states": sizes.states,
     "many-objects": sizes.many_objects,
+    "mixed-views": scale.mixed_views,
+    "large-cluster": scale.large_cluster,
 }
 
 QUICK = ["cycles", "etcd", "latency", "regions", "ask-all", "change"]

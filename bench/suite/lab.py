@@ -2,7 +2,8 @@
 
 import json
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -75,23 +76,30 @@ class Lab:
 
 @contextmanager
 def group(
-    bench: Bench, topology: Json, java_options: str = "", overlay: Path | None = None
+    bench: Bench,
+    topology: Json,
+    java_options: str = "",
+    overlay: Path | None = None,
+    while_starting: Callable[[Lab], None] = lambda _: None,
 ) -> Iterator[Lab]:
     """Hosts and clients share all the cores."""
     hosts = sum(cluster["hosts"] for cluster in topology["clusters"].values())
-    defaults = {
+    defaults: Json = {
         "joined": list(topology["clusters"]),
         "classes": classes(),
         "heap": f"{bench.machine.heap_mib(hosts, most=2048)}MiB",
     }
     # Or each host would size its collector and compiler as if it had the whole machine.
     cores = max(2, min(4, len(bench.machine.cores) // hosts))
-    options = f"-XX:ActiveProcessorCount={cores} {java_options}"
+    defaults["java-options"] = [f"-XX:ActiveProcessorCount={cores}"]
     file = bench.new_file("topology", defaults | topology)
-    lab = Lab(bench, bench.new_path("lab"), bench.machine.cores, file, options, overlay)
+    lab = Lab(bench, bench.new_path("lab"), bench.machine.cores, file, java_options, overlay)
     say(f"starting {hosts} hosts")
     try:
-        lab.up()
+        with ThreadPoolExecutor(1) as pool:
+            starting = pool.submit(lab.up)
+            while_starting(lab)
+            starting.result()
         yield lab
     finally:
         if (lab.folder / "hosts.json").exists():

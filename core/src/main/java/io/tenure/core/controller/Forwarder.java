@@ -26,10 +26,10 @@ final class Forwarder {
   private final Identity identity;
   private final LeaderLink link;
   private final Ledgers ledgers;
+  private final Paced flushes;
   private final CommandQueue queue = new CommandQueue();
   private @Nullable Async<ControlResults> open;
   private Scheduler.@Nullable Timer retry;
-  private boolean scheduled;
 
   Forwarder(
       Scheduler scheduler,
@@ -42,36 +42,29 @@ final class Forwarder {
     this.identity = identity;
     this.link = link;
     this.ledgers = ledgers;
+    flushes = new Paced(scheduler, this::flush);
     link.onChange(
         () -> {
           if (open != null) {
             open.refuse(noLeader());
           }
-          schedule();
+          flushes.request();
         });
   }
 
   Async<ByteString> submit(ControlCommand command) {
-    schedule();
+    flushes.request();
     return queue.add(command, scheduler.nowNanos());
-  }
-
-  private void schedule() {
-    if (!scheduled) {
-      scheduled = true;
-      scheduler.soon(this::flush);
-    }
   }
 
   private void retryLater() {
     if (retry != null) {
       retry.cancel();
     }
-    retry = scheduler.after(RETRY_NANOS, this::schedule);
+    retry = scheduler.after(RETRY_NANOS, flushes::request);
   }
 
   private void flush() {
-    scheduled = false;
     long now = scheduler.nowNanos();
     List<Pending> expired = queue.takeWhile(next -> now - next.sinceNanos() > GIVE_UP_NANOS);
     if (!expired.isEmpty()) {
@@ -99,7 +92,7 @@ final class Forwarder {
     call.whenDone(
         results -> {
           open = null;
-          schedule();
+          flushes.request();
           ledgers
               .catchUp(results.getPosition())
               .whenDone(

@@ -8,7 +8,8 @@
  * LogFollower}, which applies it to the {@code Ledgers}.
  *
  * <p>Each host's {@code LeaderLink} beats to the leader's {@code HostWatch}, which keeps the {@code
- * RosterLedger}; {@code VoterKeeper} keeps the voters. With no leader to ask, {@code Formation} and
- * {@code Recovery} take a {@code Census}, and have the {@code Founder} begin an era.
+ * RosterLedger} and times their {@code Silences}; {@code VoterKeeper} keeps the voters. With no
+ * leader to ask, {@code Formation} and {@code Recovery} take a {@code Census}, and have the {@code
+ * Founder} begin an era.
  */
 package io.tenure.core.controller;

@@ -38,7 +38,7 @@ final class TermIssuer implements Succession.Hosts {
 
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
-  private record Standing(Peer process, boolean usable) {}
+  private record Standing(Roster.Host host, boolean usable) {}
 
   private final Ports ports;
   private final Controller controller;
@@ -47,6 +47,7 @@ final class TermIssuer implements Succession.Hosts {
   private final HostHealth health;
   private final Canvass canvass;
   private final Backlog<ShardId> backlog;
+  private final Backlog<String> changedHosts;
   private final Set<ShardId> committing = new HashSet<>();
   private final Map<String, Async<Done>> substituteWaits = new HashMap<>();
   private Map<String, Standing> reviewed = Map.of();
@@ -64,6 +65,7 @@ final class TermIssuer implements Succession.Hosts {
     this.map = map;
     this.health = health;
     backlog = new Backlog<>(ports.scheduler(), MapLedger.SHARDS_PER_COMMAND, this::review);
+    changedHosts = new Backlog<>(ports.scheduler(), this::reviewShardsOf);
     canvass = new Canvass(ports.scheduler(), messenger, controller, backlog::add);
   }
 
@@ -91,19 +93,21 @@ final class TermIssuer implements Succession.Hosts {
     substituteWaits.keySet().removeIf(health::usable);
     var now = new HashMap<String, Standing>();
     for (Roster.Host host : roster.hosts()) {
-      now.put(host.peer().name(), new Standing(host.peer(), health.usable(host.peer().name())));
+      now.put(host.peer().name(), new Standing(host, health.usable(host.peer().name())));
     }
     var changed = new HashSet<>(now.keySet());
     changed.addAll(reviewed.keySet());
     changed.removeIf(name -> Objects.equals(now.get(name), reviewed.get(name)));
     reviewed = now;
-    reviewShardsOf(changed);
+    changedHosts.addAll(changed);
   }
 
-  private void reviewShardsOf(Set<String> hosts) {
+  /** It reads the whole map, so a rack's hosts are gathered for one pass. */
+  private void reviewShardsOf(List<String> names) {
+    var hosts = new HashSet<>(names);
     for (ShardState state : map.states()) {
       // Any host's disk may matter to a shard that is recovering.
-      if (state.getRecovering() || (!hosts.isEmpty() && Terms.involves(state, hosts))) {
+      if (state.getRecovering() || Terms.involves(state, hosts)) {
         backlog.add(ShardId.of(state.getPlacement()));
       }
     }
@@ -203,7 +207,7 @@ final class TermIssuer implements Succession.Hosts {
 
   private Async<Done> startWait(String host) {
     var wait = new Async<Done>();
-    wait.always(() -> reviewShardsOf(Set.of(host)));
+    wait.always(() -> changedHosts.add(host));
     countDown(wait, SUBSTITUTE_WAIT_TICKS * WHOLE_TICK);
     return wait;
   }
