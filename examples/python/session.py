@@ -41,6 +41,7 @@ async def repeat(
             return response
         last = response.failure
         unsure |= last.code == wire.UNKNOWN and not request.HasField("read")
+        request.unsure = unsure and request.HasField("write")
         delay = last.retry_after_ms / 1000 + random.uniform(backoff / 2, backoff)
         # Giving up while unsure costs the object, so unmet rules then get time to mend.
         mending = unsure and last.code == wire.RULES_UNMET and last.retry_after_ms > 0

@@ -14,6 +14,13 @@ abstract class Call {
   private static final long ATTEMPT_TIMEOUT_NANOS = 5_000_000_000L;
   private static final int MAX_RULES_REPEATS = 3;
 
+  /** Whose repeat goes first. A write of unknown outcome that runs out of time costs its object. */
+  enum Urgency {
+    UNSURE_WRITE,
+    OWNER,
+    CLAIM
+  }
+
   private final Session session;
   private final Context context;
   private final ObjectName name;
@@ -69,6 +76,7 @@ abstract class Call {
   final void attempt() {
     Request.Builder request = request();
     kind = request.getCallCase();
+    request.setUnsure(urgency() == Urgency.UNSURE_WRITE);
     // Every third try goes round by another host, in case only the path to the primary is broken.
     Link link = ++attempts % 3 == 0 ? context.router().another() : context.router().primary(name);
     long allowed =
@@ -90,8 +98,12 @@ abstract class Call {
         : 0;
   }
 
-  final boolean claims() {
-    return kind == Request.CallCase.ACTIVATE || kind == Request.CallCase.MINT;
+  final Urgency urgency() {
+    return switch (kind) {
+      case ACTIVATE, MINT -> Urgency.CLAIM;
+      case WRITE -> unsure ? Urgency.UNSURE_WRITE : Urgency.OWNER;
+      default -> Urgency.OWNER;
+    };
   }
 
   final void giveUp() {
@@ -154,7 +166,7 @@ abstract class Call {
       giveUp();
     } else if (context.budget().trySpend(this)) {
       attempt();
-    } else if (!unsure && claims()) {
+    } else if (!unsure && urgency() == Urgency.CLAIM) {
       // New work is shed first, so that owners can still save and release.
       giveUp();
     } else {

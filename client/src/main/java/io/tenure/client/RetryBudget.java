@@ -3,12 +3,14 @@ package io.tenure.client;
 import io.tenure.client.port.ClientPorts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Queue;
 
 /**
  * Keeps repeats to a fifth of first attempts, plus a trickle, so that a struggling cluster is never
- * offered much more than a healthy one. Calls that must not be dropped wait their turn here.
- * Owners' calls go first, and may overdraw by a burst: a write that runs out of time costs its
- * object.
+ * offered much more than a healthy one. Calls that must not be dropped wait their turn here. The
+ * most urgent go first, and owners' calls may overdraw by a burst.
  */
 final class RetryBudget {
   private static final double BURST = 5_000;
@@ -17,8 +19,7 @@ final class RetryBudget {
   private static final long DRAIN_NANOS = 50_000_000L;
 
   private final ClientPorts ports;
-  private final ArrayDeque<Call> owners = new ArrayDeque<>();
-  private final ArrayDeque<Call> claims = new ArrayDeque<>();
+  private final Map<Call.Urgency, Queue<Call>> waiting = new EnumMap<>(Call.Urgency.class);
   private double tokens = BURST;
   private long refilledAt;
   private boolean draining;
@@ -43,15 +44,15 @@ final class RetryBudget {
     drainLater();
   }
 
-  private ArrayDeque<Call> queueOf(Call call) {
-    return call.claims() ? claims : owners;
+  private Queue<Call> queueOf(Call call) {
+    return waiting.computeIfAbsent(call.urgency(), unused -> new ArrayDeque<>());
   }
 
   private boolean spend(Call call) {
     long now = ports.nowNanos();
     tokens = Math.min(BURST, tokens + (now - refilledAt) * PER_SECOND / 1e9);
     refilledAt = now;
-    if (tokens < (call.claims() ? 1 : 1 - BURST)) {
+    if (tokens < (call.urgency() == Call.Urgency.CLAIM ? 1 : 1 - BURST)) {
       return false;
     }
     tokens--;
@@ -67,10 +68,9 @@ final class RetryBudget {
 
   private void drain() {
     draining = false;
-    var calls = new ArrayList<>(owners);
-    calls.addAll(claims);
-    owners.clear();
-    claims.clear();
+    var calls = new ArrayList<Call>();
+    waiting.values().forEach(calls::addAll);
+    waiting.clear();
     for (Call call : calls) {
       if (!call.worthRepeating(0)) {
         call.giveUp();

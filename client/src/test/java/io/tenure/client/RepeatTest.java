@@ -15,6 +15,7 @@ import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Written;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RepeatTest {
@@ -172,6 +173,29 @@ class RepeatTest {
     rig.next(WRITE).refuse(ErrorCode.UNAVAILABLE);
     rig.next(WRITE).succeed();
     assertThat(write.value).isNotNull();
+  }
+
+  @Test
+  void aWriteOfUnknownOutcomeSaysSoAndOvertakesThoseThatWereRefused() {
+    Holding holding = rig.hold("p", 1);
+    IntStream.range(0, 12_000)
+        .mapToObj(i -> rig.hold("q" + i, 1))
+        .toList()
+        .forEach(other -> rig.write(other, "x"));
+    rig.write(holding, "unknown");
+    rig.pass(1);
+    List<Rig.Sent> arrived = List.copyOf(rig.unanswered);
+    rig.unanswered.clear();
+    arrived.subList(0, 12_000).forEach(sent -> sent.refuse(ErrorCode.OVERLOADED));
+    rig.pass(100);
+    arrived.get(12_000).refuse(ErrorCode.UNKNOWN);
+    rig.pass(100);
+
+    assertThat(rig.unanswered)
+        .hasSizeLessThan(12_000)
+        .filteredOn(sent -> sent.request().getUnsure())
+        .extracting(sent -> sent.request().getWrite().getHold().getId())
+        .containsExactly("p");
   }
 
   @Test

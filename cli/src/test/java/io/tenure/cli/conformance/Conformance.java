@@ -325,7 +325,10 @@ abstract class Conformance {
           return call.response();
         });
     assertThat(client.ask(line)).startsWith("ok");
-    assertThat(attempts).hasSizeGreaterThan(1).containsOnly(attempts.getFirst());
+    Request first = attempts.getFirst();
+    assertThat(attempts)
+        .hasSizeGreaterThan(1)
+        .isSubsetOf(first, first.toBuilder().setUnsure(first.hasWrite()).build());
   }
 
   private static Response refuse(Tap.Exchange call, ErrorCode code) {

@@ -60,6 +60,9 @@ final class Intake {
    */
   private static final long OWNERS_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Once a write's outcome is unknown, being refused to the end costs as much as no answer. */
+  private static final long UNSURE_PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
   private static final int MAX_WAITING = 50_000;
   private static final int MAX_WAITING_BYTES = 48 << 20;
   private static final int RETRY_AFTER_MS = 200;
@@ -104,7 +107,8 @@ final class Intake {
 
   /** Refuses a request that would wait too long for a slow replica of its shard. */
   void requireTime(Request request, long waitNanos) {
-    if (waitNanos > (isClaim(request) ? PATIENCE_NANOS : OWNERS_PATIENCE_NANOS)) {
+    long ownersPatience = request.getUnsure() ? UNSURE_PATIENCE_NANOS : OWNERS_PATIENCE_NANOS;
+    if (waitNanos > (isClaim(request) ? PATIENCE_NANOS : ownersPatience)) {
       probe.count("call_shed_for_slow_replica");
       throw shed();
     }

@@ -65,7 +65,6 @@ final class Arrears {
       return;
     }
     long now = scheduler.nowNanos();
-    owed -= lot.work();
     cleared += lot.work();
     clearedAtNanos = now;
     nanosPerWork = (double) (now - lot.clearedAtNanos()) / (cleared - lot.cleared());
@@ -73,18 +72,21 @@ final class Arrears {
       lateSinceNanos = now;
     }
     late = now - lot.sinceNanos() >= LATE_NANOS;
-    if (staysLate(now)) {
+    if (staysLate(now) && owed > TRIFLE) {
       slowUntilNanos = now + MEMORY_NANOS;
     }
+    owed -= lot.work();
+  }
+
+  /** Whether the host has lately had more work than it could keep up with. */
+  boolean slow() {
+    long now = scheduler.nowNanos();
+    return (owed > TRIFLE && staysLate(now)) || now - slowUntilNanos < 0;
   }
 
   /** How long a further change would wait; zero unless the host is slow. */
   long waitNanos() {
-    if (owed <= TRIFLE) {
-      return 0;
-    }
-    long now = scheduler.nowNanos();
-    return staysLate(now) || now - slowUntilNanos < 0 ? (long) (owed * nanosPerWork) : 0;
+    return owed > TRIFLE && slow() ? (long) (owed * nanosPerWork) : 0;
   }
 
   private boolean staysLate(long now) {

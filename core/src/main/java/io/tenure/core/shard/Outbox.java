@@ -144,6 +144,11 @@ final class Outbox {
         tickSoon();
       }
     }
+    // Then all disks are likely to be overloaded, and a change of terms would only add to it.
+    if (complaint.getLateCount() > 0 && ownArrears.slow()) {
+      ports.probe().count("shard_lateness_shared");
+      complaint.clearLate();
+    }
     if (complaint.getLateCount() + complaint.getStuckCount() > 0) {
       ports.probe().count("shard_peer_late");
       complaints.send(complaint);

@@ -80,6 +80,8 @@ class IntakeTest {
   void aSlowReplicaTurnsActivationsAwayBeforeOwners() {
     intake.requireTime(ACTIVATE, Duration.ofMillis(200).toNanos());
     intake.requireTime(LARGE_WRITE, Duration.ofMillis(900).toNanos());
+    intake.requireTime(
+        LARGE_WRITE.toBuilder().setUnsure(true).build(), Duration.ofSeconds(2).toNanos());
     assertThatThrownBy(() -> intake.requireTime(ACTIVATE, Duration.ofMillis(300).toNanos()))
         .isInstanceOf(Refusal.class);
     assertThatThrownBy(() -> intake.requireTime(LARGE_WRITE, Duration.ofSeconds(2).toNanos()))

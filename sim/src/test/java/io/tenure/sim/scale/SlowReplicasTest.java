@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Owners save more than a disk can take, and no other host could stand in for it. */
+/** Owners save more than a disk can take. Of three hosts, none can stand in for another. */
 class SlowReplicasTest {
   private static final int OWNERS = 1_500;
   private static final int STATE_BYTES = 32_000;
@@ -21,35 +21,29 @@ class SlowReplicasTest {
 
   private final World world = new World(1);
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
-  private final SimClient game;
   private final List<Holding> held = new ArrayList<>();
+  private SimClient game;
   private int saves;
-
-  SlowReplicasTest() {
-    group.addCluster("use", 3, 3);
-    group.init(32);
-    group.found(List.of("use"), List.of(SimGroup.INVENTORY));
-    group.awaitServing();
-    game = group.client("use");
-    for (int i = 0; i < OWNERS; i++) {
-      held.add(world.await(game.mint("inventory")));
-    }
-  }
 
   @Test
   void oneSlowDiskCostsNoOwnerItsObject() {
+    start(3);
     group.hosts().getLast().disk().bandwidth(SAVES_A_SECOND * STATE_BYTES);
     saveTooMuch();
   }
 
   @Test
-  void norDoThree() {
+  void whenAllAreSlowNoneIsReplacedEither() {
+    start(4);
     group.hosts().forEach(host -> host.disk().bandwidth(SAVES_A_SECOND * STATE_BYTES));
     saveTooMuch();
+    assertThat(world.probe("shard_lateness_shared")).isPositive();
+    assertThat(world.probe("shard_host_blamed")).isZero();
   }
 
   @Test
-  void norDoesOneWhoseCallsComeByWayOfOtherHosts() {
+  void norDoesASlowHostWhoseCallsComeByWayOfOtherHosts() {
+    start(3);
     var slow = group.hosts().getLast();
     world.network().cut(List.of(game.machine()), List.of(slow));
     world.runFor(Duration.ofSeconds(5));
@@ -59,6 +53,7 @@ class SlowReplicasTest {
 
   @Test
   void aPauseTurnsNobodyAway() {
+    start(3);
     var paused = group.hosts().getLast();
     paused.pause();
     world.after(Duration.ofMillis(400), paused::resume);
@@ -69,6 +64,17 @@ class SlowReplicasTest {
     }
     world.runUntil(Duration.ofSeconds(1), () -> saves == OWNERS);
     assertThat(world.probe("call_shed")).isZero();
+  }
+
+  private void start(int hosts) {
+    group.addCluster("use", hosts, hosts);
+    group.init(32);
+    group.found(List.of("use"), List.of(SimGroup.INVENTORY));
+    group.awaitServing();
+    game = group.client("use");
+    for (int i = 0; i < OWNERS; i++) {
+      held.add(world.await(game.mint("inventory")));
+    }
   }
 
   /** For 20 s, at three times the disk's pace. */
