@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,6 +154,8 @@ public final class Host implements AutoCloseable {
     if (spec.lab() != null && spec.lab().frozenDiskReadings()) {
       node.controller().freezeDiskReading();
     }
+    // The heap's limit is the one sign of how much memory this host may count on.
+    loop.every(TimeUnit.SECONDS.toNanos(1), () -> disk.remap(Runtime.getRuntime().maxMemory()));
     node.start();
     tcp.serve(listener, new Reception(loop, clients, guard, gateway));
     httpListener.accept(connection -> HttpConnection.setUp(loop, router, guard, connection));

@@ -28,6 +28,12 @@ public final class FolderDisk implements Disk, AutoCloseable {
   /** The space is asked for before every acknowledgement, and reading it takes system calls. */
   private static final long READING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** Several times the reads of the store's scrub, which is all that an idle host makes. */
+  private static final int BUSY_READS = 1_000;
+
+  /** Unmapping a file takes a fraction of a millisecond. */
+  private static final int REMAPPED_AT_ONCE = 16;
+
   private record Reading(long atNanos, long usableBytes, long totalBytes) {}
 
   private final Folder folder;
@@ -127,6 +133,20 @@ public final class FolderDisk implements Disk, AutoCloseable {
   @Override
   public long capacityBytes() {
     return Math.min(quotaBytes, space().totalBytes());
+  }
+
+  /**
+   * Call each second. The files are mapped while they are read often and take no more than {@code
+   * memoryBytes}. Mapped pages count as the process's own, which an idle host should not have; and
+   * a mapped page that is not in memory is read with many of its neighbours.
+   */
+  public void remap(long memoryBytes) {
+    long reads = opened.values().stream().mapToLong(LargeFile::takeReads).sum();
+    boolean wanted = reads >= BUSY_READS && usedBytes <= memoryBytes;
+    opened.values().stream()
+        .filter(file -> file.mappedBytes() != (wanted ? file.size() : 0))
+        .limit(REMAPPED_AT_ONCE)
+        .forEach(wanted ? LargeFile::map : LargeFile::unmap);
   }
 
   /** Finishes the writes under way, then lets go of the folder. The core must have stopped. */

@@ -30,6 +30,8 @@ final class LargeFile implements Disk.File {
   private final LongConsumer onResize;
   private List<Write> waiting = new ArrayList<>();
   private volatile @Nullable FileChannel channel;
+  private @Nullable Mapping mapping;
+  private long reads;
   private long size;
   private boolean closed;
 
@@ -68,6 +70,10 @@ final class LargeFile implements Disk.File {
   @Override
   public void read(long offset, ByteBuffer into) {
     requireOpen();
+    reads++;
+    if (mapping != null && mapping.read(offset, into)) {
+      return;
+    }
     try {
       fill(offset, into);
     } catch (IOException failed) {
@@ -87,8 +93,38 @@ final class LargeFile implements Disk.File {
     }
   }
 
+  /** How many there have been since the last call. */
+  long takeReads() {
+    long taken = reads;
+    reads = 0;
+    return taken;
+  }
+
+  long mappedBytes() {
+    return mapping == null ? 0 : mapping.size();
+  }
+
+  /** Maps as much as has been written. */
+  void map() {
+    unmap();
+    FileChannel in = channel;
+    try {
+      mapping = in == null ? null : new Mapping(in);
+    } catch (IOException noAddressSpace) {
+      // The file is read as it was before, only more slowly.
+    }
+  }
+
+  void unmap() {
+    if (mapping != null) {
+      mapping.close();
+      mapping = null;
+    }
+  }
+
   void close() {
     closed = true;
+    unmap();
     lanes.run(name, () -> requireNonNull(channel).close());
   }
 

@@ -43,6 +43,47 @@ class FolderDiskTest {
   }
 
   @Test
+  void aMappedFileShowsLaterWritesAndGrowth() throws Exception {
+    try (FolderDisk disk = open()) {
+      Disk.File log = disk.open("log");
+      await(done -> log.write(0, ByteBuffer.wrap(new byte[] {1, 2, 3}), done));
+      readOften(log);
+      disk.remap(Long.MAX_VALUE);
+      await(done -> log.write(2, ByteBuffer.wrap(new byte[] {4, 5}), done));
+
+      assertThat(((LargeFile) log).mappedBytes()).isEqualTo(3);
+      var inside = ByteBuffer.allocate(3).put((byte) 9);
+      log.read(1, inside);
+      assertThat(inside.flip()).isEqualTo(ByteBuffer.wrap(new byte[] {9, 2, 4}));
+      var across = ByteBuffer.allocate(10);
+      log.read(1, across);
+      assertThat(across.flip()).isEqualTo(ByteBuffer.wrap(new byte[] {2, 4, 5}));
+    }
+  }
+
+  @Test
+  void onlyABusyFolderThatFitsInMemoryStaysMapped() throws Exception {
+    try (FolderDisk disk = open()) {
+      var log = (LargeFile) disk.open("log");
+      await(done -> log.write(0, ByteBuffer.allocate(100), done));
+      readOften(log);
+      disk.remap(99);
+      assertThat(log.mappedBytes()).isZero();
+
+      readOften(log);
+      disk.remap(100);
+      assertThat(log.mappedBytes()).isEqualTo(100);
+      disk.remap(100);
+      assertThat(log.mappedBytes()).isZero();
+
+      readOften(log);
+      disk.remap(100);
+      disk.delete("log");
+      assertThat(log.mappedBytes()).isZero();
+    }
+  }
+
+  @Test
   void writesToOneFileFinishInOrder() throws Exception {
     try (FolderDisk disk = open()) {
       var finished = new ArrayList<Integer>();
@@ -113,6 +154,12 @@ class FolderDiskTest {
       Files.delete(folder.resolve("files"));
       assertThatThrownBy(() -> await(done -> disk.save("vote", VOTE, done)))
           .hasMessageContaining("The disk failed on vote");
+    }
+  }
+
+  private static void readOften(Disk.File file) {
+    for (int i = 0; i < 1_000; i++) {
+      file.read(0, ByteBuffer.allocate(1));
     }
   }
 

@@ -1,0 +1,40 @@
+package io.tenure.host.disk;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+
+/**
+ * A file as memory, up to the size that it had when it was mapped. It shows later writes, and a
+ * read from it costs no system call. A read that the disk fails throws an {@link InternalError}.
+ */
+final class Mapping implements AutoCloseable {
+  private final Arena arena = Arena.ofShared();
+  private final ByteBuffer bytes;
+
+  Mapping(FileChannel file) throws IOException {
+    long size = Math.min(file.size(), Integer.MAX_VALUE - 8);
+    bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, size, arena).asByteBuffer();
+  }
+
+  int size() {
+    return bytes.capacity();
+  }
+
+  /** Fills the buffer, unless that would reach past the mapped part. */
+  boolean read(long offset, ByteBuffer into) {
+    int length = into.remaining();
+    if (offset + length > size()) {
+      return false;
+    }
+    into.put(into.position(), bytes, (int) offset, length).position(into.limit());
+    return true;
+  }
+
+  /** At once and not at some collection, as a mapping keeps a deleted file's space. */
+  @Override
+  public void close() {
+    arena.close();
+  }
+}
