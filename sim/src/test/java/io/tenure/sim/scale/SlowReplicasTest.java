@@ -33,6 +33,13 @@ class SlowReplicasTest {
   }
 
   @Test
+  void norDoThree() {
+    start(3);
+    group.hosts().forEach(host -> host.disk().bandwidth(SAVES_A_SECOND * STATE_BYTES));
+    saveTooMuch();
+  }
+
+  @Test
   void whenAllAreSlowNoneIsReplacedEither() {
     start(4);
     group.hosts().forEach(host -> host.disk().bandwidth(SAVES_A_SECOND * STATE_BYTES));
