@@ -5,16 +5,23 @@ import io.tenure.cli.file.Resources;
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
+import io.tenure.host.lab.Cut;
+import io.tenure.host.lab.LabNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.LoggerFactory;
 
 /**
  * The training run for Java's ahead-of-time cache: a small group in one process, doing the usual
- * things once. Whatever it loads, later hosts and commands map from the cache and need not load.
+ * things and the rare ones. Whatever it loads, later hosts and commands map from the cache.
+ *
+ * <p>The cache also keeps the profiles of code that ran often, which is why the rare things are
+ * done under load. A host that had seen only steady traffic would compile for nothing else, and at
+ * its first change would throw that code away and serve its clients slowly for seconds.
  */
 public final class Rehearsal {
   private Rehearsal() {}
@@ -25,7 +32,7 @@ public final class Rehearsal {
     try {
       rehearse(Path.of(args[0]));
       status = 0;
-    } catch (IOException | RuntimeException failed) {
+    } catch (IOException | InterruptedException | RuntimeException failed) {
       LoggerFactory.getLogger(Rehearsal.class).error("The rehearsal failed", failed);
     } finally {
       // The hosts' threads would keep the process alive.
@@ -33,39 +40,52 @@ public final class Rehearsal {
     }
   }
 
-  private static void rehearse(Path folder) throws IOException {
-    Path file = folder.resolve("lab.yaml");
-    Files.writeString(file, Resources.text(Rehearsal.class, "rehearsal.yaml"));
-    var plan = new Plan(file, null, List.of());
+  private static void rehearse(Path folder) throws IOException, InterruptedException {
+    var plan = new Plan(unpack("rehearsal.yaml", folder), null, List.of());
     List<LabHost> hosts = new LabFolder(folder).prepare(plan, null);
     hosts.forEach(host -> Thread.ofPlatform().start(() -> run("host", host.file().toString())));
     new Founding(plan.topology(), hosts, _ -> true, new Patience(Duration.ofMinutes(1)), _ -> {})
         .run();
 
-    LabHost staying = hosts.getFirst();
-    LabHost leaving =
-        hosts.stream().filter(host -> host.cluster().equals("can")).findAny().orElseThrow();
-    String url = staying.http();
-    play(staying, "player");
-    play(leaving, "player");
-    play(leaving, "sleeper");
-    // A host that first met this code in a real change would stall its clients while it linked it.
-    run("config", "add", "usw", "--host", url);
-    run("config", "retire", "can", "--heir=use", "--wait", "--wait-limit=20s", "--host", url);
-    play(staying, "sleeper");
-    // The same goes for a repair. Of two hosts, at least one has a replica to move.
-    for (String host : List.of("h2", "h3")) {
-      run("drain", host, "--wait", "--host", url);
+    String url = hosts.getFirst().http();
+    play(hosts.getFirst());
+    String workload = unpack("rehearsal-load.yaml", folder).toString();
+    run("load", workload, "--preload-only", "--host", url);
+    Thread.ofPlatform().start(() -> run("load", workload, "--skip-preload", "--host", url));
+    Thread.sleep(Duration.ofSeconds(3));
+
+    run("config", "add", "bra", "--host", url);
+    run("config", "retire", "can", "--heir=use", "--wait", "--wait-limit=5s", "--host", url);
+    cutOff("usw", hosts);
+    // Of three hosts, at least one has a replica to move.
+    for (String host : List.of("h2", "h3", "h4")) {
+      run("drain", host, "--host", url);
+      Thread.sleep(Duration.ofMillis(1_500));
       run("undrain", host, "--host", url);
     }
+    run("config", "retire", "usw", "--heir=use", "--strand", "--host", url);
+    Thread.sleep(Duration.ofSeconds(4));
+
     run("status", "--host", url);
     run("config", "show", "--host", url);
     run("lab", "--help");
   }
 
-  private static void play(LabHost host, String player) {
+  private static Path unpack(String resource, Path folder) throws IOException {
+    return Files.writeString(folder.resolve(resource), Resources.text(Rehearsal.class, resource));
+  }
+
+  private static void cutOff(String cluster, List<LabHost> hosts) {
+    List<String> dark = List.of(cluster);
+    List<String> rest =
+        hosts.stream().map(LabHost::cluster).distinct().filter(c -> !c.equals(cluster)).toList();
+    var cuts = new LabNetwork.Cuts(List.of(new Cut(dark, rest), new Cut(rest, dark)));
+    hosts.forEach(host -> host.client().post("/v1/lab/cuts", cuts, Map.class));
+  }
+
+  private static void play(LabHost host) {
     try (var tenure = Tenure.connect(host.address());
-        Owned inventory = tenure.activate("inventory", player, Claim.WAIT.orCreate());
+        Owned inventory = tenure.activate("inventory", "player", Claim.WAIT.orCreate());
         Owned escrow = tenure.mint("escrow")) {
       escrow.write(inventory.read());
       inventory.write(new byte[1024]);

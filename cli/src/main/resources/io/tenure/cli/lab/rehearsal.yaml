@@ -1,12 +1,13 @@
 clusters:
   use: {hosts: 4}
-  usc: {hosts: 1}
-  can: {hosts: 1}
-  usw: {hosts: 1}
-joined: [use, usc, can]
+  usc: {hosts: 2}
+  can: {hosts: 2}
+  usw: {hosts: 2}
+  bra: {hosts: 2}
+joined: [use, usc, can, usw]
 rtt: azure
-shards: 1
-settings: {gossip-interval: 200ms, host-lease: 1s}
+shards: 16
+settings: {gossip-interval: 200ms, host-lease: 2s, standing: 3s, session-ttl: 4s}
 classes:
-  inventory: {replicas: 1, survive: rack, rules: [at most 1 per rack, freedisk > 1KiB]}
-  escrow: {replicas: 1, survive: cluster}
+  inventory: {replicas: 2, survive: rack, rules: [at most 1 per rack, freedisk > 1KiB]}
+  escrow: {replicas: 2, survive: cluster}
