@@ -172,7 +172,7 @@ final class Copier {
     Async<Boolean> filled =
         new Copy(
                 messenger,
-                step -> steps.inTurn(replica.id, ports.self(), step),
+                steps,
                 replica,
                 sources(state),
                 reservation,

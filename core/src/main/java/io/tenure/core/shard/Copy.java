@@ -9,13 +9,11 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** One attempt to fetch what a replica lacks, page by page, from each source until it runs dry. */
 final class Copy {
   private final Messenger messenger;
-  private final Function<Supplier<Boolean>, Async<Boolean>> inTurn;
+  private final CopySteps steps;
   private final Replica replica;
   private final Queue<Address> sources;
   private final HostPolicy.Reservation reservation;
@@ -24,13 +22,13 @@ final class Copy {
 
   Copy(
       Messenger messenger,
-      Function<Supplier<Boolean>, Async<Boolean>> inTurn,
+      CopySteps steps,
       Replica replica,
       List<Address> sources,
       HostPolicy.Reservation reservation,
       BooleanSupplier wanted) {
     this.messenger = messenger;
-    this.inTurn = inTurn;
+    this.steps = steps;
     this.replica = replica;
     this.sources = new ArrayDeque<>(sources);
     this.reservation = reservation;
@@ -52,8 +50,8 @@ final class Copy {
     }
     CopyRequest request = replica.copyRequest();
     messenger
-        .call(source, request, CopyPage.class, CopySteps.PATIENCE_NANOS)
-        .then(page -> inTurn.apply(() -> store(request, page)))
+        .call(source, request, CopyPage.class, 2 * CopySteps.PATIENCE_NANOS)
+        .then(page -> steps.inTurn(replica.id, () -> store(request, page)))
         .whenDone(
             taken -> {
               if (!taken) {

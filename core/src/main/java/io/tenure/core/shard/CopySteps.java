@@ -1,6 +1,7 @@
 package io.tenure.core.shard;
 
 import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Pressure;
@@ -25,15 +26,20 @@ final class CopySteps {
   /** So that a pause of the process in the middle of a step does not stop the copying. */
   private static final long MAX_REST_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Nobody waits for a page any longer. That bounds the queue, as each host asks for a few. */
-  static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+  /**
+   * After this another host's request is refused, and it tries its next source. That bounds the
+   * queue, as each host asks for a few pages at a time.
+   */
+  static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record Step<T>(int copies, long order, long atNanos, Supplier<T> work, Async<T> result) {
+  private record Step<T>(
+      int copies, long order, long atNanos, Peer target, Supplier<T> work, Async<T> result) {
     void run() {
       Async.attempt(() -> Async.of(work.get())).forwardTo(result);
     }
   }
 
+  private final Peer self;
   private final Scheduler scheduler;
   private final Pressure pressure;
   private final MapLedger map;
@@ -44,18 +50,24 @@ final class CopySteps {
   private long restedNanos;
   private boolean timerSet;
 
-  CopySteps(Scheduler scheduler, Pressure pressure, MapLedger map) {
-    this.scheduler = scheduler;
+  CopySteps(Ports ports, Pressure pressure, MapLedger map) {
+    self = ports.self();
+    scheduler = ports.scheduler();
     this.pressure = pressure;
     this.map = map;
     restedNanos = scheduler.nowNanos();
+  }
+
+  /** A step of a copy to this host. */
+  <T> Async<T> inTurn(ShardId shard, Supplier<T> work) {
+    return inTurn(shard, self, work);
   }
 
   /** A step of a copy to the target. One to a shard's primary runs at once: clients wait for it. */
   <T> Async<T> inTurn(ShardId shard, Peer target, Supplier<T> work) {
     ShardState state = map.state(shard);
     int copies = state == null ? 0 : state.getCompleteCount();
-    var step = new Step<>(copies, ++steps, scheduler.nowNanos(), work, new Async<>());
+    var step = new Step<>(copies, ++steps, scheduler.nowNanos(), target, work, new Async<>());
     if (state != null && Terms.is(Terms.primary(state), target)) {
       step.run();
     } else {
@@ -75,7 +87,9 @@ final class CopySteps {
   private void next() {
     long began = scheduler.nowNanos();
     List<Step<?>> overdue =
-        waiting.stream().filter(step -> began - step.atNanos() > PATIENCE_NANOS).toList();
+        waiting.stream()
+            .filter(step -> began - step.atNanos() > PATIENCE_NANOS && !step.target().equals(self))
+            .toList();
     for (Step<?> step : overdue) {
       waiting.remove(step);
       step.result().refuse(new Refusal(ErrorCode.OVERLOADED, "more urgent copies go first"));

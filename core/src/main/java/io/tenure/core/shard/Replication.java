@@ -59,7 +59,7 @@ public final class Replication implements Shards {
     interregnums = new Interregnums(ports.scheduler());
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;
     roster.onChange(() -> rosterChangedNanos = ports.scheduler().nowNanos());
-    var steps = new CopySteps(ports.scheduler(), pressure, map);
+    var steps = new CopySteps(ports, pressure, map);
     copier =
         new Copier(
             ports, messenger, roster, map, replicas, admission, steps, leaders::coverageChanged);
