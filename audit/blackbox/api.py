@@ -45,7 +45,8 @@ class Api:
             payload = None if body is None else json.dumps(body).encode()
             connection.request(method, path, payload, {"Content-Type": "application/json"})
             response = connection.getresponse()
-            answer = json.loads(response.read())
+            text = response.read().decode()
+            answer = {"text": text} if path == "/metrics" else json.loads(text)
         except (OSError, http.client.HTTPException) as failure:
             connection.close()
             return Answer(UNKNOWN, body={"message": repr(failure)})

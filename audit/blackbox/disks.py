@@ -31,6 +31,21 @@ def search(lab: Lab, home: str, write: Call, unfit_before: set[str]) -> Search:
     return Search(write, now(), home, standbys, copies)
 
 
+def survey(hosts: list[Host], writes: list[Call]) -> list[Search]:
+    """Looks for many writes at once, on stopped hosts of one cluster."""
+    copies = [(Copy(host.cluster, host.rack, host.name), _states(host)) for host in hosts]
+    return [
+        Search(
+            write, now(), hosts[0].cluster, 0, tuple(c for c, has in copies if write.state in has)
+        )
+        for write in writes
+    ]
+
+
+def _states(host: Host) -> set[str]:
+    return {name for file in _files(host) for name in states.within(_read(file))}
+
+
 def corrupt(host: Host, dice: random.Random) -> str:
     """Inverts some bytes of one file, short of the zeros that it may be padded with."""
     written = {file: len(_read(file).rstrip(b"\0")) for file in _files(host)}

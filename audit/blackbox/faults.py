@@ -4,6 +4,7 @@ import random
 import shutil
 import signal
 import threading
+import time
 from collections.abc import Callable, Iterator
 
 from . import cpu, disks, group
@@ -62,8 +63,7 @@ class ClusterFaults(Lane):
         return lambda: act(aim())
 
     def _leader(self) -> list[Host]:
-        leader = self._lab.get(self._hosts[0], "/v1/cluster").body.get("leader")
-        return [host for host in self._hosts if host.name == leader] or self._hosts[:1]
+        return self._lab.leader(self._hosts[0].cluster)
 
     def _two(self) -> list[Host]:
         return self._dice.sample(self._hosts, 2)
@@ -245,6 +245,13 @@ def restart(
     meanwhile()
     together(lab.start, hosts)
     record.note(f"started {_names(hosts)}")
+
+
+def pause(record: Record, hosts: list[Host], seconds: float) -> None:
+    record.note(f"pause {_names(hosts)} for {seconds:.1f} s")
+    together(lambda host: host.signal(signal.SIGSTOP), hosts)
+    time.sleep(seconds)
+    together(lambda host: host.signal(signal.SIGCONT), hosts)
 
 
 def demand_alive(record: Record, hosts: list[Host]) -> None:

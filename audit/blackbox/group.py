@@ -1,5 +1,7 @@
 """The group under test."""
 
+from collections.abc import Iterable
+
 from .api import Json
 
 CLUSTERS = {"use": (6, 4), "deu": (4, 4), "jpn": (3, 3), "aus": (3, 3)}  # Hosts and racks.
@@ -42,13 +44,13 @@ def topology() -> Json:
     }
 
 
-def plain(hosts: dict[str, int], replicas: int = REPLICAS) -> Json:
-    """A drill's group: every cluster joined, a rack for each host, and no rule but the spread."""
-    rules = {"replicas": replicas, "rules": ["at most 1 per rack"]}
+def plain(hosts: dict[str, int], replicas: int = REPLICAS, rules: Iterable[str] = ()) -> Json:
+    """A drill's group: every cluster joined, a rack for each host, and a spread over the racks."""
+    placed = {"replicas": replicas, "rules": ["at most 1 per rack", *rules]}
     survives = {"inventory": "rack", "escrow": "cluster", "mail": "rack"}
     return topology() | {
         "clusters": {name: {"hosts": count} for name, count in hosts.items()},
         "joined": list(hosts),
         "hosts": {},
-        "classes": {name: rules | {"survive": kind} for name, kind in survives.items()},
+        "classes": {name: placed | {"survive": kind} for name, kind in survives.items()},
     }

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import signal
 import ssl
 import subprocess
@@ -14,7 +15,8 @@ from pathlib import Path
 
 from .api import Answer, Api, Json
 
-TENURE = Path(__file__).resolve().parents[2] / "bin" / "tenure"
+ROOT = Path(__file__).resolve().parents[2]
+TENURE = ROOT / "bin" / "tenure"
 
 
 class LabError(Exception):
@@ -87,9 +89,17 @@ class Lab:
 
     def operate(self, host: Host, *words: str) -> tuple[int, str]:
         """Runs an operator's command, and gives its exit status and all that it printed."""
-        tls = ["--tls", str(self.folder / "certs" / "operator-lab.pem")] if self.tls else []
+        tls = ["--tls", str(self.certificate("operator"))] if self.tls else []
         done = self.tenure(*words, "--host", host.url, *tls)
         return done.returncode, done.stdout + done.stderr
+
+    def refusal(self, host: Host, *words: str) -> str:
+        """What an operator's command printed, if it failed."""
+        status, said = self.operate(host, *words)
+        return f"exit {status}: {said}" if status else ""
+
+    def certificate(self, role: str) -> Path:
+        return self.folder / "certs" / f"{role}-lab.pem"
 
     def tenure(self, *words: str) -> subprocess.CompletedProcess[str]:
         line = [*self.prefix, str(TENURE), *words]
@@ -99,6 +109,18 @@ class Lab:
         """How often the running hosts have met it."""
         running = (host for host in self.hosts if not host.killed)
         return sum(self.get(host, "/v1/counters").body.get(event, 0) for host in running)
+
+    def gauge(self, host: Host, name: str) -> float:
+        answer = self.get(host, "/metrics")
+        if found := re.search(rf"^{name}{{.*}} (\S+)$", answer.body.get("text", ""), re.MULTILINE):
+            return float(found[1])
+        raise LabError(f"{host} reports no {name}: {answer.outcome} {answer.message}")
+
+    def leader(self, cluster: str) -> list[Host]:
+        """The leader alone, or another host if none is known."""
+        hosts = self.of(cluster)
+        name = self.get(hosts[0], "/v1/cluster").body.get("leader")
+        return [host for host in hosts if host.name == name] or hosts[:1]
 
     def of(self, cluster: str) -> list[Host]:
         return [host for host in self.hosts if host.cluster == cluster]
@@ -123,6 +145,11 @@ class Lab:
         while any(host.alive() for host in doomed):
             time.sleep(0.02)
 
+    def switch_off(self, hosts: list[Host]) -> None:
+        """For good: nothing more is asked of them."""
+        self.kill(hosts)
+        self.hosts = [host for host in self.hosts if host not in hosts]
+
     def start(self, host: Host) -> None:
         self.command("start", str(host))
         host.pid = next(h["pid"] for h in self._listed() if h["http"] == host.url)
@@ -135,7 +162,7 @@ class Lab:
     def _api(self, role: str) -> Api:
         if not self.tls:
             return Api(None)
-        file = self.folder / "certs" / f"{role}-lab.pem"
+        file = self.certificate(role)
         context = ssl.create_default_context(cafile=file)
         context.load_cert_chain(file)
         return Api(context)

@@ -1,6 +1,8 @@
 """The command line."""
 
 import argparse
+import logging
+import os
 import shutil
 import signal
 import sys
@@ -8,11 +10,17 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
+from . import side_by_side
 from .drills.abandon import Abandon
+from .drills.data import Data
+from .drills.drain import Drain
 from .drills.full_disk import FullDisk
 from .drills.handover import Handover
+from .drills.java import Java
 from .drills.log import Log
 from .drills.recover import Recover
+from .drills.repair import Repair
+from .drills.retirement import Retirement
 from .drills.roaming import Roaming
 from .drills.shortage import Shortage
 from .drills.stranger import Stranger
@@ -22,8 +30,14 @@ from .record import Demand, Record
 from .scenario import Scenario
 from .stage import Stage
 
+# The widest and longest first, so that they pack well side by side.
 PARTS: dict[str, type[Stage]] = {
     "main": Scenario,
+    "repair": Repair,
+    "retirement": Retirement,
+    "java": Java,
+    "data": Data,
+    "drain": Drain,
     "roaming": Roaming,
     "handover": Handover,
     "shortage": Shortage,
@@ -46,18 +60,30 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="picks the faults (default 1)")
     parser.add_argument("--seconds", type=float, default=90, help="of the storm (default 90)")
     parser.add_argument("--tls", action="store_true", help="use certificates throughout")
-    parser.add_argument("--keep", type=Path, metavar="DIR", help="save the record and logs there")
+    parser.add_argument(
+        "--keep",
+        type=Path,
+        metavar="DIR",
+        help="save the record and logs there, and a failed part's data",
+    )
     options = parser.parse_args()
     if unknown := [part for part in options.parts if part not in PARTS]:
         parser.error(f"there is no part {unknown[0]}; choose from {', '.join(PARTS)}")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    kept = [_run(part, options) for part in options.parts or PARTS]
-    return 0 if all(kept) else 1
+    parts = options.parts or list(PARTS)
+    if len(parts) == 1:
+        return 0 if _run(parts[0], options) else 1
+    line = [sys.executable, sys.argv[0], f"--seed={options.seed}", f"--seconds={options.seconds}"]
+    line += ["--tls"] * options.tls + ([f"--keep={options.keep}"] if options.keep else [])
+    failed = side_by_side.run({part: PARTS[part].cores for part in parts}, line)
+    print(f"FAILED: {', '.join(failed)}" if failed else f"All {len(parts)} parts passed")
+    return 1 if failed else 0
 
 
 def _run(part: str, options: argparse.Namespace) -> bool:
     stage, record = PARTS[part], Record()
-    record.note(f"part: {part}")
+    logging.basicConfig(level=logging.INFO, format=f"{part:10} %(message)s")
+    record.note(f"on cores {sorted(os.sched_getaffinity(0))}")
     with tempfile.TemporaryDirectory(prefix="tenure-audit-") as folder:
         scratch = Path(folder).resolve()
         lab = Lab(scratch / "lab", options.tls)
@@ -71,12 +97,15 @@ def _run(part: str, options: argparse.Namespace) -> bool:
             lab.down()
             if options.keep:
                 _keep(scratch, record, options.keep / part)
+        record.demands.append(Demand("LAB_OBEYS", "the run ends", refusal))
+        lines, kept = verdict.report(record, stage.promises)
+        if options.keep and not kept:
+            for host in scratch.glob("*/hosts"):
+                shutil.move(host, options.keep / part / f"{host.parent.name}-hosts")
 
-    record.demands.append(Demand("LAB_OBEYS", "the run ends", refusal))
     outcomes = Counter(call.outcome for call in record.calls).most_common()
-    print(f"{part}, seed {options.seed}: " + ", ".join(f"{n} {name}" for name, n in outcomes))
-    lines, kept = verdict.report(record, stage.promises)
-    print("\n".join(lines), flush=True)
+    title = f"{part}, seed {options.seed}: " + ", ".join(f"{n} {name}" for name, n in outcomes)
+    print("\n".join([title, *lines]), flush=True)
     return kept
 
 

@@ -1,7 +1,7 @@
 """Everything that a run saw. Times are seconds on one monotonic clock."""
 
 import json
-import sys
+import logging
 import time
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -19,7 +19,7 @@ def now() -> float:
 
 @dataclass(frozen=True)
 class Call:
-    """One attempt by a game server. The epoch, version and state are those sent, or those shown."""
+    """An attempt by a game server, or an imported line. Its values are those sent, or shown."""
 
     op: str
     start: float
@@ -145,6 +145,58 @@ class Steady:
 
 
 @dataclass(frozen=True)
+class Glance:
+    """What a Java client said of one grant: `isOwned`, and each cause that `onLost` had heard."""
+
+    session: str
+    key: str
+    epoch: int
+    start: float
+    end: float
+    owned: bool
+    losses: str = ""
+
+
+@dataclass(frozen=True)
+class Tenancy:
+    """A span in which a Java client had no reason to lose these objects."""
+
+    keys: tuple[str, ...]
+    start: float
+    end: float
+
+    def covers(self, seen: Call | Glance) -> bool:
+        return self.start <= seen.start < self.end and seen.key in self.keys
+
+
+@dataclass(frozen=True)
+class Line:
+    key: str
+    version: int
+    state: str
+
+
+@dataclass(frozen=True)
+class Export:
+    """One that succeeded."""
+
+    kind: str
+    start: float
+    end: float
+    lines: tuple[Line, ...] = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Room:
+    """What a host's files left of its quota, and the bound of its strict `freedisk` rule."""
+
+    host: str
+    time: float
+    free: int
+    threshold: int
+
+
+@dataclass(frozen=True)
 class Demand:
     """Something that had to happen in time, and why it did not, if so."""
 
@@ -166,13 +218,17 @@ class Record:
     abandonments: list[Abandonment] = field(default_factory=list)
     searches: list[Search] = field(default_factory=list)
     steady: list[Steady] = field(default_factory=list)
+    glances: list[Glance] = field(default_factory=list)
+    tenancies: list[Tenancy] = field(default_factory=list)
+    exports: list[Export] = field(default_factory=list)
+    rooms: list[Room] = field(default_factory=list)
     demands: list[Demand] = field(default_factory=list)
     events: list[str] = field(default_factory=list)
 
     def note(self, text: str) -> None:
         line = f"{now():7.2f} {time.strftime('%T')} {text}"
         self.events.append(line)
-        sys.stderr.write(line + "\n")
+        logging.info(line)
 
     def save(self, folder: Path) -> None:
         for name, rows in asdict(self).items():

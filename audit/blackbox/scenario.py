@@ -17,6 +17,7 @@ REBOOT = 11  # Seconds: past a lease, so that a quick return cannot hide a clust
 class Scenario(Stage):
     topology = group.topology()
     promises = PROMISES
+    cores = 8
     searches = True
 
     def play(self) -> None:

@@ -73,6 +73,9 @@ class Service:
             body = self._lab.get(host, f"/v1/safe-to-stop/{host.name}").body
             return "" if body.get("safe") else str(body)
         # With no host to spare, writes pause and so it is never called safe. Repair must be done.
+        return self.unmended(host)
+
+    def unmended(self, host: Host) -> str:
         body = self._lab.get(host, "/v1/repair").body
         mended = body.get("classes") and not any(
             c["repairing"] + c["unmet"] for c in body["classes"]
@@ -83,6 +86,10 @@ class Service:
         body = self._lab.get(self._joined_host(), "/v1/config/status").body
         done = body.get("settled") and body["version"] == self._operators.latest.version
         return "" if done and not body["unfinished"] else str(body)
+
+    def needed(self, retired: str, at: str) -> str:
+        body = self._lab.get(self._lab.of(at)[0], "/v1/config/status").body
+        return "" if retired in body.get("safeToSwitchOff", []) else str(body)
 
     def fetch_history(self) -> None:
         versions = self._lab.get(self._joined_host(), "/v1/config/history").body.get("versions", [])

@@ -23,6 +23,7 @@ ROAMERS = 4  # In each cluster.
 class Stage:
     topology: ClassVar[Json]
     promises: ClassVar[dict[str, list[str]]]  # The rules that it must try. Any rule may fail it.
+    cores = 4  # That it gets to itself, when parts run side by side.
     searches = False  # Whether residents look for their writes on the disks.
 
     def __init__(self, lab: Lab, record: Record, seed: int, seconds: float) -> None:

@@ -3,6 +3,8 @@
 import base64
 import hashlib
 import itertools
+import re
+from collections.abc import Iterator
 
 _serial = itertools.count(1)
 
@@ -14,6 +16,13 @@ def fresh(size: int = 64) -> str:
 def content(name: str) -> bytes:
     size = int(name.rsplit("-", 1)[1])
     return name.encode() + b":" + hashlib.shake_128(name.encode()).digest(size)
+
+
+def within(data: bytes) -> Iterator[str]:
+    """The states that are in it whole."""
+    for found in re.finditer(rb"(state-\d+-\d{1,7}):", data):
+        if data.startswith(content(name := found[1].decode()), found.start()):
+            yield name
 
 
 def encode(name: str) -> str:

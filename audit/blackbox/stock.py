@@ -17,6 +17,12 @@ def names(label: str, count: int, kinds: Iterable[str] = ("inventory", "escrow")
     return [f"{kind}/{label}-{n}" for kind in kinds for n in range(count)]
 
 
+def saved(stage: Stage, *labels: str) -> list[Call]:
+    """The acknowledged writes and imports, so far, of the objects with these labels."""
+    calls = (call for call in stage.record.calls if call.ok and call.op in ("write", "import"))
+    return [call for call in calls if any(f"/{label}-" in call.key for label in labels)]
+
+
 def touch(
     stage: Stage, cluster: str, keys: Iterable[str], ending: str = "release", **options: object
 ) -> list[Call]:

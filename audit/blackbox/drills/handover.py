@@ -42,10 +42,7 @@ class Handover(Stage):
             restart(self.lab, self.record, dice.sample(self.lab.of(cluster), dice.choice((1, 3))))
             stock.touch(self, other, dice.sample(keys, 30), create=True)
 
-        def needed() -> str:
-            body = self.lab.get(self.lab.of(other)[0], "/v1/config/status").body
-            return "" if leaver in body.get("safeToSwitchOff", []) else str(body)
-
+        needed = partial(self.service.needed, leaver, other)
         self.service.demand("SAFE_TO_SWITCH_OFF", leaver, needed, now() + RECOVERY + HANDOVER)
         # What the heir took over must be on its disks by now.
         self.lab.kill(self.lab.of(leaver))

@@ -18,8 +18,7 @@ def judge(record: Record, tally: Tally) -> None:
         for reign in reigns:
             reign.judge(tally)
         if reigns:
-            first = reigns[0].grant
-            tally.check("ONLY_WRITES_APPEAR", _shown(first) == EMPTY, "first grant", first)
+            _judge_beginning(reigns[0].grant, calls, tally)
         for earlier, later in pairwise(reigns):
             if losses.forfeited(record, earlier.grant, later.grant):
                 fresh = later.grant.accept_loss and _shown(later.grant) == EMPTY
@@ -67,6 +66,13 @@ class Reign:
         """What the object may have held when this epoch ended, if it was not deleted."""
         unsettled = (write for write in self.writes if write.version > self.newest.version)
         return {_shown(self.newest), *map(_shown, unsettled)}
+
+
+def _judge_beginning(first: Call, calls: list[Call], tally: Tally) -> None:
+    imports = [c for c in calls if c.op == "import" and c.possible and c.start < first.end]
+    loaded = any(call.ok and call.end < first.start for call in imports)
+    origins = [*map(_shown, imports), *([] if loaded else [EMPTY])]
+    tally.check("ONLY_WRITES_APPEAR", _shown(first) in origins, "first grant", first, *imports)
 
 
 def _judge_succession(earlier: Reign, grant: Call, tally: Tally) -> None:

@@ -7,6 +7,8 @@ from .tally import Tally, grouped
 
 def judge(record: Record, tally: Tally) -> None:
     _judge_syncs(record, tally)
+    for room in sorted(record.rooms, key=lambda room: room.free):
+        tally.check("NO_HOST_PASSES_ITS_THRESHOLD", room.free > room.threshold, room)
     for search in record.searches:
         if any(t.start < search.end and search.write.start < t.end for t in record.tamperings):
             continue

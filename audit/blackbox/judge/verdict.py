@@ -1,7 +1,7 @@
 """The promises, each with its rules."""
 
 from ..record import OK, Record
-from . import configurations, leases, locality, losses, objects, placement
+from . import beliefs, catalogs, configurations, leases, locality, losses, objects, placement
 from .tally import Tally
 
 PROMISES = {
@@ -70,7 +70,7 @@ SHOWN = 3  # Breaches of each rule.
 
 def judge(record: Record) -> Tally:
     tally = Tally()
-    for part in (placement, objects, losses, leases, configurations, locality):
+    for part in (placement, objects, losses, leases, beliefs, catalogs, configurations, locality):
         part.judge(record, tally)
     for demand in record.demands:
         tally.check(demand.rule, not demand.failure, f"{demand.what}:", demand.failure)

@@ -1,0 +1,114 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Loss;
+import io.tenure.client.Options;
+import io.tenure.client.Owned;
+import io.tenure.client.Tenure;
+import io.tenure.client.TenureException;
+import io.tenure.protocol.tls.CertificateFile;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+
+/**
+ * Lends the Java client to {@code blackbox/java_client.py}, and decides nothing.
+ *
+ * <p>The arguments are {@code LABEL HOST,HOST… [CERTIFICATE]}. A line in is {@code NUMBER VERB
+ * ARGUMENT…}, and a line out is {@code NUMBER OUTCOME VALUE…}, with tabs between. A grant is named
+ * by the number of the line that asked for it.
+ */
+final class GameServer {
+  private record Grant(Owned owned, List<Loss> losses) {}
+
+  private final Map<String, Grant> grants = new ConcurrentHashMap<>();
+  private final PrintStream out = new PrintStream(System.out, true, UTF_8);
+  private final Tenure tenure;
+
+  private GameServer(Tenure tenure) {
+    this.tenure = tenure;
+  }
+
+  public static void main(String[] args) throws IOException {
+    var options = Options.of(List.of(args[1].split(","))).withLabel(args[0]);
+    try (var tenure =
+        args.length > 2
+            ? Tenure.connect(options, CertificateFile.open(Path.of(args[2])).context())
+            : Tenure.connect(options)) {
+      var server = new GameServer(tenure);
+      new BufferedReader(new InputStreamReader(System.in, UTF_8))
+          .lines()
+          .forEach(line -> Thread.startVirtualThread(() -> server.answer(line.split("\t"))));
+    }
+  }
+
+  private void answer(String[] words) {
+    String answer;
+    try {
+      answer = "OK\t" + obey(words);
+    } catch (TenureException refusal) {
+      answer = refusal.code() + "\t" + refusal.getMessage();
+    } catch (RuntimeException bug) {
+      answer = "EXCEPTION\t" + bug;
+    }
+    out.println(words[0] + "\t" + answer.replace('\n', ' '));
+  }
+
+  private String obey(String[] words) {
+    return switch (words[1]) {
+      case "connected" -> "";
+      case "mint" -> keep(words[0], tenure.mint(words[2]));
+      case "activate" -> keep(words[0], tenure.activate(words[2], words[3], claim(words)));
+      case "close" -> {
+        tenure.close();
+        yield "";
+      }
+      default -> use(grants.get(words[2]), words);
+    };
+  }
+
+  private static Claim claim(String[] words) {
+    var claim = Map.of("fail", Claim.FAIL, "wait", Claim.WAIT, "take", Claim.TAKE).get(words[4]);
+    claim = claim.upTo(Duration.ofMillis(Long.parseLong(words[5])));
+    return words[6].equals("True") ? claim.orCreate() : claim;
+  }
+
+  private String keep(String number, Owned owned) {
+    var grant = new Grant(owned, new CopyOnWriteArrayList<>());
+    owned.onLost(grant.losses()::add);
+    grants.put(number, grant);
+    return show(owned, owned.state());
+  }
+
+  private static String use(Grant grant, String[] words) {
+    var owned = grant.owned();
+    byte[] read = null;
+    switch (words[1]) {
+      case "glance" -> {
+        var losses = grant.losses().stream().map(Loss::name).collect(Collectors.joining(","));
+        return owned.isOwned() + "\t" + losses;
+      }
+      case "write" -> owned.write(Base64.getDecoder().decode(words[3]));
+      case "read" -> read = owned.read();
+      case "release" -> owned.release();
+      case "delete" -> owned.delete();
+      default -> throw new IllegalArgumentException("no such verb: " + words[1]);
+    }
+    return show(owned, read == null ? owned.state() : read);
+  }
+
+  private static String show(Owned owned, byte[] state) {
+    var encoded = Base64.getEncoder().encodeToString(state);
+    return "%s/%s\t%d\t%d\t%s"
+        .formatted(owned.className(), owned.id(), owned.epoch(), owned.version(), encoded);
+  }
+}

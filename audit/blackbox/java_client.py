@@ -1,0 +1,114 @@
+"""The shipped Java client, in a process of its own. A call in the record includes its retries."""
+
+import itertools
+import signal
+import subprocess
+import threading
+from collections.abc import Iterator
+from concurrent.futures import Future
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+from typing import Self
+
+from . import states
+from .lab import ROOT, Lab, LabError
+from .record import OK, Call, Glance, Record, now
+
+JAR = ROOT / "target" / "run" / "tenure.jar"
+HANGS = 90  # Seconds: more than the longest wait for an owner and the client's timeout together.
+
+
+class JavaClient:
+    """A grant is named by the call that got it."""
+
+    def __init__(self, lab: Lab, record: Record, cluster: str, label: str) -> None:
+        self.cluster = cluster
+        self.label = label
+        self._record = record
+        self._numbers = itertools.count(1)
+        self._answers: dict[int, Future[list[str]]] = {}
+        self._writing = threading.Lock()
+        jdk = Path(subprocess.check_output([ROOT / "bin" / "find-jdk"], text=True).strip())
+        line: list[Path | str] = [jdk / "bin" / "java", "-Xmx256m", "-cp", JAR]
+        line += [ROOT / "audit" / "GameServer.java", label]
+        line += [",".join(host.address for host in lab.of(cluster))]
+        line += [lab.certificate("game-server")] if lab.tls else []
+        self._process = subprocess.Popen(
+            line, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8", bufsize=1
+        )
+        threading.Thread(target=self._listen, daemon=True).start()
+
+    def __enter__(self) -> Self:
+        self._ask(next(self._numbers), "connected")
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._process.kill()
+        self._process.wait()
+
+    def close(self) -> None:
+        self._ask(next(self._numbers), "close")
+
+    def activate(self, key: str, mode: str = "fail", wait: int = 1, create: bool = True) -> Call:
+        """A key without an id mints. The wait is in milliseconds."""
+        call = Call("activate", 0, 0, key=key, request=next(self._numbers))
+        if "/" not in key:
+            return self._call(call, call.request, "mint", key)
+        return self._call(call, call.request, "activate", *key.split("/", 1), mode, wait, create)
+
+    def write(self, grant: Call, version: int, size: int = 64) -> Call:
+        """The client picks the version by itself. This is the one that it should pick."""
+        call = replace(grant, op="write", version=version, state=states.fresh(size))
+        encoded = states.encode(call.state)
+        return self._call(call, next(self._numbers), "write", grant.request, encoded)
+
+    def do(self, op: str, grant: Call) -> Call:
+        """Reads, releases or deletes."""
+        return self._call(replace(grant, op=op), next(self._numbers), op, grant.request)
+
+    def glance(self, grant: Call) -> Glance:
+        start = now()
+        _, owned, losses = self._ask(next(self._numbers), "glance", grant.request)
+        glance = Glance(self.label, grant.key, grant.epoch, start, now(), owned == "true", losses)
+        self._record.glances.append(glance)
+        return glance
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        self._process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self._process.send_signal(signal.SIGCONT)
+
+    def _call(self, call: Call, number: int, *words: object) -> Call:
+        start = now()
+        outcome, *values = self._ask(number, *words)
+        call = replace(
+            call, start=start, end=now(), outcome=outcome, session=self.label, host=self.cluster
+        )
+        if outcome == OK:
+            key, epoch, version, state = values
+            state = call.state if call.op == "write" else states.decode(state)
+            call = replace(call, key=key, epoch=int(epoch), version=int(version), state=state)
+        else:
+            call = replace(call, message=" ".join(values))
+        self._record.calls.append(call)
+        return call
+
+    def _ask(self, number: int, *words: object) -> list[str]:
+        assert self._process.stdin
+        answer = self._answers[number] = Future()
+        try:
+            with self._writing:
+                self._process.stdin.write("\t".join(map(str, (number, *words))) + "\n")
+            return answer.result(HANGS)
+        except OSError as failure:
+            raise LabError(f"{self.label} does not answer {words[:3]}: {failure!r}") from failure
+
+    def _listen(self) -> None:
+        assert self._process.stdout
+        for line in self._process.stdout:
+            number, *answer = line.rstrip("\n").split("\t")
+            self._answers.pop(int(number)).set_result(answer)
