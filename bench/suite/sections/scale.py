@@ -26,7 +26,7 @@ SLOW_NEWS = {
     "standing": "160s",
 }
 STEADY_SECONDS = 20
-CHANGE_SECONDS = 70
+RENEWAL_SECONDS = 40
 
 MOST_HOSTS = 1000
 HOST_MIB = 100
@@ -43,15 +43,14 @@ def mixed_views(bench: Bench) -> Json:
     """Adds and retires a cluster under load, with gossip on a slow timer alone."""
     topology = world.topology(bench, [*JOINED, SPARE]) | {"joined": JOINED, "settings": SLOW_NEWS}
     workload = world.workload(JOINED, bench.machine.scaled(3_000))
-    seconds = STEADY_SECONDS + 2 * CHANGE_SECONDS
+    seconds = STEADY_SECONDS + 4 * RENEWAL_SECONDS
     with group(bench, topology) as lab, offering(lab, workload, 60, seconds) as load:
         operator = lab.hosts(HEIR)[0]
         load.wait_until(STEADY_SECONDS)
-        added = time.time()
+        added = _after_renewals(lab)
         ask(operator, "/v1/config/add", {"clusters": [SPARE]})
         wait_for("settling", lambda: ask(operator, "/v1/config/status")["settled"], 150, every=1)
-        load.wait_until(STEADY_SECONDS + CHANGE_SECONDS)
-        retired = time.time()
+        retired = _after_renewals(lab)
         ask(operator, "/v1/config/retire", {"clusters": [RETIRED], "heir": HEIR})
         report = load.report(*STAYING)
         seen = [_logged(lab.hosts(), f"configuration {version}:") for version in (2, 3)]
@@ -68,6 +67,13 @@ def mixed_views(bench: Bench) -> Json:
     return figures | {"evicted": report.evicted, "incidents": report.json["total"]["incidents"]}
 
 
+def _after_renewals(lab: Lab) -> float:
+    """Waits until hosts have just renewed, which they do in step with their leader's election."""
+    elected = _logged(lab.hosts(), "leads its controller")[-1]
+    time.sleep((elected + 3 - time.time()) % RENEWAL_SECONDS)
+    return time.time()
+
+
 def large_cluster(bench: Bench) -> Json:
     """Kills the leader's rack, one of eight, in the largest cluster that the machine holds."""
     machine = bench.machine
@@ -75,7 +81,7 @@ def large_cluster(bench: Bench) -> Json:
     topology = {"clusters": {"usc": {"hosts": count, "racks": 8}}}
     began = time.time()
     with group(bench, topology, CROWDED, while_starting=_set_voters_apart) as lab:
-        figures = {"hosts": count, "upSeconds": time.time() - began}
+        figures: Json = {"hosts": count, "upSeconds": time.time() - began}
         figures["markedDownStarting"] = len(_logged(lab.hosts(), "is down"))
         figures["leasesLostStarting"] = len(_logged(lab.hosts(), "no longer active"))
         leader, voters = _controller(lab)
