@@ -30,9 +30,9 @@ Shenandoah were [tried later](speed-tail.md).
 ## Starting
 
 An ahead-of-time cache halves the start: 0.55 s and 0.87 s of CPU, against 1.1 s and 1.6 s. It is
-trained by a rehearsal, a small group in one process that does the main job once, and
-[adds and retires a cluster](pacing-handover.md). That takes about 15 s for each build, so only commands that start hosts wait for it. picocli's classes are too
-old a format to be cached.
+trained by a rehearsal, a small group in one process that [plays a retirement, an outage and a drain under
+load](pacing-handover.md#cold-code). That takes up to 70 s for each build, on two cores, so only commands that start
+hosts wait for it. picocli's classes are too old a format to be cached.
 
 ## Many hosts to a core
 

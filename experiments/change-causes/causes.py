@@ -78,12 +78,13 @@ class Sampler(threading.Thread):
 
 def restrain_compilers(lab: Lab, how: str) -> None:
     cores = lab.bench.machine.cores
+    own = len(cores) // 4
     for host in lab.hosts():
         for task, kind in threads(host.pid):
             if how == "idle" and kind == "jit":
                 os.sched_setscheduler(task, os.SCHED_IDLE, os.sched_param(0))
             elif how == "apart":
-                os.sched_setaffinity(task, cores[-4:] if kind == "jit" else cores[:-4])
+                os.sched_setaffinity(task, cores[:own] if kind == "jit" else cores[own:])
 
 
 def act(lab: Lab, event: str) -> None:

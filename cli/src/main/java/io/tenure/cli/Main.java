@@ -23,7 +23,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "tenure",
     description = "Gives each object in a group of clusters at most one owner.",
-    footer = "%nExit status: 0 done, 1 refused or a check failed, 2 bad usage or input.")
+    footer = {
+      "%n`tenure prepare` makes the cache that a build's first host would wait for.",
+      "%nExit status: 0 done, 1 refused or a check failed, 2 bad usage or input."
+    })
 public final class Main {
   @Option(
       names = {"-h", "--help"},
