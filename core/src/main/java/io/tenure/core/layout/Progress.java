@@ -50,8 +50,13 @@ final class Progress {
     return copies;
   }
 
-  /** Whether copying waits for a lost host, which it never does for a shard's last copy. */
+  /**
+   * Whether copying waits for a lost host, which it never does for a shard's last copy, nor for one
+   * on a disk that is about to fill.
+   */
   static boolean waiting(ShardState shard) {
-    return shard.getPlacement().getAwaitedCount() > 0 && shard.getCompleteCount() > 1;
+    return shard.getPlacement().getAwaitedCount() > 0
+        && shard.getPlacement().getSparedCount() == 0
+        && shard.getCompleteCount() > 1;
   }
 }

@@ -28,6 +28,25 @@ class LoopTest {
   }
 
   @Test
+  void aComputationLeavesTheThreadFreeAndItsResultComesBackToIt() {
+    var loopsThread = new CompletableFuture<Thread>();
+    var back = new CompletableFuture<Boolean>();
+    loop.execute(
+        () -> {
+          loop.elsewhere(
+              loopsThread::join, thread -> back.complete(thread.equals(Thread.currentThread())));
+          loop.after(1, () -> loopsThread.complete(Thread.currentThread()));
+        });
+    assertThat(back.join()).isTrue();
+  }
+
+  @Test
+  void anExceptionInAComputationIsReportedAsABug() {
+    loop.execute(() -> loop.elsewhere(() -> Integer.parseInt("x"), _ -> {}));
+    assertThat(bug.join()).isInstanceOf(NumberFormatException.class);
+  }
+
+  @Test
   void workPutOffRunsAfterItsCallerAndACancelledTimerNever() {
     var order = new ArrayList<String>();
     var done = new CompletableFuture<List<String>>();

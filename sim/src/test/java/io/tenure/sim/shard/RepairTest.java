@@ -6,6 +6,8 @@ import static io.tenure.sim.shard.ShardCluster.members;
 import static io.tenure.sim.shard.ShardCluster.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
@@ -46,6 +48,17 @@ class RepairTest extends OnSpareHosts {
     cluster.settle();
     assertThat(copied).extracting(ShardEntry::getKey).containsExactly(bytes("missed"));
     cluster.until(() -> cluster.host(d).shards.replicasHeld() == 0);
+  }
+
+  @Test
+  void aShardWaitsLongerForItsSubstituteWhileAPlanIsUnderWayButNotForEver() {
+    cluster.leader().shards.map().planningUntil(new Async<Done>());
+    cluster.machine(c).kill();
+
+    cluster.world.runFor(Duration.ofSeconds(2));
+    assertThat(members(cluster.state(SHARD))).contains(c);
+    cluster.world.runFor(Duration.ofSeconds(1));
+    assertThat(members(cluster.state(SHARD))).containsExactly(a, b);
   }
 
   @Test
