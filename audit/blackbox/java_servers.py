@@ -40,7 +40,9 @@ def compete(client: JavaClient, dice: random.Random, stopping: threading.Event) 
 
 
 @contextmanager
-def keeping(stage: Stage, client: JavaClient, keys: list[str]) -> Iterator[None]:
+def keeping(
+    stage: Stage, client: JavaClient, keys: list[str], overloaded: bool = False
+) -> Iterator[None]:
     """Holds the objects and saves them in turn. Within the block it must lose none."""
     grants = [client.activate(key) for key in keys]
     for grant in grants:
@@ -60,6 +62,6 @@ def keeping(stage: Stage, client: JavaClient, keys: list[str]) -> Iterator[None]
         yield
     for grant in versions:
         client.do("read", grant)
-    stage.record.tenancies.append(Tenancy(tuple(keys), start, now()))
+    stage.record.tenancies.append(Tenancy(tuple(keys), start, now(), overloaded))
     for grant in versions:
         client.do("release", grant)

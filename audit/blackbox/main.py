@@ -18,6 +18,7 @@ from .drills.full_disk import FullDisk
 from .drills.handover import Handover
 from .drills.java import Java
 from .drills.log import Log
+from .drills.overload import Overload
 from .drills.recover import Recover
 from .drills.repair import Repair
 from .drills.retirement import Retirement
@@ -37,6 +38,7 @@ PARTS: dict[str, type[Stage]] = {
     "retirement": Retirement,
     "java": Java,
     "data": Data,
+    "overload": Overload,
     "drain": Drain,
     "roaming": Roaming,
     "handover": Handover,

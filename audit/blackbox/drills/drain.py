@@ -50,7 +50,7 @@ class Drain(Stage):
 
             restart(self.lab, self.record, self.lab.hosts, survey)
             with self.steady("drained", [HOME]):
-                self._ask_too_much(needed)
+                self._ask_too_much(needed, drained)
                 self.expect("DRAINED_HOLDS_NOTHING", not self._holding(drained), "after restart")
                 self._operate("undrain", rack)
 
@@ -88,12 +88,13 @@ class Drain(Stage):
         self.service.demand("DRAIN_FINISHES", rack, unfinished, now() + RECOVERY + HANDOVER)
         self.service.demand("DRAINED_HOLDS_NOTHING", rack, holding, now() + 5)
 
-    def _ask_too_much(self, rack: str) -> None:
+    def _ask_too_much(self, rack: str, drained: list[Host]) -> None:
         """Only two racks would be left."""
         with ThreadPoolExecutor(1) as pool:
             waiting = pool.submit(self.lab.operate, self._others[0], "drain", rack, "--wait")
             time.sleep(10)
-            holding = self._holding(self._rack(rack))
+            holding, refilled = self._holding(self._rack(rack)), self._holding(drained)
+            self.expect("DRAINED_HOLDS_NOTHING", not refilled, *refilled, "took replicas again")
             self._operate("undrain", rack)
         status, said = waiting.result()
         self.expect("DRAIN_BENDS_NO_STRICT_RULE", status == 1 and holding, status, said)

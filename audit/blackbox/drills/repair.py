@@ -1,18 +1,17 @@
 """A rack is lost from a large store under heavy load, and two hosts have little room to help."""
 
-import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import ClassVar
 
-from .. import disks, group, stock
+from .. import crowd, disks, group, stock
 from ..api import Json
 from ..crew import Crew
 from ..faults import restart
 from ..java_client import JavaClient
 from ..java_servers import keeping
-from ..lab import Host, LabError
+from ..lab import Host
 from ..record import Room, now
 from ..stage import Stage
 
@@ -23,6 +22,7 @@ THRESHOLD = 1024 * group.MIB
 # Neither has room for its part of the lost rack and the log's garbage. The second has until then.
 QUOTAS = {"use/h1": THRESHOLD + SHARE * 3 // 2, "use/h2": THRESHOLD + SHARE * 3}
 CALM, REPAIR = 30, 170  # Seconds. Copying begins a minute after the loss.
+WORKLOAD = {"objects": OBJECTS, "rate": RATE, "warmup": "5s", "duration": f"{CALM + REPAIR}s"}
 
 
 class Repair(Stage):
@@ -57,12 +57,12 @@ class Repair(Stage):
         with Crew() as crew, JavaClient(self.lab, self.record, HOME, "java-owner") as owner:
             for name in QUOTAS:
                 crew.repeat(partial(self._measure, self.lab.named(name)), 0.1)
-            self._offer_load("--preload-only")
+            crowd.preload(self, WORKLOAD)
             with keeping(self, owner, stock.names("kept", 200)), ThreadPoolExecutor(1) as pool:
-                load = pool.submit(self._offer_load, "--skip-preload", "--json")
+                load = pool.submit(crowd.play, self, WORKLOAD)
                 time.sleep(CALM)
                 self._lose(lost)
-                self._judge_load(json.loads(load.result()))
+                self._judge_load(load.result())
 
         def survey() -> None:
             self.record.searches += disks.survey(self.lab.hosts, cold)
@@ -87,23 +87,8 @@ class Repair(Stage):
         free = QUOTAS[str(host)] // group.MIB * group.MIB - disks.used(host)
         self.record.rooms.append(Room(str(host), now(), free, THRESHOLD))
 
-    def _offer_load(self, *options: str) -> str:
-        workload = self.lab.folder.with_name("workload.json")
-        span = {"warmup": "5s", "duration": f"{CALM + REPAIR}s"}
-        workload.write_text(json.dumps({"objects": OBJECTS, "rate": RATE} | span))
-        self.record.note(f"load {options[0]}")
-        done = self.lab.tenure("load", str(workload), "--dir", str(self.lab.folder), *options)
-        if done.returncode and not done.stdout.startswith("{"):
-            raise LabError(f"load {options[0]}: {done.stderr[-600:]}")
-        return done.stdout
-
-    def _judge_load(self, report: Json) -> None:
-        total = report["total"]
+    def _judge_load(self, total: Json) -> None:
         rate, incidents = total["grantedPerSecond"], total["incidents"]
-        self.record.note(f"load: {rate} grants a second, {incidents}, {total['waits']['local']}")
         self.expect("LOAD_IS_SERVED", rate >= RATE / 2, rate, "of", RATE, "a second")
         losses = [name for name in incidents if name.startswith("lost")]
         self.expect("LOAD_LOSES_NO_OBJECT", not losses, incidents)
-        self.expect(
-            "LOAD_FINDS_NO_WRONG_ANSWER", not report["wrongAnswers"], report["wrongAnswers"]
-        )
