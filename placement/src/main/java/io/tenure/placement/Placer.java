@@ -1,5 +1,7 @@
 package io.tenure.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -125,7 +127,13 @@ public final class Placer {
     Cost oneCopy = new Cost(0, 0, Copy.State.ABSENT.price, 0, 0);
     boolean evens = now.cost().load() - moved.cost().load() >= slack(load(from));
     boolean asGood = moved.cost().compareTo(now.cost().plus(oneCopy)) < 0;
-    return evens && asGood ? names(moved) : null;
+    // Two unwilling hosts cost the same, but evenness is no reason to give either a replica.
+    boolean willing =
+        names(moved).stream()
+            .allMatch(
+                name ->
+                    layout.contains(name) || requireNonNull(hosts.get(name)).access == Access.OPEN);
+    return evens && asGood && willing ? names(moved) : null;
   }
 
   /** How much lighter a move must leave a replica's host. The last 3% is not worth copying for. */

@@ -13,6 +13,8 @@ import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DiskTest {
@@ -22,7 +24,11 @@ class DiskTest {
   /** Elasticsearch 46128 and Ceph 22797. */
   @Test
   void repairWithFrozenReadingsPushesNoHostOverTheThreshold() {
-    Rig rig = frozen(Rig.of(8, 4, 32, BY_RACK, ROOMY)).populate(256, 200_000).settle();
+    onSeveralSeeds(DiskTest::repairOntoTightHosts);
+  }
+
+  private static boolean repairOntoTightHosts(long seed) {
+    Rig rig = frozen(Rig.seeded(seed, 8, 4, 32, BY_RACK, ROOMY)).populate(256, 200_000).settle();
     // Each of these is due about 6 MiB more, and its reading says that it has hundreds.
     List<Machine<Node>> tight = List.of(rig.host("h1"), rig.host("h2"), rig.host("h3"));
     tight.forEach(host -> host.disk().fillUntilFree(113 * MIB));
@@ -33,26 +39,32 @@ class DiskTest {
       assertThat(tight).allMatch(host -> host.disk().freeBytes() > 100 * MIB);
     }
 
-    assertThat(rig.world.probe("layout_copy_turned_away")).isPositive();
+    boolean turnedAway = rig.world.probe("layout_copy_turned_away") > 0;
     assertThat(rig.status().replicasToCopy()).isZero();
     assertThat(tight).allMatch(host -> host.get().layout().reservedBytes() == 0);
     rig.assertOnePerRack();
     rig.assertNothingLost();
+    return turnedAway;
   }
 
   @Test
   void aSubstitutesNewWritesPushNoHostOverTheThreshold() {
-    Rig rig = frozen(Rig.of(8, 4, 32, BY_RACK, ROOMY)).populate(256, 200_000).settle();
+    onSeveralSeeds(DiskTest::writeToTightSubstitutes);
+  }
+
+  private static boolean writeToTightSubstitutes(long seed) {
+    Rig rig = frozen(Rig.seeded(seed, 8, 4, 32, BY_RACK, ROOMY)).populate(256, 200_000).settle();
     rig.host("h1").disk().fillUntilFree(113 * MIB);
     rig.host("h2").disk().fillUntilFree(113 * MIB);
 
     rig.rack("r4").forEach(Machine::powerOff);
     rig.world.runFor(ofSeconds(5));
-    assertThat(rig.world.probe("layout_copy_turned_away")).as("before any copy").isPositive();
+    boolean turnedAwayBeforeAnyCopy = rig.world.probe("layout_copy_turned_away") > 0;
     keepWriting(rig, 10, _ -> 200_000);
 
     assertThat(rig.settle().status().replicasToCopy()).isZero();
     rig.assertOnePerRack();
+    return turnedAwayBeforeAnyCopy;
   }
 
   @Test
@@ -150,6 +162,13 @@ class DiskTest {
       }
     }
     rig.group.check("use");
+  }
+
+  /** Whether a tight host is sent more than fits is chance. Every seed must pass. */
+  private static void onSeveralSeeds(LongPredicate story) {
+    assertThat(LongStream.rangeClosed(1, 6).filter(story).count())
+        .as("turned a copy away")
+        .isPositive();
   }
 
   private static Rig frozen(Rig rig) {

@@ -28,6 +28,17 @@ class DrainTest {
     rig.assertNothingLost();
   }
 
+  @Test
+  void aDrainThatStallsDoesNotRefillAnEmptiedRack() {
+    Rig rig = Rig.of(6, 4, 8, BY_RACK).populate(8, 100).settle();
+    rig.ask(layout -> layout.drain("r4"));
+    var emptied = rig.settle().layouts();
+
+    assertThat(rig.ask(layout -> layout.drain("r3")).stall()).isNotEmpty();
+
+    assertThat(rig.settle().layouts()).isEqualTo(emptied);
+  }
+
   /** CockroachDB 94809. */
   @Test
   void aDrainThatWouldBreakARuleStallsSaysWhyAndGoesOnWhenItCan() {

@@ -46,11 +46,20 @@ final class Rig {
   }
 
   static Rig of(int hosts, int racks, int shards, String... rules) {
-    return new Rig(group(List.of("use"), hosts, racks, shards, rules), "use").settle();
+    return seeded(1, hosts, racks, shards, rules);
+  }
+
+  static Rig seeded(long seed, int hosts, int racks, int shards, String... rules) {
+    return new Rig(group(seed, List.of("use"), hosts, racks, shards, rules), "use").settle();
   }
 
   static SimGroup group(List<String> clusters, int hosts, int racks, int shards, String... rules) {
-    var group = new SimGroup(new World(1), Settings.DEFAULTS);
+    return group(1, clusters, hosts, racks, shards, rules);
+  }
+
+  private static SimGroup group(
+      long seed, List<String> clusters, int hosts, int racks, int shards, String... rules) {
+    var group = new SimGroup(new World(seed), Settings.DEFAULTS);
     clusters.forEach(cluster -> group.addCluster(cluster, hosts, racks));
     group.init(shards);
     group.found(clusters, classes(rules));
