@@ -98,6 +98,8 @@ final class LeaderLink {
   }
 
   void start() {
+    // A voter's disk gives it a roster, and so a rest, before it has sent anything.
+    sentNanos = ports.scheduler().nowNanos() - SUCCESSION_NANOS;
     tick();
     ports.scheduler().every(BEAT_NANOS, this::tick);
   }

@@ -124,6 +124,19 @@ class RestingTest {
   }
 
   @Test
+  void aRestartedVoterBeatsAtOnceWhateverItsClockReads() {
+    Rig rig = Rig.formed(1, 40, 8);
+    for (var voter : rig.followers()) {
+      voter.kill();
+      rig.world.runFor(Duration.ofMillis(500));
+      voter.start();
+
+      assertThat(rig.timeUntil(() -> rig.isUp(voter.name()))).isLessThan(Duration.ofSeconds(1));
+      rig.settle();
+    }
+  }
+
+  @Test
   void hostsOfNoClusterYetSeldomDialAnyButTheirSeeds() {
     Rig rig = Rig.unformed(1, HOSTS, 8);
     List<String> beats = beats(rig);
