@@ -12,7 +12,6 @@ final class Batch {
   final Segment segment;
   final int offset;
   private ByteBuffer buffer;
-  private boolean hasFrames;
 
   Batch(Segment segment, int offset, ByteBuffer buffer) {
     this.segment = segment;
@@ -35,8 +34,7 @@ final class Batch {
 
   void add(Frame frame) {
     reserve(FrameCodec.bytes(frame.entry()));
-    FrameCodec.encode(frame, segment.tag(offset + bytes()), !hasFrames, buffer);
-    hasFrames = true;
+    FrameCodec.encode(frame, segment.tag(offset + bytes()), buffer);
   }
 
   void read(long address, ByteBuffer into) {
@@ -46,8 +44,14 @@ final class Batch {
   /**
    * Zeros follow the frames to the end of the page, so that the system need not read the page
    * first. A small batch that grows the file adds more, so that the next ones overwrite.
+   *
+   * @param behind how many batches the disk has still to sync before this one
    */
-  void write(int segmentBytes, Runnable synced) {
+  void write(int behind, int segmentBytes, Runnable synced) {
+    int firstFrame = offset == 0 ? SegmentHeader.BYTES : 0;
+    if (bytes() > firstFrame) {
+      FrameCodec.openBatch(buffer, firstFrame, behind);
+    }
     int end = offset + bytes();
     int ahead = 0;
     if (end > segment.file.size() && bytes() < SMALL_BYTES) {

@@ -31,7 +31,14 @@ final class FrameCodec {
 
   private static final int KIND_MASK = 3;
   private static final int BODY_LOST = 4;
+
+  /** Opens a batch that was written when all before it had synced. */
   private static final int OPENS_BATCH = 8;
+
+  /** The top bits, unless zero, open a batch that was written behind so many unsynced ones. */
+  private static final int BEHIND_SHIFT = 4;
+
+  static final int MOST_BEHIND = 15;
 
   private static final List<Frame.Op> OPS = List.of(Frame.Op.values());
 
@@ -47,15 +54,14 @@ final class FrameCodec {
   }
 
   /** Writes at the buffer's position, and moves it on. */
-  static void encode(Frame frame, int tag, boolean opensBatch, ByteBuffer out) {
+  static void encode(Frame frame, int tag, ByteBuffer out) {
     ShardEntry entry = frame.entry();
     if (entry.getKey().size() > Character.MAX_VALUE) {
       throw new IllegalArgumentException("A key of " + entry.getKey().size() + " bytes");
     }
     int at = out.position();
     int front = frontBytes(entry);
-    int flags =
-        entry.getKindValue() | (frame.bodyLost() ? BODY_LOST : 0) | (opensBatch ? OPENS_BATCH : 0);
+    int flags = entry.getKindValue() | (frame.bodyLost() ? BODY_LOST : 0);
     out.position(at + HEADER_BYTES);
     entry.getKey().copyTo(out);
     entry.getHead().copyTo(out);
@@ -70,8 +76,15 @@ final class FrameCodec {
         .putInt(at + HEAD_LENGTH, entry.getHead().size())
         .putChar(at + KEY_LENGTH, (char) entry.getKey().size())
         .put(at + OP, (byte) frame.op().code)
-        .put(at + FLAGS, (byte) flags)
-        .putInt(at + CHECKSUM, checksum(out, at + TAG, front - TAG));
+        .put(at + FLAGS, (byte) flags);
+    seal(out, at);
+  }
+
+  /** Marks a batch's first frame with how many batches before it have yet to sync. */
+  static void openBatch(ByteBuffer out, int at, int behind) {
+    int mark = behind == 0 ? OPENS_BATCH : behind << BEHIND_SHIFT;
+    out.put(at + FLAGS, (byte) (out.get(at + FLAGS) | mark));
+    seal(out, at);
   }
 
   /** Whether a frame starts here with a sound header, key and head. The methods below need that. */
@@ -88,9 +101,13 @@ final class FrameCodec {
     return (int) frontBytesAt(in, at) + in.getInt(at + BODY_LENGTH);
   }
 
-  /** Whether everything before this frame had synced when it was written. */
   static boolean opensBatch(ByteBuffer in, int at) {
-    return (in.get(at + FLAGS) & OPENS_BATCH) != 0;
+    return (in.get(at + FLAGS) & OPENS_BATCH) != 0 || batchesBehind(in, at) > 0;
+  }
+
+  /** All but so many of the batches before this frame's had synced when it was written. */
+  static int batchesBehind(ByteBuffer in, int at) {
+    return Byte.toUnsignedInt(in.get(at + FLAGS)) >> BEHIND_SHIFT;
   }
 
   /** Null unless the buffer holds all of the body, and it passes its checksum. */
@@ -129,6 +146,10 @@ final class FrameCodec {
     var crc = new CRC32C();
     crc.update(in.array(), in.arrayOffset() + from, length);
     return (int) crc.getValue();
+  }
+
+  private static void seal(ByteBuffer out, int at) {
+    out.putInt(at + CHECKSUM, checksum(out, at + TAG, (int) frontBytesAt(out, at) - TAG));
   }
 
   private static ByteString copy(ByteBuffer in, int from, int length) {

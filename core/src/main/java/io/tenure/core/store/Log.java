@@ -10,8 +10,9 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends frames and reads them back. One batch is written at a time while the next gathers, so a
- * batch on the disk proves that all before it had synced; recovery tells a torn write by that.
+ * Appends frames and reads them back. Small batches queue at the disk, which syncs together all
+ * that it finds waiting, so no sync waits for the core's turn. Each batch says how many before it
+ * had yet to sync; recovery tells a torn write by that.
  */
 final class Log {
   private static final int BATCH_BYTES = 4 << 20;
@@ -22,27 +23,36 @@ final class Log {
 
   private static final long UNAWAITED_NANOS = 50_000_000;
 
+  /** Queueing saves a turn of the core. Beside more bytes or a slower disk, that is nothing. */
+  private static final int QUEUED_BYTES = 256 << 10;
+
+  private static final long QUICK_NANOS = 3_000_000;
+
   /** One being written, one that ends its segment and one that begins the next. */
-  private static final int SPARE_BUFFERS = 3;
+  private static final int LARGE_SPARES = 3;
 
   private record Waiter(long end, Runnable synced) {}
 
   private final Ports ports;
   private final Segments segments;
-  private final Deque<Batch> unsynced = new ArrayDeque<>(2);
+  private final Deque<Batch> atDisk = new ArrayDeque<>(2);
+
+  /** The last is the one that gathers. */
+  private final Deque<Batch> unwritten = new ArrayDeque<>(2);
+
   private final Deque<Waiter> waiters = new ArrayDeque<>(2);
   private final Deque<ByteBuffer> spareBuffers = new ArrayDeque<>(2);
   private final Coalesced unawaited;
   private ByteBuffer scratch = ByteBuffer.allocate(0);
   private Runnable onNewSegment = () -> {};
   private @Nullable Segment active;
-  private @Nullable Batch gathering;
   private int segmentLimit;
   private long replayFrom;
   private long end;
+  private long writtenEnd;
   private long syncedEnd;
   private long appendedBytes;
-  private boolean writing;
+  private boolean quick;
   private boolean pumpScheduled;
 
   Log(Ports ports, Segments segments) {
@@ -56,6 +66,7 @@ final class Log {
   /** Goes on after recovery, in a new segment: the old one may hold parts of a torn write. */
   void resumeAfter(long recoveredEnd) {
     end = recoveredEnd;
+    writtenEnd = recoveredEnd;
     syncedEnd = recoveredEnd;
   }
 
@@ -70,7 +81,7 @@ final class Log {
     if (segment == null || Segment.offsetOf(end) >= segmentLimit) {
       segment = beginSegment();
     }
-    Batch batch = gathering;
+    Batch batch = unwritten.peekLast();
     if (batch == null || batch.bytes() >= BATCH_BYTES) {
       batch = beginBatch(segment, Segment.offsetOf(end));
     }
@@ -78,7 +89,7 @@ final class Log {
     batch.add(frame);
     end = batch.end();
     appendedBytes += end - address;
-    if (end - syncedEnd > UNAWAITED_BYTES) {
+    if (end - writtenEnd > UNAWAITED_BYTES) {
       schedulePump();
     }
     return address;
@@ -135,12 +146,12 @@ final class Log {
   }
 
   boolean isSynced() {
-    return unsynced.isEmpty();
+    return atDisk.isEmpty() && unwritten.isEmpty();
   }
 
-  /** Whether more waits than the write under way and one batch after it. */
+  /** Whether more waits than the writes under way and one batch after them. */
   boolean isBackedUp() {
-    return unsynced.size() > 2;
+    return unwritten.size() > (atDisk.isEmpty() ? 2 : 1);
   }
 
   void releaseBuffers() {
@@ -162,14 +173,13 @@ final class Log {
   private Batch beginBatch(Segment segment, int offset) {
     ByteBuffer buffer = spareBuffers.isEmpty() ? ByteBuffer.allocate(0) : spareBuffers.pop();
     var batch = new Batch(segment, offset, buffer);
-    unsynced.add(batch);
-    gathering = batch;
+    unwritten.add(batch);
     unawaited.request();
     return batch;
   }
 
   private void schedulePump() {
-    if (!pumpScheduled && !writing) {
+    if (!pumpScheduled) {
       pumpScheduled = true;
       ports
           .scheduler()
@@ -183,10 +193,10 @@ final class Log {
 
   /** Starts the next write, then tells those whose changes have synced. */
   private void pump() {
-    if (end - syncedEnd > UNAWAITED_BYTES
-        || (!waiters.isEmpty() && waiters.getLast().end() > syncedEnd)) {
+    if (end - writtenEnd > UNAWAITED_BYTES
+        || (!waiters.isEmpty() && waiters.getLast().end() > writtenEnd)) {
       startWrite();
-    } else if (!unsynced.isEmpty()) {
+    } else if (!unwritten.isEmpty()) {
       unawaited.request();
     }
     // Counted first, so that a callback that asks again does not keep the thread.
@@ -196,27 +206,38 @@ final class Log {
   }
 
   private void startWrite() {
-    if (!writing && !unsynced.isEmpty()) {
-      writing = true;
-      if (unsynced.size() == 1) {
-        gathering = null;
-      }
-      unsynced.getFirst().write(segmentLimit, this::written);
+    if (!unwritten.isEmpty() && mayQueue(unwritten.getFirst())) {
+      Batch batch = unwritten.removeFirst();
+      writtenEnd = batch.end();
+      long began = ports.scheduler().nowNanos();
+      batch.write(atDisk.size(), segmentLimit, () -> written(began));
+      atDisk.add(batch);
     }
   }
 
-  private void written() {
-    Batch batch = unsynced.removeFirst();
+  /** Never behind an earlier segment: a header proves that all of that one had synced. */
+  private boolean mayQueue(Batch batch) {
+    Batch first = atDisk.peekFirst();
+    return first == null
+        || (quick
+            && first.segment == batch.segment
+            && batch.offset + batch.bytes() - first.offset < QUEUED_BYTES
+            && atDisk.size() <= FrameCodec.MOST_BEHIND);
+  }
+
+  private void written(long beganNanos) {
+    quick = ports.scheduler().nowNanos() - beganNanos < QUICK_NANOS;
+    Batch batch = atDisk.removeFirst();
     syncedEnd = batch.end();
-    writing = false;
-    if (spareBuffers.size() < SPARE_BUFFERS) {
+    boolean small = batch.buffer().capacity() <= QUEUED_BYTES;
+    if (spareBuffers.size() < (small ? FrameCodec.MOST_BEHIND : LARGE_SPARES)) {
       spareBuffers.push(batch.buffer());
     }
     pump();
   }
 
   private Batch unsyncedAt(long address) {
-    for (Batch batch : unsynced) {
+    for (Batch batch : address < writtenEnd ? atDisk : unwritten) {
       if (address < batch.end()) {
         return batch;
       }

@@ -1,11 +1,12 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 
 /**
- * Reads segments for recovery. Bad bytes before the last batch had synced, so they are damage, and
- * reading goes on after them. In the last batch they are a torn write, and the log ends there.
+ * Reads segments for recovery. Bad bytes that a later batch shows to have synced are damage, and
+ * reading goes on after them. Any others are a torn write, and the log ends there.
  */
 final class SegmentReader {
   /** Told of a segment's contents in order. */
@@ -34,16 +35,22 @@ final class SegmentReader {
   /** For a segment with no successor. Returns the offset at which its frames end. */
   int readOpen(Segment segment) {
     load(segment, Math.toIntExact(segment.file.size()));
-    int lastBatch = SegmentHeader.BYTES;
+    var batches = new IntArrayList();
+    int syncedEnd = SegmentHeader.BYTES;
     int lastFrame = 0;
-    for (int at = seek(segment, lastBatch); at < in.limit(); ) {
+    for (int at = seek(segment, syncedEnd); at < in.limit(); ) {
       lastFrame = at;
       if (FrameCodec.opensBatch(in, at)) {
-        lastBatch = at;
+        batches.add(at);
+        // A batch whose first frame is lost goes uncounted, which can only prove less.
+        int firstUnsynced = batches.size() - 1 - FrameCodec.batchesBehind(in, at);
+        if (firstUnsynced >= 0) {
+          syncedEnd = Math.max(syncedEnd, batches.getInt(firstUnsynced));
+        }
       }
       at = seek(segment, at + FrameCodec.bytesAt(in, at));
     }
-    int end = read(segment, lastBatch, lastFrame + 1);
+    int end = read(segment, syncedEnd, lastFrame + 1);
     if (end <= lastFrame) {
       visitor.torn();
     }

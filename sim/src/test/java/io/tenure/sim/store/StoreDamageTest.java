@@ -42,6 +42,25 @@ class StoreDamageTest {
   }
 
   @Test
+  void damageIsNotTakenForATornWriteThoughTheDiskNeverRested() {
+    rig.put(1, 1, 100);
+    rig.sync();
+    var records = new ArrayList<ShardEntry>();
+    var synced = new ArrayList<ShardEntry>();
+    while (synced.size() < 100) {
+      ShardEntry record = rig.put(1, 2 + records.size(), 100);
+      records.add(record);
+      rig.store().sync(() -> synced.add(record));
+      rig.world.runFor(Duration.ofNanos(50_000));
+    }
+    ShardEntry hit = records.get(50);
+    rig.corrupt(hit.getBody());
+    rig.restart();
+    assertThat(rig.replica(1).damaged()).containsExactly(hit.getPosition());
+    assertThat(rig.replica(1).last()).isGreaterThanOrEqualTo(synced.getLast().getPosition());
+  }
+
+  @Test
   void aFrameThatCannotSayWhoseItWasCostsOnlyItsOwnReplica() {
     ShardEntry idle = rig.put(1, 7, 100);
     rig.put(2, 7, 100);
