@@ -57,4 +57,5 @@ keeps one thread, by the same code with both loops the same.
 
 Wrong guess: that the second thread would batch by itself under load, as the first does. It was never
 the busy one, so flat out it woke for every few bytes and cost 13 µs of a 68 µs cycle. It now stands
-still while the core has two of its turns untaken.
+still while the core has two of its turns untaken. It still costs 9 µs, and
+[resting it longer](speed-cycles.md#a-second-look-what-stands-in-the-way) saves much only if every call waits for it.
