@@ -101,3 +101,103 @@ The guess was that three stores catch up on one disk after the burst. With all d
 machine still took 9 and 8 s to be normal, against 11 s on disk on another machine, and served 74% and 66%. The two
 runs on disk that alternated with them were cut off by too short a time limit. The sweeps' use of the core's thread
 has not been ruled out.
+
+## Following the slow seconds
+
+A throwaway build printed, for each second, what every thread, queue, sweep, sync and collection did. A quiet machine,
+31,000 a second as the greatest load, and **two bursts on the same hosts**:
+
+| | First burst | Second |
+|---|---|---|
+| Granted in its first second | 46,900 | 58,200 |
+| Longest write in its first two seconds | 97 ms | 41 ms |
+| Most changes uncommitted on a host | 18,900 | 1,800, and 7,500 in its last second |
+| Most collections a second, three hosts; the longest | 21; 86 ms | 2; 7 ms |
+| Longest write | 2.0 s | 0.27 s |
+| Longest sync afterwards | 463 ms | 47 ms |
+| p99 of the 6th to 12th seconds after | 110 to 2,770 ms | 7 to 53 ms |
+| Share served | 74% | 109% |
+
+The calls were the same, but the second found the files, and the memory, that the first had made the hosts take. So:
+
+1. A sweep takes at most 256 KiB a turn, and turns are long in a burst. It fell behind, the spare files ran out, and
+   the log grew new ones. Syncs went from 7 ms at worst to 100.
+2. The queue moved from the intake to the disks, where activations were let in until 11,000 changes waited. Each
+   collection copied all of those, which slowed the hosts further.
+3. The queues were gone four seconds after the burst. Then the sweeps caught up, and each host deleted its surplus files at once.
+   On a file system mounted with `discard`, syncs then stalled for 200 to 460 ms.
+
+The third step is read from when the stalls came, and from their going once files were deleted one a second. The tmpfs runs
+were not repeated. They would have had the second step: on tmpfs, two cores showed the same 11,000 changes and pauses of
+200 ms in a first burst, and neither in the second. So "not the disk" was half right.
+
+Now a host that has had to shed keeps its queues short for as long as the rush lasts: 2,000 changes. Surplus files go one
+a second. [Sweeps became cheaper](speed-tail.md) meanwhile, and the three changes were not measured apart. The benchmark's procedure,
+with the same instruments, twice on a quiet machine:
+
+| Greatest load found | Share served | Normal after | Worst p99 of the next ten seconds | Write p99 |
+|---|---|---|---|---|
+| 26,600 | 129% | 1 s | 8 ms | 132 ms |
+| 36,000 | 94% | 1 s | 12 ms | 124 ms |
+
+The first search ended low, which flatters its share; both bursts were served at about 36,000 a second. On two cores of a busy
+machine, at a fixed 16,000, alternating: 87% and 64% before, 94% and 70% after. Recovery took 2 s twice before, and 1 and 5 s after, but
+"normal" was 99 and 541 ms before, and 45 and 50 after.
+
+Wrong guesses:
+
+- **That the first second admits too much.** The second burst admitted more, and no write took over 41 ms for it. An idle thread
+  still refuses nothing.
+- **Clients' repeats.** They had ended two seconds after the burst.
+- **Sweeps paying their debt on the core's thread.** They took 19 to 32% of it afterwards, and 27 to 33% before.
+- **The generator.** It was at most 40 ms late. With a single thread, as `bench/run` gives it on five cores, it does
+  fall 7 s behind, and the benchmark then measures nothing else.
+
+## Owners first, only when it matters
+
+Flat out, the activation p99 was over three times `baseline`'s. In a closed loop all 4,000 calls queue at whichever host is
+slowest, and with owners always first an activation took the queueing of its whole cycle. One run each; the two groups are
+of different machines and commits. p99 in ms:
+
+| Order | Activation | Write | Whole cycle | Cycles a second |
+|---|---|---|---|---|
+| Owners first | 141 | 23 | 170 | 74,400 |
+| **As they came** | 57 | 57 | 162 | 68,700 |
+| Activations first, until an owner has waited 50 ms | 64 | 68 | 187 | 72,800 |
+| Owners first | 109 | 21 | 130 | 86,900 |
+| **As they came** | 37 | 38 | 108 | 93,100 |
+
+So the wait is moved, not removed. A player waits for an activation and seldom for a save, so calls now start in order.
+Owners still go first once they have waited 100 ms, and in a rush.
+
+## A refused write keeps its object
+
+A write that is refused costs nothing, but one that goes unanswered to the end costs the object. Owners' calls were
+never refused for waiting, and the limits on uncommitted changes were counts, which a slow replica turns into many seconds.
+
+Four hosts at 5,000 activations a second, with 20,000 residents that save every 5 s, and a fault of 22 s. A host was slowed by
+stopping and continuing it, and a disk by a delay in a throwaway build. Objects lost, one run each:
+
+| | Before | Limits in time | And no last-moment repeat | All |
+|---|---|---|---|---|
+| One host runs 5% of the time | 1,364 | 0 | | |
+| 2% of the time | | | 0 | |
+| 5%, and clients ignore their routes | 680 | 19 | 0 | |
+| One disk takes 6 MB/s | 0 | | | 0 |
+| Every disk does | 22,539 | 1,041 | 2,848 | 0, twice |
+
+| Change | Why |
+|---|---|
+| An owner's call waits at most 1 s for the thread | It had waited 13 s |
+| `shard.Arrears` keeps, for each member's host, the work that it owes and its pace. Activations are refused at an expected 250 ms, and owners at 1 s | By link, so that one slow host does not close the other shards. By answers, so that a dead host refuses nothing |
+| A client sends no refused write again in the last 5 s | The attempt timed out with the call, and so was unknown. Clients of 0.1.0 still do that |
+| A repeat after an unknown attempt says so, and goes first | It had been refused like any other. With this, 180 were lost |
+| A host whose own disk is behind calls no other late | The four replaced each other in turn, and each change of terms made writes unknown |
+| A sweep that owes nothing queues 256 KiB at most | It ran at 16 MB/s whatever the disk could take |
+
+Real processes found only the first faults. `SlowReplicasTest`, on a simulated disk with a bandwidth, lost most of its objects to the first
+version: the pace was taken from a batch's sending, which counts a sync already under way and doubles it; and it was forgotten
+whenever the host had caught up, so that the repeats flooded in.
+
+The price: with one slow disk and a spare host, 8% of the run's activations were refused, where all had waited up to about 2 s. A disk that
+takes 2 s over one batch counts as stuck and its host is replaced. With no rack to spare, writes that were under way then still cost their objects.
