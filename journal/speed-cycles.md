@@ -95,7 +95,10 @@ are no larger than its heap may be. Otherwise an idle host would look hundreds o
 large store would read many pages from the disk for each that it wants. In whole runs, one each, the
 build with mappings and that prefetching gave 20,000 cycles a core-second and 88,700 a second, against 18,600 and 79,800.
 At 4,000 standard activations a second on the busy machine, with one core a host, local p99 was 15.3 and 13.6 ms
-with mappings and 11.8 and 14.3 without. That shows no difference, and could not have shown a small one.
+with mappings and 11.8 and 14.3 without. Those runs were too noisy to show a real fault: growing files were mapped
+afresh each second, on the core thread. At 2,000 a second that held it for 7 to 9 ms in 6 of 36 seconds. Now only
+files that have stopped growing are mapped, by other threads, and the longest of 36 was 1.5 ms. The gains above were
+measured before that change.
 
 ### The budget
 

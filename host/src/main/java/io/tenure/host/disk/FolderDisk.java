@@ -31,9 +31,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
   /** Several times the reads of the store's scrub, which is all that an idle host makes. */
   private static final int BUSY_READS = 1_000;
 
-  /** Unmapping a file takes a fraction of a millisecond. */
-  private static final int REMAPPED_AT_ONCE = 16;
-
   private record Reading(long atNanos, long usableBytes, long totalBytes) {}
 
   private final Folder folder;
@@ -143,10 +140,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   public void remap(long memoryBytes) {
     long reads = opened.values().stream().mapToLong(LargeFile::takeReads).sum();
     boolean wanted = reads >= BUSY_READS && usedBytes <= memoryBytes;
-    opened.values().stream()
-        .filter(file -> file.mappedBytes() != (wanted ? file.size() : 0))
-        .limit(REMAPPED_AT_ONCE)
-        .forEach(wanted ? LargeFile::map : LargeFile::unmap);
+    opened.values().forEach(wanted ? LargeFile::map : LargeFile::unmap);
   }
 
   /** Finishes the writes under way, then lets go of the folder. The core must have stopped. */

@@ -21,6 +21,9 @@ final class LargeFile implements Disk.File {
   /** The JDK copies through a native buffer as large as the call, and each thread keeps its own. */
   private static final int SLICE_BYTES = 256 << 10;
 
+  /** Unmapping waits for every thread, for milliseconds, so no write may queue behind it. */
+  private static final String UNMAPPING_LANE = "/unmapping";
+
   private record Write(long offset, ByteBuffer data, Runnable synced) {}
 
   private final Path path;
@@ -31,6 +34,7 @@ final class LargeFile implements Disk.File {
   private List<Write> waiting = new ArrayList<>();
   private volatile @Nullable FileChannel channel;
   private @Nullable Mapping mapping;
+  private long sizeAtLastMap;
   private long reads;
   private long size;
   private boolean closed;
@@ -104,28 +108,45 @@ final class LargeFile implements Disk.File {
     return mapping == null ? 0 : mapping.size();
   }
 
-  /** Maps as much as has been written. */
+  /** Maps the file soon, unless it has grown since the last call and so would need it again. */
   void map() {
-    unmap();
-    FileChannel in = channel;
-    try {
-      mapping = in == null ? null : new Mapping(in);
-    } catch (IOException noAddressSpace) {
-      // The file is read as it was before, only more slowly.
+    boolean settled = size == sizeAtLastMap;
+    sizeAtLastMap = size;
+    if (settled && mappedBytes() < Math.min(size, Mapping.MOST_BYTES)) {
+      lanes.run(name, this::openMapping);
     }
   }
 
   void unmap() {
-    if (mapping != null) {
-      mapping.close();
-      mapping = null;
-    }
+    replaceMapping(null);
   }
 
   void close() {
     closed = true;
     unmap();
     lanes.run(name, () -> requireNonNull(channel).close());
+  }
+
+  private void openMapping() {
+    try {
+      var opened = new Mapping(requireNonNull(channel));
+      lanes.reply(
+          () -> {
+            replaceMapping(opened);
+            if (closed) {
+              unmap();
+            }
+          });
+    } catch (IOException noAddressSpace) {
+      // The file is read as it was before, only more slowly.
+    }
+  }
+
+  private void replaceMapping(@Nullable Mapping next) {
+    if (mapping != null) {
+      lanes.run(UNMAPPING_LANE, mapping::close);
+    }
+    mapping = next;
   }
 
   /** Whether it is the first to wait, so that no job is on its way for it yet. */

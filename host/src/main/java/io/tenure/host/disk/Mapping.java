@@ -10,11 +10,13 @@ import java.nio.channels.FileChannel;
  * read from it costs no system call. A read that the disk fails throws an {@link InternalError}.
  */
 final class Mapping implements AutoCloseable {
+  static final int MOST_BYTES = Integer.MAX_VALUE - 8;
+
   private final Arena arena = Arena.ofShared();
   private final ByteBuffer bytes;
 
   Mapping(FileChannel file) throws IOException {
-    long size = Math.min(file.size(), Integer.MAX_VALUE - 8);
+    long size = Math.min(file.size(), MOST_BYTES);
     bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, size, arena).asByteBuffer();
   }
 

@@ -47,8 +47,8 @@ class FolderDiskTest {
     try (FolderDisk disk = open()) {
       Disk.File log = disk.open("log");
       await(done -> log.write(0, ByteBuffer.wrap(new byte[] {1, 2, 3}), done));
-      readOften(log);
-      disk.remap(Long.MAX_VALUE);
+      beBusy(disk, log, Long.MAX_VALUE);
+      beBusy(disk, log, Long.MAX_VALUE);
       await(done -> log.write(2, ByteBuffer.wrap(new byte[] {4, 5}), done));
 
       assertThat(((LargeFile) log).mappedBytes()).isEqualTo(3);
@@ -62,22 +62,22 @@ class FolderDiskTest {
   }
 
   @Test
-  void onlyABusyFolderThatFitsInMemoryStaysMapped() throws Exception {
+  void onlySettledFilesOfABusyFolderThatFitsInMemoryAreMapped() throws Exception {
     try (FolderDisk disk = open()) {
       var log = (LargeFile) disk.open("log");
       await(done -> log.write(0, ByteBuffer.allocate(100), done));
-      readOften(log);
-      disk.remap(99);
-      assertThat(log.mappedBytes()).isZero();
+      beBusy(disk, log, 100);
+      assertThat(log.mappedBytes()).as("while it grows").isZero();
+      beBusy(disk, log, 99);
+      assertThat(log.mappedBytes()).as("while too large").isZero();
 
-      readOften(log);
-      disk.remap(100);
+      beBusy(disk, log, 100);
       assertThat(log.mappedBytes()).isEqualTo(100);
       disk.remap(100);
-      assertThat(log.mappedBytes()).isZero();
+      assertThat(log.mappedBytes()).as("once idle").isZero();
 
-      readOften(log);
-      disk.remap(100);
+      beBusy(disk, log, 100);
+      assertThat(log.mappedBytes()).isEqualTo(100);
       disk.delete("log");
       assertThat(log.mappedBytes()).isZero();
     }
@@ -157,10 +157,14 @@ class FolderDiskTest {
     }
   }
 
-  private static void readOften(Disk.File file) {
+  /** A second of many reads. The empty write waits for any mapping that it brings. */
+  private void beBusy(FolderDisk disk, Disk.File file, long memoryBytes)
+      throws InterruptedException {
     for (int i = 0; i < 1_000; i++) {
       file.read(0, ByteBuffer.allocate(1));
     }
+    disk.remap(memoryBytes);
+    await(done -> file.write(0, ByteBuffer.allocate(0), done));
   }
 
   private FolderDisk open() throws IOException {
