@@ -198,6 +198,8 @@ stopping and continuing it, and a disk by a delay in a throwaway build. Objects 
 Real processes found only the first faults. `SlowReplicasTest`, on a simulated disk with a bandwidth, lost most of its objects to the first
 version: the pace was taken from a batch's sending, which counts a sync already under way and doubles it; and it was forgotten
 whenever the host had caught up, so that the repeats flooded in.
+One seed in 30 then still lost 297 of 1,500: two full syncs in a row kept the slow host quiet for 2 s, and it was given up with no substitute.
+A host that is known to be slow now gets 4 s, and all 30 pass.
 
 The price: with one slow disk and a spare host, 8% of the run's activations were refused, where all had waited up to about 2 s. A disk that
-takes 2 s over one batch counts as stuck and its host is replaced. With no rack to spare, writes that were under way then still cost their objects.
+takes 4 s over one batch, or 2 s with no warning, counts as stuck and its host is replaced. With no rack to spare, writes that were under way then still cost their objects.

@@ -167,7 +167,8 @@ final class Link {
     checkReady();
     // A peer that works its way through a queue is not late, however long the queue.
     int age = busy() ? Math.min(flights.getFirst().ticks, ++quietTicks) : 0;
-    if (age >= STUCK_TICKS) {
+    // A slow disk may take two long syncs to answer, and its host is still better than none.
+    if (age >= (arrears.slow() ? 2 * STUCK_TICKS : STUCK_TICKS)) {
       complaint.addStuck(peer);
     } else if (age >= LATE_TICKS) {
       complaint.addLate(peer);

@@ -7,6 +7,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.Settings;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +57,17 @@ class SlowReplicasTest {
     world.runFor(Duration.ofSeconds(5));
     slow.disk().bandwidth(SAVES_A_SECOND * STATE_BYTES);
     saveTooMuch();
+  }
+
+  @Test
+  void aSlowDiskThatMissesASyncOrTwoIsNotGivenUp() {
+    start(3);
+    var slow = group.hosts().getLast();
+    slow.disk().bandwidth(SAVES_A_SECOND * STATE_BYTES);
+    world.after(Duration.ofSeconds(8), () -> slow.disk().latency(Duration.ofMillis(1_200)));
+    world.after(Duration.ofSeconds(10), () -> slow.disk().latency(SimDisk.USUAL_LATENCY));
+    saveTooMuch();
+    assertThat(world.probe("shard_host_blamed")).isZero();
   }
 
   @Test
