@@ -66,7 +66,7 @@ first step grows with the log's age; we did not time that.
 | Damage shows as a bad checksum | Not always: a read error stops the host, at each start. That is safe, and now stated |
 | Queued batches may overlap, each writing over the zeros that follow the last | One thread makes a file's writes in order, and a sync covers all before it. A power cut may keep a later batch and lose an earlier one; the log then ends at the earlier |
 | Release 0.1.0 can read a log with queued batches | It ignores the new flags, and takes only a batch written after every sync as proof |
-| A mapping shows later writes, and frees a deleted file's space when closed | Linux has one page cache for both. It is closed before the file is, so the slow freeing stays on the file's thread |
+| A mapping shows later writes, and frees a deleted file's space when closed | Linux has one page cache for both. Closing one waits for every thread, so that is done off the core's, and the space may return a moment after the deletion |
 | A read from a mapping that the disk fails throws | Not at once. We cut a mapped file short under JDK 25: compiled code went on with the buffer unfilled, and the `InternalError` came after the reading method had returned. The checksum refuses those bytes meanwhile, and the host then stops, though without the file's name |
 | Another thread may plan from the rules and the map | Rules, policies and messages are immutable, and each plan makes its own placer |
 | The lock keeps a folder to one host | Between processes. Within one, a refused second attempt closes its descriptor, which on Linux frees the first's lock. Only tests do that |
