@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.wire.ControlPush;
 import io.tenure.core.wire.HostBeat;
+import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -126,14 +127,24 @@ class RestingTest {
   @Test
   void aRestartedVoterBeatsAtOnceWhateverItsClockReads() {
     Rig rig = Rig.formed(1, 40, 8);
-    for (var voter : rig.followers()) {
-      voter.kill();
-      rig.world.runFor(Duration.ofMillis(500));
-      voter.start();
+    var voters = rig.without(rig.spares());
+    voters.forEach(Machine::kill);
+    rig.world.runFor(Duration.ofSeconds(1));
+    var beating = new HashSet<String>();
+    rig.world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof HostBeat) {
+                beating.add(flight.from().name());
+              }
+            });
+    // With no leader to call on them.
+    rig.world.network().drop(flight -> flight.body() instanceof RaftEnvelope);
+    voters.forEach(Machine::start);
+    rig.world.runFor(Duration.ofSeconds(1));
 
-      assertThat(rig.timeUntil(() -> rig.isUp(voter.name()))).isLessThan(Duration.ofSeconds(1));
-      rig.settle();
-    }
+    assertThat(beating).containsAll(voters.stream().map(Machine::name).toList());
   }
 
   @Test
