@@ -95,11 +95,11 @@ class QuietHandoverTest {
 
   @Test
   void distanceDoesNotSetThePaceOfManyShards() {
-    populate(3, 256, 256);
+    populate(3, 1024, 1024);
     SMALL.forEach(small -> world.network().roundTrip("big", small, Duration.ofMillis(300)));
     retire();
 
-    assertThat(world.pollWithin(Duration.ofSeconds(45), this::handedOver)).isTrue();
+    assertThat(world.pollWithin(Duration.ofSeconds(40), this::handedOver)).isTrue();
     everyObjectIsThere();
   }
 
