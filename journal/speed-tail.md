@@ -144,23 +144,69 @@ quiet one the older code had a p99 of 20 ms.
 io_uring was not built. By a profile, a socket call's cost is TCP and waking the receiver, which a ring
 does not save; entering the kernel was under 1%.
 
-## What stands between the figure and the goal
+## Removing one cause at a time
 
-The goal is 1.8 ms at p99, and the median is still above it.
+A throwaway build could switch each suspect off while the load ran, so that variants alternated in one
+lab. All figures from here on are at 16,000 activations a second on 300,000 objects, in ms. "p99" is that
+of the median second, unless said: a single window's can be three times as much.
 
-- **The disk is half of the median.** The floor's writer sends a few bytes to an idle file. Here three
-  hosts put 400 MB a second through one device, so a sync takes 0.45 ms, and a change first waits about
-  as long for the one under way. Starting it sooner would cost recovery its proof that all earlier
-  batches had synced.
-- **The floor does not see stalls as an arrival does.** It asks again only when answered, so a slow sync
-  counts once. Some host was in a sync of over 1 ms for 1 to 5% of the time, and everything that arrives
-  meanwhile waits, since a change needs all three.
-- **The slowest 2%**, by the longest stall that each met, over the four runs: a slow sync 16 to 53%, a
-  collection (3 ms, every 3 s on each host) 15 to 22%, the generator itself 4 to 13%, and no stall at all
-  6 to 35%. The rest met chores that run once a second for about 1 ms, or a late disk thread.
-- **An unbatched commit still puts threads to sleep about 17 times**: four for the primary's core, two for
-  each backup's, and three for each disk thread. With twelve hosts on six cores the disk threads were
-  over a quarter of the CPU, socket calls a sixth, and the core's own code, run from cold caches, a
-  third. Nothing here lowered that much. Syncing on the core's thread would save perhaps a seventh, but
-  a sick disk would then stop its heartbeats.
-- A read of a record that is not in the page cache still holds the core's thread.
+The core's thread was 95% busy, as its turns shorten to fill the time, and **27% of it was sweeps**. They
+wrote 77 MB a second on each host, beside the clients' 103. With sweeps paused, the median fell from 2.7
+to 2.0 and the p99 from 11 to 6.7. Nothing else came near:
+
+| Ceiling tried | Result |
+|---|---|
+| Two syncs under way at once, in a C program with the same arrivals and bytes on three files | Worse, 0.69 and 1.17 against 0.44 and 0.77: this disk serves one request at a time |
+| A file of their own for grants, the same way | Worse, 0.81 and 1.60 |
+| Direct writes, the same way | No better, 0.48 and 0.83 |
+| Polling the sockets without sleeping; keeping idle processors awake | No clear gain |
+| The clients' thread never standing still for the core | None: 2.0 and 8.0, against 2.3 and 7.9 |
+| A processor for each of a host's threads | Syncs of over 1 ms became rarer, but the p99 only went from 11 to 9, and later from 7.9 to 7.3 |
+
+Two changes followed.
+
+- **[Sweeps move less, and more evenly](store.md#how-much-garbage):** 30 MB a second, from 70.
+- **Small batches queue at the disk.** After each sync the disk had stood idle until the core's next turn.
+  Now its thread finds the next batches waiting, and there are 40% more syncs, each shorter. A batch's first
+  frame says how many before it had yet to sync, in four flag bits that 0.1.0 ignores, so the format stays.
+  The price is that damage in the last 16 batches before a crash, not only the last, can pass for a torn write.
+
+## The ladder
+
+One quiet machine, with windows of 5 s. Variants in lab B and in lab C alternated. The code is that of
+`a37f510`, with both changes behind switches; it lacks the later limit of queueing to quick disks.
+
+| | Lab | p50 | p99 | p99 of each window |
+|---|---|---|---|---|
+| Before both changes | A | 3.6 | 11.3 | 11.8, 11.6, 11.8 |
+| Lighter sweeps | B | 2.3 | 7.9 | 8.3, 24.7, 5.7 |
+| **And queued batches, as shipped** | B | **1.9** | **5.9** | 12.7, 7.1, 4.8 |
+| Lighter sweeps, and [no answer waits for a sync](speed-unsynced-grants.md) | B | 1.2 | 4.8 | 5.3, 14.5 |
+| As shipped, with the data on tmpfs | C | 1.4 | 6.0 | 5.6, 6.1 |
+| On tmpfs with no collections and the heap touched first; batches not queued, which on tmpfs changed nothing | D | 1.7 | 4.8 | 6.2, 4.9 |
+| And no sweeps, roll calls or chores of the shards | D | 1.3 | 3.5 | 5.6, 4.2 |
+| With those, at 2,000 a second | D | 0.7 | 3.8 | 4.0, 7.4 |
+| [The bare protocol](../bench/peers/README.md#the-bare-protocol), on the disk | | 1.5 | | 2.9 |
+| On tmpfs | | 0.8 | | 1.9 |
+| On tmpfs, at 2,000 a second | | 0.35 | | 0.66 |
+| The floor | | 0.50 | | 0.80 |
+
+The goal here is 1.6 ms.
+
+- **The bare protocol misses it**, at 3.6 times the floor, and even with no disk. It gave 2.9 on another machine too.
+  It is a yardstick and no proof: a design that woke its threads less often might do better.
+- **Tenure is about twice that.** The disk is a quarter of its median and little of its p99. Collections are
+  worth about 1 ms of the p99, and sweeps and chores about as much.
+- **About 3 ms is not explained.** It remains on tmpfs, at a light load, with no collections. The compiler was still
+  working 3 to 5% of the time, and the generator's threads waited for a processor for a quarter as long as they ran.
+  Running the busy threads at a real-time priority should tell, but that run was on a shared machine and showed only noise.
+
+Two doubts. G1 had grown lab B's heaps further than A's or C's, so it collected 0.4 times a second against 1.5 to 1.7,
+which flatters the first change and hides some of the disk's cost. And queueing won all three of B's pairs by the
+median, but only two by the window's p99. In four later labs, on a machine whose virtual cores waited 120 to 430 s a
+run for real ones, it made no difference that could be seen, and the p99 was 9 ms at best.
+
+Those four labs were meant to settle huge pages, whose first touch stalls a growing heap for about 7 ms. Their
+whole-run p99 was 12 and 17 ms with them, and 81 and 29 without, but the runs without were also the more contended. They stay.
+
+A read of a record that is not in the page cache still holds the core's thread.

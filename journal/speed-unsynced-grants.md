@@ -36,3 +36,19 @@ takes several milliseconds would change the figures; none was tried.
 
 The guess that fewer syncs would save CPU at low load was not borne out. The 15,000 objects that are
 held throughout save 500 times a second, so most syncs remained.
+
+## Measured again
+
+Those figures are from when the core's thread was the limit, and that patch was no ceiling under load: a grant
+still waited whenever its batch also held a write. The present one lets no answer wait for any sync. At 16,000 activations a
+second, [in one lab](speed-tail.md#the-ladder):
+
+| | Local p50, ms | p99 of the median second |
+|---|---|---|
+| Synced, one batch at a time | 2.3 | 7.9 |
+| Synced, with batches queued at the disk | 1.9 | 5.9 |
+| No answer waits for a sync | 1.2 | 4.8 |
+
+That is a real gain, but it leaves the p99 at six times the floor, and a safe design would have less of it. Such a
+design would also have to tell each session which grants a power loss took, which released clients cannot hear, or else end
+every session of the cluster when one shard loses all its members. The decision stands.

@@ -65,6 +65,25 @@ Each figure is 400 writes a writer, each followed by `fdatasync`, on ext4: p50 /
 So emptied segments are overwritten, and a small batch in a new file writes zeros ahead of itself.
 Preallocating gains little, and would make each of a lab's hundreds of idle hosts hold megabytes.
 
+## How much garbage
+
+With as much garbage as data, sweeps wrote 0.7 bytes for each of the clients', and took
+[27% of the core's thread](speed-tail.md#removing-one-cause-at-a-time). A model of 300,000 records with the
+standard skew gave:
+
+| Garbage allowed, over the data | 1 | **2** | 3 |
+|---|---|---|---|
+| Bytes that sweeps write for each of the clients' | 0.55 | **0.23** | 0.18 |
+| Largest log, over the data | 2.4 | **3.1** | 3.9 |
+
+Choosing segments by age as well as by fullness gained nothing there, since moved records share segments
+with fresh ones. So the allowance is twice the data, within a sixteenth of the free space. Real hosts then
+wrote 0.29 bytes for each.
+
+A pass also used to match the clients byte for byte, which would only have made the same burst rarer. On a
+roomy disk it is now spread over the writes between two checkpoints. The price is a larger log, which competes
+for the page cache, and a longer replay after a restart under load; neither was measured.
+
 ## Wrong guesses
 
 - **A put would cost about 1 µs.** It costs 2.3 on the core thread, with compaction and the making of
