@@ -89,9 +89,10 @@ def group(
         "classes": classes(),
         "heap": f"{bench.machine.heap_mib(hosts, most=2048)}MiB",
     }
-    # Or each host would size its collector and compiler as if it had the whole machine.
-    cores = max(2, min(4, len(bench.machine.cores) // hosts))
-    defaults["java-options"] = [f"-XX:ActiveProcessorCount={cores}"]
+    if "java-options" not in topology:
+        # Or each host would size its collector and compiler as if it had the whole machine.
+        cores = max(2, min(4, len(bench.machine.cores) // hosts))
+        java_options = f"-XX:ActiveProcessorCount={cores} {java_options}"
     file = bench.new_file("topology", defaults | topology)
     lab = Lab(bench, bench.new_path("lab"), bench.machine.cores, file, java_options, overlay)
     say(f"starting {hosts} hosts")

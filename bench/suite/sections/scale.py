@@ -78,7 +78,11 @@ def large_cluster(bench: Bench) -> Json:
     """Kills the leader's rack, one of eight, in the largest cluster that the machine holds."""
     machine = bench.machine
     count = min(MOST_HOSTS, machine.memory_mib // HOST_MIB, 40 * len(machine.cores))
-    topology = {"clusters": {"usc": {"hosts": count, "racks": 8}}}
+    topology = {
+        "clusters": {"usc": {"hosts": count, "racks": 8}},
+        # For the hosts alone: the lab needs every core to start so many.
+        "java-options": ["-XX:ActiveProcessorCount=2"],
+    }
     began = time.time()
     with group(bench, topology, CROWDED, while_starting=_set_voters_apart) as lab:
         figures: Json = {"hosts": count, "upSeconds": time.time() - began}
