@@ -23,8 +23,8 @@ at this size; at 3,000 hosts it had made the smallest cluster go dark.
 |---|---|---|
 | 68 hosts | Creating names on cold hosts left directory shards unavailable for up to 47 s, and ended three sessions. Errands had no admission | Errands queue like clients' calls, and the preload has fewer in flight. Creating 90 million then replaced three hosts, and no host lost its lease |
 | 270 | The preload's windows are not fair. The slowest generator took 521 s and the fastest 303 | None. `--preloaded` at least lets a population grow in stages |
-| 270 | A near-full machine passed its threshold by 373 MiB, as one had by 7 MiB at 68 hosts. Copies were turned away, but a substitute's new writes and their garbage reserve nothing. Two hosts sharing the disk made it worse | None |
-| 270 | Copying at the default 32 MiB/s a host, on machines 75% busy, took the p99 from about 1 s to refusals. The 70,000 unanswered writes fall in those 50 s, in the cluster with the full machine; which of the two caused them is not known | None. Repair should yield to a host that is shedding |
+| 270 | A near-full machine passed its threshold by 373 MiB, as one had by 7 MiB at 68 hosts. Copies were turned away, but a substitute's new writes and their garbage reserve nothing. Two hosts sharing the disk made it worse | [Writes need room too](stale-disk-readings.md#writes-need-room-too) |
+| 270 | Copying at the default 32 MiB/s a host, on machines 75% busy, took the p99 from about 1 s to refusals. The 70,000 unanswered writes fall in those 50 s, in the cluster with the full machine; which of the two caused them is not known | [Copying gives way to clients](repair-at-peak.md) |
 | 3,000 | A rack of 60 died, the leader lost its office while replacing them, and its successor marked 59 healthy hosts down | [Hosts dial less during an election](following-the-controller.md#finding-a-new-leader). That mended a like failure on one machine, and was not tried at this size |
 | 42, power loss | The lab's own `hosts.json` and `host.json`, rewritten at a restart 25 s earlier, came back empty on four machines. No host's data was affected | `bench/scale` syncs them. That run's disks were scanned from the plan |
 

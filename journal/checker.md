@@ -24,3 +24,11 @@ show a state that nobody sent. Hence the `PENDING` line, written before sending.
 
 The client library never sends a write once its lease has lapsed, so it alone would never test that a
 stale epoch is rejected. In the simulator one grant in eight is used again later, past the library.
+
+## A hold given up
+
+`NO_EVICTION` did not count an object that its owner gave up after a write stayed unknown, and so missed 70,000 such losses.
+Counting every one failed 26 of 601 seeds. The workload had itself written under a live owner's epoch, as it does to test
+fencing, so the owner's next write had the wrong version. The rule now excuses an epoch with two states for one version, and
+1,800 seeds then passed. The cases that did lose holds needed [a disk near its bound](stale-disk-readings.md#writes-need-room-too)
+or overload, which a steady cluster does not meet.

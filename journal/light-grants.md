@@ -2,7 +2,7 @@
 
 Two of a cycle's three commits change only the owner. The simplest record is always whole, so each would
 send and write the state again. A head alone is lighter, but the store must join it to an older body. And
-while a member is still copying, a head must carry the body after all, or it would hide the copy.
+while a member is still copying, a head must carry the body after all, once in a term, or it would hide the copy.
 
 [experiments/whole-record-grants](../experiments/whole-record-grants) always sends the whole record. Three
 hosts, states of 1 KiB, one run each at the same commit on a quiet machine:

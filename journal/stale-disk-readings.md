@@ -34,3 +34,28 @@ has reacted. So each primary also holds its term's members against the rules abo
 - **Nearest miss, taken literally.** Under a `prefer freedisk` rule that every host bent, one host of
   eight got no replicas at all, since a few bytes outranked balance. In a running cluster, misses
   within a tenth of the bound now tie. `tenure place` stays exact.
+
+## Writes need room too
+
+Copies were not the only way to fill a disk. At 90 million objects a host that had turned its copies away still passed
+its threshold by 373 MiB. The simulator then showed these ways past it; `DiskTest` has them.
+
+| Found | Change |
+|---|---|
+| A substitute asked for room when its copy began, a minute after it had started to take writes | It asks when it is placed |
+| The store let garbage grow to a third of the free space, whatever the rules said | It is told the bound, and collects as if the disk ended 10% above it |
+| A host told the leader of its disk only once it broke the rule, or turned a copy away | It tells at each mark on the way, at once |
+| Near the bound, moves queued behind the whole repair. Only a broken rule made them urgent, and then writes were refused | They are urgent from 5% |
+| A leaving member took every write until its successor was complete | From 5% it leaves the term at once. No record loses a copy: its disk keeps the old ones, and new ones go to every placed host |
+| If a shard's only complete members were both that full, neither could leave, and the copy waited its minute | Such a copy does not wait |
+
+The last was found only when another change shifted the test's timing. The test had passed on its one seed, and failed on
+10 of 20; it now passes on all 20, and runs six. Before that, a member could leave early only if two complete ones stayed, which is
+never so just after a rack's loss.
+
+Garbage cannot be kept under four segments, and a sweep needs room of its own. So a bound whose tenth is less than that makes
+replicas leave sooner than their records alone would.
+
+**Lost holds.** A write that commits as its member reaches the bound ends `UNKNOWN`. The client then repeated it, got
+`RULES_UNMET` four times, and gave the object up. That may be what lost 70,000 holds in that run, which were all in the cluster with
+the full machine; it was not shown. A write in doubt is now repeated until its timeout.

@@ -42,28 +42,27 @@ class CopyingUnderLoadTest extends OnSpareHosts {
     cluster.place(List.of(placement(SHARD, 1, List.of(c))));
     cluster.settle();
     fill(SHARD, 20);
-    cluster.copying = false;
-    cluster.place(safer.stream().map(id -> placement(id, 3, List.of(a, b, d))).toList());
-    cluster.place(c, e);
-    var asked = new ArrayList<String>();
+    var served = new ArrayList<String>();
     cluster
         .world
         .network()
         .drop(
             flight -> {
               if (flight.body() instanceof CopyPage && flight.from().name().equals(c)) {
-                asked.add(flight.to().name());
+                served.add(flight.to().name());
               }
               // Leaves them no other source.
               return flight.body() instanceof CopyRequest && !flight.to().name().equals(c);
             });
 
-    cluster.copying = true;
+    cluster.place(safer.stream().map(id -> placement(id, 3, List.of(a, b, d))).toList());
+    cluster.until(() -> served.contains(d));
+    cluster.place(c, e);
     pressUntilComplete(List.of(c), e);
 
-    List<String> meanwhile = asked.subList(asked.indexOf(e), asked.lastIndexOf(e));
+    List<String> meanwhile = served.subList(served.indexOf(e), served.lastIndexOf(e));
     assertThat(meanwhile).filteredOn(d::equals).hasSizeLessThan(10);
-    assertThat(asked).contains(d);
+    assertThat(served.subList(served.lastIndexOf(e), served.size())).contains(d);
   }
 
   @Test
