@@ -32,6 +32,7 @@ models are not in this repository.
 |---|---|
 | [raft-on-the-ports](raft-on-the-ports.md) | MicroRaft runs on the host's one thread, and in the simulator |
 | [following-the-controller](following-the-controller.md) | The leader pushes its log to every host |
+| [a-thousand-hosts](a-thousand-hosts.md) | A large cluster's hosts rest between beats, and its leader learns from false verdicts |
 | [voters-that-forget](voters-that-forget.md) | A restarted voter trusts nothing on its disk until it has asked the others |
 | [sessions](sessions.md) | Renewals stay out of the log, and a lapse is final |
 | [replacing-a-member](replacing-a-member.md) | A shard writes to all members, and a substitute counts at once |

@@ -42,3 +42,13 @@ says little about its headroom, and its p99 says more.
 
 **That the changes could all be judged in one run.** Killing racks before the retirements left three clusters overloaded
 to the end. The report now also gives the clusters that no event touched.
+
+## The same fault, in small
+
+With [the same data and load for each host](../docs/scale.md#a-rack-at-peak) on 28 hosts, `e388642` lost a rack and refused
+nothing. The threshold was still passed, by 231 MiB. The disk filled at about 7 MiB a second for 30 s past it, while the
+lost rack's copies were still waiting, so those were not the cause. It then got 800 MiB back in two steps, and
+went on rising and falling for the rest of the run. Whether one host to a disk would have stayed clear was not tried.
+
+A wrong step: the hosts were stopped when their own part of the run ended, 13 s before the load's. That ended
+every session, and the report counted 283,310 lost holds. Each sampled one was 8 to 11 s after the stop.

@@ -10,7 +10,7 @@ Each host needs the shard map and the session table, within milliseconds of a ch
 | Hosts ask on their heartbeat | A shard's failover is three commits in a row, so up to 1.2 s of waiting |
 | The leader pushes committed entries; a host fetches what it missed | Chosen. The leader keeps nothing for each host |
 
-After a push the leader rests 200 µs for each host, so pushes cost it at most 5,000 messages a second, and five hosts wait 1 ms. The first guess, 20 µs, [was too short](growing-the-group.md#coming-back-at-four-a-second). Idle, 1,000 simulated hosts send about 5,000 a second.
+After a push the leader rests 200 µs for each host, so pushes cost it at most 5,000 messages a second, and five hosts wait 1 ms. The first guess, 20 µs, [was too short](growing-the-group.md#coming-back-at-four-a-second). [Later work](a-thousand-hosts.md) cut what else a large cluster asks of its leader.
 
 Voters get the pushes too. An entry is applied by whichever path brings it first, so a host's position never goes back when it becomes a voter, or restarts its part in Raft.
 

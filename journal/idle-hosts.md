@@ -17,7 +17,7 @@ over sockets and the loop. The cost follows the number of times that the thread 
 | Draw lease renewals together, so that they share a round of Raft | Built. Hosts are only ever told to ask sooner |
 | Put periodic timers on a grid of 200 ms | Built, in the real loop only |
 | Hold renewals until the next heartbeat | Not built: it takes from the lease's slack |
-| Slower heartbeats | Not built: it slows failover |
+| Slower heartbeats | It slows failover. Built later [for large clusters](a-thousand-hosts.md#fewer-beats), with a way round that |
 
 ## Figures
 
@@ -36,6 +36,11 @@ the leader still misses the goal, and with huge pages misses 200 MiB too. Other 
 is left is mostly the two heartbeats, Raft's and the roster's; a voter could send one for both.
 
 A later look, at four hosts on five otherwise quiet cores in their second minute, found a leader at 1.42% and
-181 MiB, with 26 wakes a second. Its profile was flat: Raft a quarter, beats and the sweep a quarter. Fewer
-beats in a large cluster would cut its leader's cost, but where hosts have few shards and little traffic, beats
-are what finds a silent one. So that was left.
+181 MiB, with 26 wakes a second. Its profile was flat: Raft a quarter, beats and the sweep a quarter.
+
+## The 1.4% was warming up
+
+Those looks were all early. One lab of four (`3c4fd6c`, on crowded cores) had its leader at 1.6% in its second minute,
+0.45 of it compiling and the rest in code not yet compiled. In its eleventh it used 0.68% and 187 MiB, and the others
+0.35 to 0.46%. So a small cluster meets both goals with no change. A large cluster's leader
+[does not](a-thousand-hosts.md#figures).
