@@ -41,7 +41,8 @@ below, a second run gave 0.78 s and 1.35 s.
   time, and seven cold hosts on two cores then opened theirs with nobody blamed.
 - Blame only helps if there is a substitute. Giving the accused longer to answer was tried first, and a
   steadily slow host was still blamed as the common factor. Complaints now say whether a batch is late
-  or stuck (2 s), and a cluster with no spare host heeds only the second.
+  or stuck (2 s), and a cluster with no spare host heeds only the second. A host that is known to be slow later
+  [got 4 s](speed-overload.md#a-refused-write-keeps-its-object).
 - Each finished copy was reported to the controller at once, so a repair cost a commit or two per shard.
   Those reports now gather for 200 ms.
 
@@ -107,7 +108,7 @@ kill, but in a lab each host has its own scheduling group, so the priority only 
 
 ## The p99 during repair
 
-It still misses 1.5 times steady. On the quiet machine the three seconds of copying had p99s of 19 to 64 ms,
+It still missed 1.5 times steady. On the quiet machine the three seconds of copying had p99s of 19 to 64 ms,
 against about 8. On five cores at 1,250 activations a second, with the wait for the lost hosts cut to 15 s:
 
 | | p99 of the first second | Of the following ones |
@@ -118,3 +119,6 @@ against about 8. On five cores at 1,250 activations a second, with the wait for 
 
 So the pace is not the cause. The worst second is the first, when the leader plans three tables, at 20 ms each,
 and every host runs the copying code for the first time.
+
+Planning has since [left the leader's thread](repair-and-balance.md#planning-off-the-thread). With many objects the pace
+does matter, and [copying gives way to clients](repair-at-peak.md).

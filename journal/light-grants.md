@@ -16,4 +16,4 @@ Heads are kept. They give 31% more at 1 KiB, and a whole record writes each stat
 the gap should widen with its size.
 
 Both ways are synced, so power loss treats them alike. Keeping grants only in memory
-[was measured too](speed-unsynced-grants.md), and gained nothing under load.
+[was measured too](speed-unsynced-grants.md). It shortens the wait, but too little for its price.

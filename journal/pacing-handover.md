@@ -12,7 +12,7 @@ sessions. At 18 hosts the worst 5 s were 3.5 to 6.4 times steady.
 that held 83 objects of 1 MiB: all were under way at once, healthy hosts looked late and were replaced, and
 full service took 68 s.
 
-**By bytes, at the sender:** 8 MiB a second. That limit remains. It does not cover claims, which fetch their
+**By bytes, at the sender:** 8 MiB a second. Such a limit remains, now 7 to 32 MiB. It does not cover claims, which fetch their
 objects outside it: with 32 claimants on 96 such objects, on a machine with twice as much work as cores and
 the first compiler tier only, five runs took 26 to 73 s.
 
@@ -41,7 +41,7 @@ host reported to its leader each second, each finished list flooded the group by
 afterwards had no limit.
 
 One more came only with clients. Every retry of a claim on a dark cluster's object asked all seats: 33 times in
-12 s, now 3. A `STRANDED` claim still asks them once.
+12 s, now 3. A `STRANDED` claim still asked them once, which was [limited later](#claims-on-a-dark-cluster).
 
 ## The design
 

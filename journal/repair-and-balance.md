@@ -28,8 +28,8 @@ searched in vain for every replica on them, at every plan. At 16,384 shards a cl
 | At first | 220 to 520 ms | 1.25 |
 | Remember which kinds of replica cannot move; leave the last 3% of imbalance; one large table a turn | 100 to 240 ms | 1.18 |
 
-Both are still more than we want. A turn reads the whole shard map; keeping loads between turns is the
-next step.
+Both are still more than we want. A turn reads the whole shard map, though
+[no longer on the leader's thread](#planning-off-the-thread). Keeping loads between turns was not built.
 
 ## A drain is a wish, not a rule
 
@@ -37,6 +37,9 @@ We first let a drained host keep what could go nowhere else, but take nothing. S
 random drains failed 60 times in 800: in a cluster that needed the host, any blip took a replica off it
 for good, and writes were refused with every host healthy. A drained host is now the dearest choice,
 and still a choice.
+
+Two drained hosts then cost the same. So when a second drain stalled, the balancer spread its replicas over the rack
+that had been drained before it. Evenness is now no reason to give such a host a replica (`DrainTest`).
 
 ## A late host with no stand-in
 

@@ -14,9 +14,10 @@ in socket buffers, where renewals wait in line with everything else.
 | The least commit time of late, as in CoDel | Ignores a dead peer, but cannot see calls that are still in a socket |
 | **Read everything, and queue it in the core** | The wait can be seen, and the order chosen |
 
-Only the last was built. `gateway.Intake` starts 256 calls at a time, owners first, and refuses an
-activation that has waited 250 ms. When the queue is at the disks instead, activations are refused
-once a third of the host's allowance of uncommitted changes is used. It sets no timer until a slice
+Only the last was built. At first `gateway.Intake` started 256 calls at a time, owners first, and refused an
+activation that had waited 250 ms. When the queue was at the disks instead, activations were refused
+once a third of the host's allowance of uncommitted changes was used. [Hosts](../docs/hosts.md#overload) has today's rules.
+The intake sets no timer until a slice
 is spent, so at low load it costs a counter.
 
 ## Result
@@ -85,7 +86,7 @@ such wait for 250 ms. A lone pause is still ridden out.
 | The same: seconds until normal | 5; 3 | 3 |
 | Quiet machine: granted in the burst | 23,900 of 80,000 | 29,100 of 66,400 |
 
-In the last run the greatest load was 26,600, so the burst was served at 109%. **The goal is still missed, at
+In the last run the greatest load was 26,600, so the burst was served at 109%. **The goal was still missed, at
 78% and 11 s.** The queues were gone within two seconds, when the p99 was 36 ms, but it then stayed at 100 to 290 ms
 for eight more. The collector's longest pause in them was 12 ms, and the hosts used less CPU than before the
 burst. No sweep had finished in the burst's last six seconds, and one finished in each of these. So the likely
@@ -95,12 +96,12 @@ The first second of a burst still admits twice the capacity, and owners' calls t
 with collection pauses of up to 80 ms. Preventing that means refusing activations while the thread has time for
 them, on a guess at their future writes. It was not built.
 
-## The slow recovery is not the disk
+## Is the slow recovery the disk?
 
 The guess was that three stores catch up on one disk after the burst. With all data on tmpfs, two runs on a quiet
 machine still took 9 and 8 s to be normal, against 11 s on disk on another machine, and served 74% and 66%. The two
 runs on disk that alternated with them were cut off by too short a time limit. The sweeps' use of the core's thread
-has not been ruled out.
+had not been ruled out.
 
 ## Following the slow seconds
 
@@ -129,7 +130,7 @@ The calls were the same, but the second found the files, and the memory, that th
 
 The third step is read from when the stalls came, and from their going once files were deleted one a second. The tmpfs runs
 were not repeated. They would have had the second step: on tmpfs, two cores showed the same 11,000 changes and pauses of
-200 ms in a first burst, and neither in the second. So "not the disk" was half right.
+200 ms in a first burst, and neither in the second. So clearing the disk of blame was only half right.
 
 Now a host that has had to shed keeps its queues short for as long as the rush lasts: 2,000 changes. Surplus files go one
 a second. [Sweeps became cheaper](speed-tail.md) meanwhile, and the three changes were not measured apart. The benchmark's procedure,

@@ -19,9 +19,11 @@ an answer. A roll call covers the span of the one before it too, so any one of t
 
 ## Torn, or damaged
 
-One batch is written at a time, so a sound frame that opens a later batch proves that the bad bytes
-had synced. For the last change before a quiet spell, the roll call is that later batch.
+At first one batch was written at a time, so a sound frame that opened a later batch proved that the bad bytes
+had synced. Now that [small batches queue at the disk](speed-tail.md#removing-one-cause-at-a-time), each says how many
+before it had yet to sync, and proves it only of the earlier ones. For the last change before a quiet spell, the
+roll call is that later batch.
 
-One was thought enough. The model test, which flips up to four bits and restarts, found at its 856th
+One roll call was thought enough. The model test, which flips up to four bits and restarts, found at its 856th
 seed a change and the only roll call after it both hit, and the replica came back older. There are now
 two, and 4,000 seeds pass. Damage to the change and both calls would still look like a crash.
