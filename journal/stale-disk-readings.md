@@ -56,6 +56,9 @@ never so just after a rack's loss.
 Garbage cannot be kept under four segments, and a sweep needs room of its own. So a bound whose tenth is less than that makes
 replicas leave sooner than their records alone would.
 
+These changes did not end the fault on real machines: [a smaller repeat](carrying-the-load.md#the-same-fault-in-small) passed
+the threshold by 231 MiB, and the cause was not shown.
+
 **Lost holds.** A write that commits as its member reaches the bound ends `UNKNOWN`. The client then repeated it, got
 `RULES_UNMET` four times, and gave the object up. That may be what lost 70,000 holds in that run, which were all in the cluster with
 the full machine; it was not shown. A write in doubt is now repeated until its timeout.
