@@ -57,8 +57,26 @@ Garbage cannot be kept under four segments, and a sweep needs room of its own. S
 replicas leave sooner than their records alone would.
 
 These changes did not end the fault on real machines: [a smaller repeat](carrying-the-load.md#the-same-fault-in-small) passed
-the threshold by 231 MiB, and the cause was not shown.
+the threshold by 231 MiB. [The likely cause](#a-sweep-that-took-its-time) is below.
 
 **Lost holds.** A write that commits as its member reaches the bound ends `UNKNOWN`. The client then repeated it, got
 `RULES_UNMET` four times, and gave the object up. That may be what lost 70,000 holds in that run, which were all in the cluster with
 the full machine; it was not shown. A write in doubt is now repeated until its timeout.
+
+## A sweep that took its time
+
+In that repeat the disk's free space fell in a straight line for 54 s after it was filled, and then rose by 400 MiB for
+each of its two hosts. So a sweep was under way, and a sweep frees nothing until it ends. It went at the pace of the clients'
+writes, and while it ran, nothing looked at the disk again. Lighter sweeps had made that worse: one that begins on a
+roomy disk is spread over several times its own bytes.
+
+One simulated store showed the same. It had 50,000 records of 200 B under constant overwriting, and a bound of 80 MiB. Its disk was filled to 15%
+above the bound at eight different moments (`ShrinkingDiskTest`).
+
+| | Passed the bound | The least that was free, against the bound |
+|---|---|---|
+| Before | 7 of 8 | 18 MiB under |
+| A sweep hurries near the bound | None | 2.4 MiB over |
+
+Computing takes no time there, whereas a real sweep that hurries has a third of the thread, so the real gain is smaller. It
+was not tried on real machines. A sweep's own checkpoint and moves still need room, which hosts that share a disk each count as theirs.

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when to {@link Sweep}, and which segments to empty, so that disk and replay stay bounded.
@@ -32,7 +33,7 @@ final class Compactor {
   /** The segment after the last sweep. */
   private long sweptThrough;
 
-  private boolean sweeping;
+  private @Nullable Sweep sweep;
   private boolean wanted;
   private long reserveBytes;
   private long usefulSpareBytes;
@@ -77,13 +78,20 @@ final class Compactor {
     reserveBytes = 2 * checkpoint + 2 * slack;
     checkRoom();
     long room = segments.roomBytes();
-    if (sweeping || room < checkpoint + segmentBytes) {
+    if (room < checkpoint + segmentBytes) {
       return;
     }
     long newest = Segment.numberOf(log.end());
     List<Segment> sealed = segments.all().stream().filter(s -> s.number() < newest).toList();
     long garbage = garbageBytes(sealed) - checkpoint;
     long kept = wantedFreeBytes.applyAsLong(room + garbage);
+    if (sweep != null) {
+      // It frees nothing until it ends, and what clients add meanwhile could pass the bound.
+      if (room < kept + checkpoint) {
+        sweep.hurry();
+      }
+      return;
+    }
     // As if the disk were that much smaller, but never so small that no sweep would be worth it.
     long usable = Math.max(room - kept, Math.min(room, reserveBytes));
     // As much garbage as data, unless the disk is short. A small store may have what it writes
@@ -152,17 +160,19 @@ final class Compactor {
   }
 
   private void sweep(List<Segment> condemned, double leisure) {
-    sweeping = true;
     wanted = false;
     Runnable done =
         () -> {
-          sweeping = false;
+          sweep = null;
           sweptThrough = Segment.numberOf(log.end());
           ports.probe().count("store_swept");
           consider();
         };
-    new Sweep(ports.scheduler(), log, segments, List.copyOf(replicas), condemned, leisure, done)
-        .step();
+    var begun =
+        new Sweep(
+            ports.scheduler(), log, segments, List.copyOf(replicas), condemned, leisure, done);
+    sweep = begun;
+    begun.step();
   }
 
   /** What a sweep writes even if it moves nothing. */

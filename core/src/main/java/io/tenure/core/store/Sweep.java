@@ -38,6 +38,7 @@ final class Sweep {
   private long ownBytesSynced;
   private long restingSince;
   private boolean behind;
+  private boolean hurried;
   private boolean inSnapshot;
   private int rowsLeft;
 
@@ -63,6 +64,11 @@ final class Sweep {
     firstSegment = Segment.numberOf(log.end());
     appendedBefore = log.appendedBytes();
     condemned.forEach(segment -> segment.condemned = true);
+  }
+
+  /** From now on it goes as fast as one that has fallen behind the clients. */
+  void hurry() {
+    hurried = true;
   }
 
   void step() {
@@ -102,7 +108,9 @@ final class Sweep {
    * only take the thread from them.
    */
   private long owedBytes() {
-    return (long) ((log.appendedBytes() - appendedBefore - ownBytes) / leisure) - ownBytes;
+    return hurried
+        ? Budget.MOST_BYTES
+        : (long) ((log.appendedBytes() - appendedBefore - ownBytes) / leisure) - ownBytes;
   }
 
   private void finish() {
