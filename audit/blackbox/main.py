@@ -71,7 +71,7 @@ def main() -> int:
     options = parser.parse_args()
     if unknown := [part for part in options.parts if part not in PARTS]:
         parser.error(f"there is no part {unknown[0]}; choose from {', '.join(PARTS)}")
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    signal.signal(signal.SIGTERM, _terminate)
     parts = options.parts or list(PARTS)
     if len(parts) == 1:
         return 0 if _run(parts[0], options) else 1
@@ -80,6 +80,12 @@ def main() -> int:
     failed = side_by_side.run({part: PARTS[part].cores for part in parts}, line)
     print(f"FAILED: {', '.join(failed)}" if failed else f"All {len(parts)} parts passed")
     return 1 if failed else 0
+
+
+def _terminate(*_: object) -> None:
+    """Only once: a second signal would break off the clearing up."""
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    sys.exit(1)
 
 
 def _run(part: str, options: argparse.Namespace) -> bool:
