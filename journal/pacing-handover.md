@@ -180,3 +180,9 @@ What the runs show:
   came to it, and a retirement's garbage brings many. Touching the heap first removed those stalls, but not the ratio, as the steady p99 has them too.
 
 So 1.2 was met once, for all clusters together, with a touched heap, and is not shown for the defaults or for the heir alone.
+
+## An audit that missed its 30 s
+
+At `dd9c884`, seed 9405 of the audit's `handover` part left 5 of 950 objects refused as `OVERLOADED` at 30 s; all were
+served by 42 s. Its twelve hosts had two cores, not their usual four. On four, two other seeds took 15 s. Want of CPU is a guess:
+neither that seed on four cores nor the code before the new pace on two was run, and nothing was changed.

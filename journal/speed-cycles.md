@@ -165,3 +165,9 @@ cores every 0.4 s. Two copies of one build differed by up to 4%.
 - **Java's options.** Other allocation prefetches, larger regions, more inlining and ordinary object headers gained
   nothing. The parallel collector, whose barriers are cheaper, saved 8% in both of two races. Its full collections grow
   with the index, and it gives an idle host no memory back.
+
+## A regression that was not there
+
+On a busy machine, every figure of `clients` took about half as long again as in an earlier run. Alternating with `3c4fd6c` on a
+quiet one, three times each, the new code's medians were [as good or better](../docs/performance.md#interfaces). The commands
+had looked slower too, and were not compared that way.
