@@ -7,6 +7,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.api.ObjectRoutes;
@@ -142,7 +143,7 @@ public final class Host implements AutoCloseable {
       network = new LabNetwork(tcp, loop, self, spec.lab()).controlledThrough(router);
     }
     var random = new SplittableRandom(entropy.nextLong());
-    var ports = new Ports(self, loop, network, disk, random, counters);
+    var ports = new Ports(self, Release.CURRENT, loop, network, disk, random, counters);
     var node = new Node(ports, spec.settings(), spec.tags(), spec.join());
 
     Gateway gateway = Monitor.watch(node, guard, router, loop, counters::snapshot);

@@ -51,7 +51,8 @@ final class StatusText {
 
   private static String overview(List<Status.Cluster> clusters) {
     var rows = new ArrayList<List<?>>();
-    rows.add(List.of("CLUSTER", "STATE", "VERSION", "HOSTS UP", "LEADER", "RTT", "SHARDS"));
+    rows.add(
+        List.of("CLUSTER", "STATE", "VERSION", "HOSTS UP", "LEADER", "RTT", "SHARDS", "RELEASE"));
     for (Status.Cluster cluster : clusters) {
       List<Member> hosts = cluster.hosts();
       long up = hosts.stream().filter(Member::up).count();
@@ -65,9 +66,20 @@ final class StatusText {
                   : hosts.isEmpty() ? cluster.hostCount() : up + "/" + hosts.size(),
               Objects.requireNonNullElse(cluster.leader(), "-"),
               cluster.roundTripMs() == null ? "-" : cluster.roundTripMs() + " ms",
-              cluster.layout() == null ? "-" : shards(cluster.layout())));
+              cluster.layout() == null ? "-" : shards(cluster.layout()),
+              releases(hosts)));
     }
     return Output.table(rows);
+  }
+
+  private static String releases(List<Member> hosts) {
+    return hosts.isEmpty()
+        ? "-"
+        : hosts.stream().map(StatusText::release).distinct().sorted().collect(joining(", "));
+  }
+
+  private static String release(Member host) {
+    return Objects.requireNonNullElse(host.release(), "unknown");
   }
 
   private static String shards(LayoutStatus layout) {
@@ -108,6 +120,7 @@ final class StatusText {
         host.name(),
         host.address(),
         host.up() ? "up" : "DOWN",
+        release(host),
         host.voter() ? "voter" : "",
         new TreeMap<>(host.tags())
             .entrySet().stream().map(Objects::toString).collect(joining(" ")));

@@ -1,6 +1,7 @@
 package io.tenure.core.config;
 
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Configuration;
@@ -23,6 +24,19 @@ public interface Group {
 
   /** For how long this process has had that version or a later one; negative if it has not. */
   long heldForNanos(long version);
+
+  /**
+   * Whether every host runs that release or a later one, in each cluster that is joined or still
+   * has records to hand over. An older cluster cannot be added after that. Hosts learn it by
+   * gossip, so read what is new regardless; only send it or store it if this is true. {@link
+   * #onChange} does not tell of it.
+   */
+  default boolean groupRuns(Release release) {
+    return leastRelease().atLeast(release);
+  }
+
+  /** The latest release of which {@link #groupRuns} is true. */
+  Release leastRelease();
 
   /** This cluster's seat, or null while the configuration does not join it. */
   @Nullable Seat seat();

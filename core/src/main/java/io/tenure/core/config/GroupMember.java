@@ -14,6 +14,7 @@ import io.tenure.core.gossip.SeedPoll;
 import io.tenure.core.gossip.Seeds;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupMember implements Group {
   private final Parts parts;
   private final Knowledge knowledge;
+  private final GroupRelease release;
   private final Contacts contacts;
   private final Envoy envoy;
   private final Seeds seeds;
@@ -49,6 +51,7 @@ public final class GroupMember implements Group {
       Roster roster,
       List<Address> seedAddresses) {
     knowledge = new Knowledge(ports, messenger);
+    release = new GroupRelease(knowledge);
     contacts = new Contacts(ports.scheduler(), messenger, knowledge.cards());
     var gossip = new Gossip(ports, settings, messenger, controller, roster, knowledge, contacts);
     var calls = new ClusterCalls(ports, messenger, controller, knowledge.cards(), contacts);
@@ -111,6 +114,11 @@ public final class GroupMember implements Group {
   @Override
   public long heldForNanos(long version) {
     return knowledge.held().heldForNanos(version);
+  }
+
+  @Override
+  public Release leastRelease() {
+    return release.least();
   }
 
   @Override

@@ -124,6 +124,7 @@ public final class Operator {
     requireLiveMajority("now joined", Seats.joined(base), survey);
     requireLiveMajority("that would be joined", Seats.joined(next), survey);
     requireSameTerms(next, survey);
+    GroupRelease.requireNoneOlder(base, next, survey);
     List<String> lost =
         request.change() instanceof Change.Abandon(var cluster)
             ? new StatusReport(survey, parts.clusterId()).stillAt(cluster)

@@ -141,6 +141,7 @@ final class Census {
             .setKnows(consensus.knows())
             .setDisk(identity.disk())
             .setGroup(messenger.group())
+            .setRelease(ports.release().number())
             .setFounder(founder);
     if (withContacts) {
       contacts.all().forEach(address -> report.addContacts(address.text()));

@@ -11,6 +11,7 @@ import io.tenure.core.controller.raft.Neighbours;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -18,6 +19,7 @@ import io.tenure.core.wire.ClusterRecoverReply;
 import io.tenure.core.wire.ClusterRecoverRequest;
 import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.ControlImage;
+import io.tenure.core.wire.LeastRelease;
 import io.tenure.core.wire.RosterCommand;
 import io.tenure.core.wire.RosterResult;
 import io.tenure.core.wire.RosterSnapshot;
@@ -53,14 +55,20 @@ public final class ClusterController implements Controller {
       List<Member> hosts,
       @Nullable String problem) {}
 
-  /** A host on the roster. */
+  /** A host on the roster. A cluster whose leader runs 0.2.0 gives no {@code release}. */
   public record Member(
-      String name, String address, boolean up, Map<String, String> tags, boolean voter) {}
+      String name,
+      String address,
+      boolean up,
+      Map<String, String> tags,
+      boolean voter,
+      @Nullable String release) {}
 
   private final Ports ports;
   private final Identity identity;
   private final Ledgers ledgers;
   private final RosterLedger roster;
+  private final ReleaseFloor floor;
   private final Strain strain;
   private final Graces graces;
   private final Contacts contacts;
@@ -84,7 +92,8 @@ public final class ClusterController implements Controller {
       List<Address> seeds) {
     this.ports = ports;
     identity = new Identity(ports, messenger);
-    ledgers = new Ledgers(ports.scheduler());
+    floor = new ReleaseFloor(ports.release());
+    ledgers = new Ledgers(ports.scheduler(), floor);
     roster = new RosterLedger(ports.self());
     strain = new Strain(ports.scheduler());
     messenger.allowGrace(strain::graceNanos);
@@ -104,7 +113,16 @@ public final class ClusterController implements Controller {
             RosterCommand.getDefaultInstance(),
             RosterResult.getDefaultInstance(),
             RosterSnapshot.getDefaultInstance());
+    var none = LeastRelease.getDefaultInstance();
+    var raiseFloor = register(ReleaseFloor.NAME, floor, none, none, none);
     ledgers.onApplied(roster::announce);
+    ledgers.onApplied(floor::announce);
+    link.onBeat(
+        () -> {
+          if (leading() && !floor.get().atLeast(roster.oldestRelease())) {
+            var _ = raiseFloor.apply(ReleaseFloor.raiseTo(roster.oldestRelease()));
+          }
+        });
     var publisher = new LogPublisher(ports, messenger, identity, consensus, ledgers, roster);
     var _ =
         new HostWatch(
@@ -118,6 +136,7 @@ public final class ClusterController implements Controller {
             roster,
             link,
             graces,
+            floor,
             changeRoster);
     var census = new Census(ports, messenger, identity, contacts, consensus, roster, link);
     var founder = new Founder(ports, identity, consensus, roster, census);
@@ -161,7 +180,12 @@ public final class ClusterController implements Controller {
   private Member describe(Roster.Host host) {
     String name = host.peer().name();
     return new Member(
-        name, host.peer().address().text(), host.up(), host.tags(), roster.voters().contains(name));
+        name,
+        host.peer().address().text(),
+        host.up(),
+        host.tags(),
+        roster.voters().contains(name),
+        roster.release(name).toString());
   }
 
   /** For labs: heartbeats repeat the present reading from now on. */
@@ -243,6 +267,16 @@ public final class ClusterController implements Controller {
   @Override
   public int shardCount() {
     return ledgers.shardCount();
+  }
+
+  @Override
+  public Release leastRelease() {
+    return floor.get();
+  }
+
+  @Override
+  public void onUpgrade(Runnable listener) {
+    floor.onRise(listener);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tenure.core.controller;
 
 import com.google.protobuf.Message;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import java.util.function.Function;
@@ -26,6 +27,22 @@ public interface Controller {
 
   /** Shards in each class, fixed by {@code cluster init}; 0 until known. */
   int shardCount();
+
+  /**
+   * Whether every host of this cluster, up or down, runs that release or a later one. Once true it
+   * stays true, since older hosts are refused from then on. Hosts learn it with the log, so after a
+   * start it is false until this host has caught up. Read what is new regardless; only send it or
+   * store it if this is true.
+   */
+  default boolean clusterRuns(Release release) {
+    return leastRelease().atLeast(release);
+  }
+
+  /** Called when {@link #clusterRuns} has become true of a later release. */
+  void onUpgrade(Runnable listener);
+
+  /** The latest release of which {@link #clusterRuns} is true. */
+  Release leastRelease();
 
   /** The last position that this host has applied. */
   long position();

@@ -2,6 +2,7 @@ package io.tenure.core.controller;
 
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
@@ -121,8 +122,14 @@ final class Formation {
           RosterHost.newBuilder()
               .setName(report.getName())
               .setAddress(report.getAddress())
-              .setDisk(report.getDisk());
+              .setDisk(report.getDisk())
+              .setRelease(report.getRelease());
       batch.addCommands(RosterLedger.command(RosterCommand.newBuilder().setAdmit(host)));
+    }
+    var oldest =
+        new Release(found.hosts().stream().mapToInt(HostReport::getRelease).min().orElse(0));
+    if (oldest.atLeast(Release.V0_3)) {
+      batch.addCommands(ReleaseFloor.command(oldest));
     }
     return batch;
   }

@@ -5,6 +5,7 @@ import io.tenure.core.controller.raft.Consensus;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
@@ -54,6 +55,7 @@ final class HostWatch {
   private final RosterLedger roster;
   private final LeaderLink link;
   private final Graces graces;
+  private final ReleaseFloor floor;
   private final Silences silences;
   private final VoterKeeper voters;
   private final Function<RosterCommand, Async<RosterResult>> commit;
@@ -72,6 +74,7 @@ final class HostWatch {
       RosterLedger roster,
       LeaderLink link,
       Graces graces,
+      ReleaseFloor floor,
       Function<RosterCommand, Async<RosterResult>> commit) {
     this.ports = ports;
     this.settings = settings;
@@ -83,6 +86,7 @@ final class HostWatch {
     this.roster = roster;
     this.link = link;
     this.graces = graces;
+    this.floor = floor;
     this.commit = commit;
     silences = new Silences(ports, messenger, roster, graces);
     voters = new VoterKeeper(ports, consensus, roster, graces, commit);
@@ -159,6 +163,10 @@ final class HostWatch {
     if (missedRecovery || roster.isLost(beat.getDisk())) {
       return "an operator declared it lost; start it with an empty data folder";
     }
+    var release = new Release(beat.getRelease());
+    if (!release.atLeast(floor.get())) {
+      return floor.tooOld(release);
+    }
     Roster.Host first = roster.host(from.name());
     if (first != null && stillThere(first.peer(), from)) {
       // If nothing listens there, this brings the refused connection that says so.
@@ -192,7 +200,9 @@ final class HostWatch {
     }
     roster.record(
         from.name(), new Roster.DiskReading(beat.getFreeBytes(), beat.getCapacityBytes()));
-    if ((host == null || !current || !host.up()) && !seen.changing) {
+    // A leader of 0.2.0 admits hosts without noting their release.
+    boolean misfiled = roster.release(from.name()).number() != beat.getRelease();
+    if ((host == null || !current || !host.up() || misfiled) && !seen.changing) {
       admit(from, beat, seen);
     }
   }
@@ -219,6 +229,7 @@ final class HostWatch {
                       .setAddress(from.address().text())
                       .putAllTags(beat.getTagsMap())
                       .setDisk(beat.getDisk())
+                      .setRelease(beat.getRelease())
                       .setUp(true);
               return commit.apply(RosterCommand.newBuilder().setAdmit(host).build());
             })

@@ -75,7 +75,12 @@ final class LeaderLink {
     this.follower = follower;
     this.strain = strain;
     vetting = new Vetting(ports, messenger, identity, contacts.seeds());
-    constant = HostBeat.newBuilder().setDisk(identity.disk()).putAllTags(tags).build();
+    constant =
+        HostBeat.newBuilder()
+            .setDisk(identity.disk())
+            .setRelease(ports.release().number())
+            .putAllTags(tags)
+            .build();
     // Not limited to this cluster's id, so that a host with the wrong one is told.
     messenger.on(HostBeatReply.class, Scope.GROUP, this::replied);
     messenger.on(ControlPush.class, Scope.CLUSTER, this::pushed);

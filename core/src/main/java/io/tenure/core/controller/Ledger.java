@@ -1,6 +1,7 @@
 package io.tenure.core.controller;
 
 import com.google.protobuf.Message;
+import io.tenure.core.port.Release;
 
 /**
  * One part of the controller's replicated state. Every host of the cluster, voter or not, applies
@@ -21,4 +22,12 @@ public interface Ledger<C extends Message, R extends Message, S extends Message>
 
   /** An operator recovered the controller, which may have forgotten later commands. */
   void recovered(long position);
+
+  /**
+   * The release that added this ledger. Older hosts stop at its name, so it must get no command
+   * until {@link Controller#clusterRuns} that release. Until then it is left out of images.
+   */
+  default Release since() {
+    return Release.V0_2;
+  }
 }

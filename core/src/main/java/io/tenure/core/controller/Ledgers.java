@@ -47,6 +47,7 @@ final class Ledgers implements Machine {
   }
 
   private final Scheduler scheduler;
+  private final ReleaseFloor floor;
   private final Map<String, Registered<?, ?>> ledgers = new LinkedHashMap<>();
   private final TreeMap<Long, List<Async<Done>>> waiters = new TreeMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
@@ -57,7 +58,8 @@ final class Ledgers implements Machine {
   private long position;
   private int shardCount;
 
-  Ledgers(Scheduler scheduler) {
+  Ledgers(Scheduler scheduler, ReleaseFloor floor) {
+    this.floor = floor;
     this.scheduler = scheduler;
   }
 
@@ -163,11 +165,14 @@ final class Ledgers implements Machine {
             .setPosition(position)
             .setShardCount(shardCount);
     ledgers.forEach(
-        (name, registered) ->
+        (name, registered) -> {
+          if (floor.get().atLeast(registered.ledger().since())) {
             image.addSnapshots(
                 ControlCommand.newBuilder()
                     .setLedger(name)
-                    .setBody(registered.ledger().snapshot().toByteString())));
+                    .setBody(registered.ledger().snapshot().toByteString()));
+          }
+        });
     return image.build();
   }
 

@@ -1,6 +1,7 @@
 package io.tenure.core.controller;
 
 import io.tenure.core.port.Peer;
+import io.tenure.core.port.Release;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ public interface Roster {
 
   /** Whether the roster has this very process. A clone of a running host is never admitted. */
   boolean admitted();
+
+  /** The release that a host was last known to run. It may be too low just after an upgrade. */
+  Release release(String name);
 
   /** Known to the leader only. */
   @Nullable DiskReading disk(String name);

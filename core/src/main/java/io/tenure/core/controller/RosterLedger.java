@@ -1,10 +1,12 @@
 package io.tenure.core.controller;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.naturalOrder;
 
 import io.tenure.core.controller.raft.Formats;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
+import io.tenure.core.port.Release;
 import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.ControlEntry;
 import io.tenure.core.wire.ControlImage;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, RosterSnapshot> {
   static final String NAME = "roster";
 
-  private record Entry(Host host, long disk) {
+  private record Entry(Host host, long disk, Release release) {
     RosterHost.Builder stored() {
       Peer peer = host.peer();
       return RosterHost.newBuilder()
@@ -36,6 +38,7 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
           .setAddress(peer.address().text())
           .putAllTags(host.tags())
           .setDisk(disk)
+          .setRelease(release.number())
           .setUp(host.up());
     }
   }
@@ -124,7 +127,10 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
         new Peer(
             self.cluster(), host.getName(), host.getIncarnation(), new Address(host.getAddress()));
     var tags = Collections.unmodifiableMap(new TreeMap<>(host.getTagsMap()));
-    entries.put(host.getName(), new Entry(new Host(peer, tags, host.getUp()), host.getDisk()));
+    entries.put(
+        host.getName(),
+        new Entry(
+            new Host(peer, tags, host.getUp()), host.getDisk(), new Release(host.getRelease())));
     touch();
   }
 
@@ -189,6 +195,17 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
   public @Nullable Host host(String name) {
     Entry entry = entries.get(name);
     return entry == null ? null : entry.host();
+  }
+
+  @Override
+  public Release release(String name) {
+    Entry entry = entries.get(name);
+    return entry == null ? Release.V0_2 : entry.release();
+  }
+
+  /** The oldest release of any host, up or down. */
+  Release oldestRelease() {
+    return entries.values().stream().map(Entry::release).min(naturalOrder()).orElse(Release.V0_2);
   }
 
   /** Whether the roster has this very process. */

@@ -84,6 +84,7 @@ public final class Envoy {
           review();
         });
     knowledge.held().onChange(this::review);
+    controller.onUpgrade(this::review);
     knowledge.onNews(news -> review());
     ports.scheduler().every(settings.gossipInterval().toNanos(), this::callAll);
     review();
@@ -155,6 +156,7 @@ public final class Envoy {
             .setName(ports.self().cluster())
             .setId(controller.clusterId())
             .setGroup(knowledge.held().get().getGroup())
+            .setRelease(controller.leastRelease().number())
             .clearDoors()
             .addAllDoors(OwnCard.doors(ports.self(), roster))
             .clearRoundTrips()

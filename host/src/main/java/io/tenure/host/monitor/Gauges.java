@@ -7,6 +7,7 @@ import io.tenure.core.controller.ClusterController;
 import io.tenure.core.handover.HandoverTally;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.port.Disk;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Seat;
@@ -53,6 +54,9 @@ final class Gauges {
     GroupMember group = node.group();
     Seat seat = group.seat();
     Disk disk = node.ports().disk();
+    release("host", node.ports().release());
+    release("cluster", node.controller().leastRelease());
+    release("group", group.leastRelease());
     flag("joined", "Whether the configuration joins this host's cluster", seat != null);
     flag("active", "Whether this host may grant", group.active());
     add(
@@ -70,6 +74,11 @@ final class Gauges {
     add("disk_free_bytes", "What is left of the disk or quota", (double) disk.freeBytes());
     add("disk_capacity_bytes", "The size of the disk or quota", (double) disk.capacityBytes());
     flag("disk_full", "Whether the disk is too full to save on", !node.shards().hasRoom());
+  }
+
+  private void release(String of, Release release) {
+    String help = "The release of this host, and the oldest in its cluster and in its group";
+    add("release", help, 1, "of", of, "release", release.toString());
   }
 
   private void certificate(Instant expiry) {

@@ -2,6 +2,7 @@ package io.tenure.sim.world;
 
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -25,6 +26,7 @@ public final class Machine<T> {
   private Address address;
   private @Nullable SimProcess process;
   private @Nullable T built;
+  private Release release = Release.CURRENT;
   private boolean powered = true;
   private long wallErrorMillis;
 
@@ -152,6 +154,18 @@ public final class Machine<T> {
     wallErrorMillis += step.toMillis();
   }
 
+  /**
+   * The release that the next process says it runs. The code stays today's, but while one host
+   * claims an older release, all must keep to what that release understands.
+   */
+  public void install(Release next) {
+    release = next;
+  }
+
+  public Release release() {
+    return release;
+  }
+
   /** The address that the next process will have. */
   public void moveTo(Address next) {
     kill();
@@ -162,6 +176,7 @@ public final class Machine<T> {
   /** Another machine with this one's name and a copy of its disk, not yet started. */
   public Machine<T> cloneAt(Address other) {
     Machine<T> twin = world.machine(cluster, name, other, program);
+    twin.release = release;
     twin.disk.restore(disk.snapshot());
     twin.disk.capacity(disk.capacityBytes());
     return twin;

@@ -48,7 +48,14 @@ final class SimProcess implements Scheduler, Network {
   }
 
   Ports ports() {
-    return new Ports(self, this, this, machine.disk().mount(this), random.split(), world::count);
+    return new Ports(
+        self,
+        machine.release(),
+        this,
+        this,
+        machine.disk().mount(this),
+        random.split(),
+        world::count);
   }
 
   Peer self() {

@@ -1,0 +1,85 @@
+package io.tenure.sim.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.port.Release;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Hosts learn when all of them have been upgraded, and after that no older one gets in. */
+class ReleasesTest {
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+
+  private void found(String... oldHosts) {
+    List.of("a", "b", "c", "spare").forEach(name -> group.addCluster(name, 4, 4));
+    List.of(oldHosts).forEach(name -> group.host(name).install(Release.V0_2));
+    group.init(2);
+    group.found(List.of("a", "b", "c"), List.of(SimGroup.INVENTORY));
+  }
+
+  private boolean clusterRuns(String cluster) {
+    return group.node(cluster).controller().clusterRuns(Release.V0_3);
+  }
+
+  private boolean groupRuns(String cluster) {
+    return group.node(cluster).group().groupRuns(Release.V0_3);
+  }
+
+  @Test
+  void aNewGroupRunsTheNewReleaseFromTheStart() {
+    found();
+    for (Machine<Node> host : group.hosts("b")) {
+      assertThat(host.get().controller().clusterRuns(Release.V0_3)).isTrue();
+      assertThat(host.get().group().groupRuns(Release.V0_3)).isTrue();
+    }
+  }
+
+  @Test
+  void anOldHostHoldsEverybodyBackEvenWhileItIsDown() {
+    found("b/h4");
+    Machine<Node> old = group.host("b/h4");
+    assertThat(group.node("b").controller().status().hosts())
+        .extracting(host -> host.release())
+        .containsExactly("0.3.0", "0.3.0", "0.3.0", "0.2.0");
+    old.kill();
+    world.runFor(Duration.ofSeconds(20));
+    assertThat(clusterRuns("a")).isTrue();
+    assertThat(clusterRuns("b")).isFalse();
+    assertThat(groupRuns("a")).isFalse();
+
+    old.install(Release.V0_3);
+    old.start();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(clusterRuns("b")).isTrue();
+    assertThat(groupRuns("a")).isTrue();
+  }
+
+  @Test
+  void anOldHostIsRefusedOnceItsClusterHasMovedOn() {
+    found();
+    Machine<Node> old = group.addHost("a", Map.of("rack", "r1"));
+    old.install(Release.V0_2);
+    old.start();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(old.get().controller().problem()).contains("runs 0.2.0", "moved on to 0.3.0");
+    assertThat(group.node("a").roster().host(old.name())).isNull();
+  }
+
+  @Test
+  void anOldClusterCannotBeAddedOnceTheGroupHasMovedOn() {
+    found("spare/h2");
+    assertThat(groupRuns("a")).isTrue();
+    assertThatThrownBy(() -> group.change("a", new Change.Add(List.of("spare"))))
+        .hasMessageContaining("spare has hosts of release 0.2.0");
+  }
+}
