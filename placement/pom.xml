@@ -8,4 +8,14 @@
   </parent>
   <artifactId>tenure-placement</artifactId>
   <description>Rules and the placer</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.github.seancfoley</groupId>
+      <artifactId>ipaddress</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-text</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,11 +1,13 @@
 package io.tenure.host;
 
+import io.netty.util.NetUtil;
 import io.tenure.core.Settings;
 import io.tenure.core.port.Address;
 import io.tenure.host.lab.LabConditions;
 import io.tenure.host.net.Endpoints;
 import io.tenure.placement.Site;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +52,7 @@ public record HostSpec(
     checkExposure(listen, tls != null || insecure);
     checkExposure(http, tls != null || insecure);
     if (advertise != null) {
-      Endpoints.parse(advertise);
+      checkDialable(advertise);
     } else if (Endpoints.resolve(listen).getAddress().isAnyLocalAddress()) {
       throw new IllegalArgumentException(
           "other hosts cannot dial " + listen + "; give this machine's address with --advertise");
@@ -77,6 +79,20 @@ public record HostSpec(
                 "the tag " + tag + " needs a value of 1 to 256 characters");
           }
         });
+    Site.requireOneValueEach(tags);
+  }
+
+  /** Looks no name up: a host's own name may appear only once it runs. */
+  private static void checkDialable(Address advertise) {
+    InetSocketAddress parsed = Endpoints.parse(advertise);
+    InetAddress ip = NetUtil.createInetAddressFromIpAddressString(parsed.getHostString());
+    if (parsed.getPort() == 0
+        || (ip != null && (ip.isAnyLocalAddress() || ip.isMulticastAddress()))) {
+      throw new IllegalArgumentException(
+          "other hosts cannot dial "
+              + advertise
+              + "; give --advertise this machine's own address and port");
+    }
   }
 
   private static void checkExposure(Address address, boolean allowed) {

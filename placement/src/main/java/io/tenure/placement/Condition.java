@@ -15,11 +15,11 @@ sealed interface Condition {
   double miss(Site site);
 
   /** {@code =} and {@code in}, or with {@code negated}, {@code !=} and {@code not in}. */
-  record OneOf(String tag, List<String> values, boolean negated) implements Condition {
+  record OneOf(String tag, List<Value> values, boolean negated) implements Condition {
     @Override
     public boolean holds(Site site) {
-      for (String value : values) {
-        if (matches(site, value)) {
+      for (Value value : values) {
+        if (value.matches(site, tag)) {
           return !negated;
         }
       }
@@ -29,18 +29,6 @@ sealed interface Condition {
     @Override
     public double miss(Site site) {
       return 0;
-    }
-
-    private boolean matches(Site site, String value) {
-      if (tag.equals(Site.HOST)) {
-        return value.equals(site.name())
-            || value.equals(site.tag(Site.CLUSTER) + "/" + site.name());
-      }
-      // 1024MiB is 1GiB, but bare digits are a name: version 1.10 is not version 1.1.
-      Quantity quantity = Quantity.parse(value);
-      return (quantity != null && quantity.kind() != Quantity.Kind.PLAIN)
-          ? site.number(tag, quantity.kind()) == quantity.amount()
-          : value.equals(site.tag(tag));
     }
   }
 

@@ -112,7 +112,7 @@ public final class Explainer {
   private static String beside(Rule rule, List<Site> layout, Site other) {
     String sharing =
         layout.stream()
-            .filter(site -> Objects.equals(site.tag(rule.tag()), other.tag(rule.tag())))
+            .filter(site -> Objects.equals(site.meaning(rule.tag()), other.meaning(rule.tag())))
             .map(Site::name)
             .collect(joining(", "));
     return "ruled out by '%s' (%s%s)"

@@ -1,5 +1,7 @@
 package io.tenure.placement;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a rule demands, read one way for all three forms: hosts fall into groups, and each group may
  * hold so many replicas. A replica beyond its group's cap is one breach.
@@ -9,6 +11,11 @@ sealed interface Form {
   String FAILS = "fails";
 
   String tag();
+
+  /** Null for a spread, which compares hosts only with each other. */
+  default @Nullable Condition condition() {
+    return null;
+  }
 
   String group(Site site);
 
@@ -37,7 +44,7 @@ sealed interface Form {
   record Spread(int limit, String tag) implements Form {
     @Override
     public String group(Site site) {
-      String value = site.tag(tag);
+      String value = site.meaning(tag);
       return value == null ? FAILS : "=" + value;
     }
 

@@ -24,18 +24,21 @@ public record Policy(int replicas, List<Rule> rules) {
   }
 
   /**
-   * Reads a class's rules.
+   * Reads the rules of a class that has been applied. New ones go through {@link Rule#parse}.
    *
    * @throws IllegalArgumentException with a message fit for the operator
    */
   public static Policy parse(int replicas, List<String> rules) {
-    return new Policy(replicas, rules.stream().map(Rule::parse).toList());
+    return new Policy(replicas, rules.stream().map(Rule::stored).toList());
   }
 
   /** The rules whose tag is neither built in nor among those given: most likely a typing slip. */
   public List<Rule> withUnknownTag(Collection<String> known) {
     return rules.stream()
-        .filter(rule -> !Site.BUILT_IN.contains(rule.tag()) && !known.contains(rule.tag()))
+        .filter(
+            rule ->
+                !Site.BUILT_IN.contains(rule.tag())
+                    && known.stream().noneMatch(rule.tag()::equalsIgnoreCase))
         .toList();
   }
 

@@ -6,6 +6,7 @@ import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A placement to work out offline.
@@ -22,9 +23,14 @@ public record Problem(
    *
    * @param placements each shard's hosts, by name; empty unless every shard has a layout
    * @param reasons why there is none, or why the first shard is where it is
+   * @param remarks what the rules name and no host has
    */
   public record Solution(
-      boolean feasible, boolean relaxed, List<List<String>> placements, List<String> reasons) {}
+      boolean feasible,
+      boolean relaxed,
+      List<List<String>> placements,
+      List<String> reasons,
+      List<String> remarks) {}
 
   public Solution solve() {
     var placer = new Placer(policy, 0);
@@ -41,7 +47,11 @@ public record Problem(
       if (layout == null) {
         String after = layouts.isEmpty() ? "" : "after " + layouts.size() + " shards, ";
         return new Solution(
-            false, false, List.of(), List.of(after + Explainer.unmet(policy, placer.open())));
+            false,
+            false,
+            List.of(),
+            List.of(after + Explainer.unmet(policy, placer.open())),
+            remarks());
       }
       placer.move(existing, layout);
       layouts.add(layout);
@@ -76,7 +86,14 @@ public record Problem(
           "available hosts hold from %s to %s replicas".formatted(loads.getMin(), loads.getMax()));
     }
     boolean relaxed = placed.stream().anyMatch(layout -> !policy.bent(layout).isEmpty());
-    return new Solution(true, relaxed, layouts, reasons);
+    return new Solution(true, relaxed, layouts, reasons, remarks());
+  }
+
+  private List<String> remarks() {
+    return Stream.concat(
+            Stray.among(policy, hosts).stream().map(Stray::toString),
+            Stray.unjudged(policy, hosts).stream())
+        .toList();
   }
 
   private String whyNot(List<Site> layout, Site site) {

@@ -18,7 +18,7 @@ public record Quantity(double amount, Kind kind) {
     MILLIS
   }
 
-  /** Null unless the text is a number, with a known unit or none. */
+  /** Null unless the text is a number, with a known unit in any case, or none. */
   public static @Nullable Quantity parse(String text) {
     var shape = SHAPE.matcher(text);
     Quantity unit = shape.matches() ? unit(shape.group(2)) : null;
@@ -45,20 +45,20 @@ public record Quantity(double amount, Kind kind) {
   }
 
   private static @Nullable Quantity unit(String name) {
-    return switch (name) {
+    return switch (name.toLowerCase(Locale.ROOT)) {
       case "" -> new Quantity(1, Kind.PLAIN);
       case "%" -> new Quantity(1, Kind.PERCENT);
-      case "B" -> new Quantity(1, Kind.BYTES);
-      case "KiB" -> new Quantity(0x1p10, Kind.BYTES);
-      case "MiB" -> new Quantity(0x1p20, Kind.BYTES);
-      case "GiB" -> new Quantity(0x1p30, Kind.BYTES);
-      case "TiB" -> new Quantity(0x1p40, Kind.BYTES);
-      case "PiB" -> new Quantity(0x1p50, Kind.BYTES);
-      case "kB", "KB" -> new Quantity(1e3, Kind.BYTES);
-      case "MB" -> new Quantity(1e6, Kind.BYTES);
-      case "GB" -> new Quantity(1e9, Kind.BYTES);
-      case "TB" -> new Quantity(1e12, Kind.BYTES);
-      case "PB" -> new Quantity(1e15, Kind.BYTES);
+      case "b" -> new Quantity(1, Kind.BYTES);
+      case "kib" -> new Quantity(0x1p10, Kind.BYTES);
+      case "mib" -> new Quantity(0x1p20, Kind.BYTES);
+      case "gib" -> new Quantity(0x1p30, Kind.BYTES);
+      case "tib" -> new Quantity(0x1p40, Kind.BYTES);
+      case "pib" -> new Quantity(0x1p50, Kind.BYTES);
+      case "kb" -> new Quantity(1e3, Kind.BYTES);
+      case "mb" -> new Quantity(1e6, Kind.BYTES);
+      case "gb" -> new Quantity(1e9, Kind.BYTES);
+      case "tb" -> new Quantity(1e12, Kind.BYTES);
+      case "pb" -> new Quantity(1e15, Kind.BYTES);
       case "ms" -> new Quantity(1, Kind.MILLIS);
       case "s" -> new Quantity(1e3, Kind.MILLIS);
       default -> null;

@@ -16,12 +16,17 @@ public final class Rule {
   }
 
   /**
-   * Reads a rule.
+   * Reads a rule that an operator has just written.
    *
    * @throws RuleSyntaxException with the position of the fault and the forms that are allowed
    */
   public static Rule parse(String text) {
-    return new RuleParser(text).rule();
+    return new RuleParser(text, false).rule();
+  }
+
+  /** Reads a rule that was accepted once, perhaps by a release that refused fewer mistakes. */
+  static Rule stored(String text) {
+    return new RuleParser(text, true).rule();
   }
 
   /** False for a {@code prefer} rule. */

@@ -13,16 +13,18 @@ final class RuleParser {
   private static final Pattern TAG = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_./:-]*");
 
   private final String text;
+  private final boolean stored;
   // Empty at the end of the rule.
   private String token = "";
   private int start;
 
-  RuleParser(String text) {
+  RuleParser(String text, boolean stored) {
     if (text.length() > MAX_LENGTH) {
       throw new RuleSyntaxException(
           text.substring(0, 40) + "...", 0, "it is longer than " + MAX_LENGTH + " characters");
     }
     this.text = text;
+    this.stored = stored;
     advance();
   }
 
@@ -55,6 +57,9 @@ final class RuleParser {
     if (count == 0) {
       throw new RuleSyntaxException(text, countAt, "at most 0 per tag allows no replica anywhere");
     }
+    if (token.equals(Site.FREEDISK) || token.equals(Site.SHARDS)) {
+      mistake(token + " is an amount that changes, not a place to spread over");
+    }
     return new Form.Spread(count, tag());
   }
 
@@ -86,9 +91,9 @@ final class RuleParser {
     };
   }
 
-  private List<String> values(String tag) {
+  private List<Value> values(String tag) {
     require("(", "'(' and a list of values");
-    var values = new ArrayList<String>();
+    var values = new ArrayList<Value>();
     do {
       values.add(value(tag));
     } while (accept(","));
@@ -96,16 +101,25 @@ final class RuleParser {
     return List.copyOf(values);
   }
 
-  private String value(String tag) {
+  private Value value(String tag) {
     if (tag.equals(Site.FREEDISK) || tag.equals(Site.SHARDS)) {
       quantity(tag);
     }
     if (token.isEmpty() || "=!<>(),".indexOf(token.charAt(0)) >= 0) {
       throw expected("a value");
     }
-    boolean quoted = token.startsWith("\"") || token.startsWith("'");
-    String value = advance();
-    return quoted ? value.substring(1, value.length() - 1) : value;
+    Value value = Value.of(token);
+    if (tag.equals(Site.FREEDISK)) {
+      mistake("free space is hardly ever one exact amount; compare it with > or <");
+    } else if (value.isEmpty()) {
+      mistake("no tag has an empty value");
+    } else if (tag.equalsIgnoreCase(Site.IP) && !value.namesMachines()) {
+      mistake(
+          "expected an address without its port, a subnet such as 10.0.1.0/24 or 10.0.1.*, or a DNS name, but found '%s'"
+              .formatted(token));
+    }
+    advance();
+    return value;
   }
 
   private Quantity quantity(String tag) {
@@ -168,6 +182,13 @@ final class RuleParser {
     }
     token = start < text.length() ? next.group() : "";
     return passed;
+  }
+
+  /** The token in hand can be read, but cannot mean what its writer meant. */
+  private void mistake(String cause) {
+    if (!stored) {
+      throw new RuleSyntaxException(text, start, cause);
+    }
   }
 
   private RuleSyntaxException expected(String wanted) {

@@ -3,6 +3,7 @@ package io.tenure.placement;
 import io.tenure.placement.Quantity.Kind;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,26 @@ public record Site(
     return new Site(name, tags, Double.NaN, Double.NaN, 0);
   }
 
+  /**
+   * Refuses tags such as {@code rack=r1} beside {@code Rack=r2}, and a value with nothing in it.
+   *
+   * @throws IllegalArgumentException with a message fit for the operator
+   */
+  public static void requireOneValueEach(Map<String, String> tags) {
+    var seen = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+    tags.forEach(
+        (tag, value) -> {
+          String meaning = Meaning.of(value);
+          if (meaning.isEmpty()) {
+            throw new IllegalArgumentException("the tag " + tag + " needs a value");
+          }
+          if (!seen.computeIfAbsent(tag, _ -> meaning).equals(meaning)) {
+            throw new IllegalArgumentException(
+                "the tag " + tag + " is given twice with different values; capitals do not count");
+          }
+        });
+  }
+
   public Site withDisk(long free, long capacity) {
     return new Site(name, tags, (double) free, 100.0 * free / Math.max(1, capacity), shards);
   }
@@ -43,14 +64,39 @@ public record Site(
     return new Site(name, tags, freeBytes * factor, freePercent * factor, shards);
   }
 
-  /** A tag's value as text, built-in ones included; null if the host lacks it. */
+  /** A tag's value as it was written, built-in ones included; null if the host lacks it. */
   public @Nullable String tag(String tag) {
     return switch (tag) {
       case HOST -> name;
       case SHARDS -> Integer.toString(shards);
       case FREEDISK -> freeText();
-      default -> tags.get(tag);
+      default -> given(tag);
     };
+  }
+
+  /** A tag's value in a form that is equal for all its spellings; null if the host lacks it. */
+  public @Nullable String meaning(String tag) {
+    String value = tag(tag);
+    // Hosts named h1 and H1 are two machines.
+    return value == null || tag.equals(HOST) ? value : Meaning.of(value);
+  }
+
+  /** Whether the tag has this one value, however either is spelled. */
+  public boolean has(String tag, String value) {
+    return (tag.equals(HOST) ? value : Meaning.of(value)).equals(meaning(tag));
+  }
+
+  private @Nullable String given(String tag) {
+    String exact = tags.get(tag);
+    if (exact != null) {
+      return exact;
+    }
+    for (Map.Entry<String, String> other : tags.entrySet()) {
+      if (other.getKey().equalsIgnoreCase(tag)) {
+        return other.getValue();
+      }
+    }
+    return null;
   }
 
   /** NaN unless the tag is a number of that kind. */
@@ -62,7 +108,7 @@ public record Site(
       return shards;
     }
     String text = tag(tag);
-    Quantity quantity = text == null ? null : Quantity.parse(text);
+    Quantity quantity = text == null ? null : Quantity.parse(Meaning.tidy(text));
     return quantity != null && quantity.kind() == kind ? quantity.amount() : Double.NaN;
   }
 

@@ -19,8 +19,26 @@ class RuleTest {
       Site.of(
               "h17",
               Map.of(
-                  "cluster", "use", "disk", "ssd", "cores", "16", "ram", "64GiB", "os", "1.10",
-                  "row", "north 2"))
+                  "cluster",
+                  "use",
+                  "disk",
+                  "ssd",
+                  "cores",
+                  "16",
+                  "ram",
+                  "64GiB",
+                  "os",
+                  "1.10",
+                  "row",
+                  "north 2",
+                  "ip",
+                  "10.0.1.7",
+                  "Room",
+                  " \"B\u00a0 07\"",
+                  "slot",
+                  "07",
+                  "v6",
+                  "fd00:0:0::1"))
           .withDisk(200L << 30, 1000L << 30)
           .withShards(5);
 
@@ -47,6 +65,33 @@ class RuleTest {
           disk < 8                  | false
           os = 1.1                  | false
           row = "north 2"           | true
+          disk != SSD               | false
+          DISK != “ssd”             | false
+          disk != ss                | true
+          room = "b 07"             | true
+          slot != 7                 | false
+          ram != "64 gib"           | false
+          ram > 32gb                | true
+          host != USE/H17           | false
+          host != h1*               | false
+          host != h*1*7             | false
+          host != h17*7             | true
+          host != use/*             | false
+          host != u*                | true
+          ip != 10.0.1.0/24         | false
+          ip != 10.0.1.200/24       | false
+          ip != 10.0.0.0/24         | true
+          ip != 10.0.0.0/255.255.0.0 | false
+          ip != 10.0.1.*            | false
+          ip != 10.*                | false
+          ip != 10.0.2.*            | true
+          ip != 10.0.1.1-9          | false
+          ip != 010.000.001.007     | false
+          ip != 10.0.1.70           | true
+          ip != db-*.example.com    | true
+          v6 != [FD00::1]           | false
+          v6 != fd00::/8            | false
+          v6 != 10.0.0.0/8          | true
           shards <= 5               | true
           shards < 5                | false
           gpu != a                  | true
@@ -80,6 +125,15 @@ class RuleTest {
           freedisk > 200gigs           | 12 | a size with its unit
           freedisk > 150%              | 12 | that a disk can have
           cores > many                 |  9 | a number
+          freedisk != 1GiB             | 13 | compare it with > or <
+          at most 1 per freedisk       | 15 | not a place
+          disk != " "                  |  9 | an empty value
+          ip != 10.0.1                 |  7 | a subnet such as
+          ip != 10.0.1.x               |  7 | a subnet such as
+          ip != 10.0.1.256             |  7 | a subnet such as
+          ip != 10.0.1.0/33            |  7 | a subnet such as
+          ip != 10.0.1.7:7400          |  7 | without its port
+          ip != db1:7400               |  7 | without its port
           disk in ssd                  |  9 | a list of values
           disk in (ssd nvme)           | 14 | or ')'
           disk in ()                   | 10 | a value
@@ -92,6 +146,50 @@ class RuleTest {
             RuleSyntaxException.class, bad -> assertThat(bad.column()).isEqualTo(column))
         .hasMessageContaining(problem)
         .hasMessageContaining("at most N per TAG");
+  }
+
+  @Test
+  void aMistakeThatWasOnceAcceptedStillOpens() {
+    Policy stored = Policy.parse(1, List.of("ip != 10.0.1.x", "freedisk != 1GiB", "disk != ''"));
+
+    assertThat(stored.excluding(H17)).isNull();
+  }
+
+  @Test
+  void spellingsOfOneRackAreOneRack() {
+    List<Site> layout =
+        List.of(
+            Site.of("a", Map.of("rack", "r1")),
+            Site.of("A", Map.of("rack", "R1")),
+            Site.of("c", Map.of("Rack", "r1 ")));
+
+    assertThat(Rule.parse("at most 1 per rack").breaches(layout, 3)).isEqualTo(2);
+    assertThat(Rule.parse("at most 1 per host").breaches(layout, 3)).isZero();
+  }
+
+  @Test
+  void whatNoClusterHasIsRemarkedOnWithTheNearest() {
+    Policy policy = Policy.parse(1, List.of("host not in (h44, h4, h17)", "dsik != hdd"));
+    List<Site> elsewhere = List.of(Site.of("h4", Map.of()));
+
+    assertThat(
+            Stray.everywhere(
+                List.of(Stray.among(policy, List.of(H17)), Stray.among(policy, elsewhere))))
+        .map(Stray::toString)
+        .containsExactly(
+            "'host not in (h44, h4, h17)': no host has host = h44; the nearest is h4",
+            "'dsik != hdd': no host has the tag dsik; the nearest is disk",
+            "'dsik != hdd': no host has dsik = hdd");
+  }
+
+  @Test
+  void aHostThatARuleCannotJudgeIsRemarkedOn() {
+    Policy policy = Policy.parse(1, List.of("at most 0 where ram < 8", "ip != 10.0.0.0/8"));
+
+    assertThat(Stray.unjudged(policy, List.of(H17, Site.of("h2", Map.of("ip", "db2.lan")))))
+        .containsExactly(
+            "'at most 0 where ram < 8': on h17 ram is 64GiB, which cannot be compared with that",
+            "'ip != 10.0.0.0/8': on h2 ip is db2.lan, which cannot be compared with that");
   }
 
   @Test

@@ -70,7 +70,13 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
       description = "The --listen addresses of a few hosts, of this cluster and of others.")
   @Nullable List<String> join;
 
-  @Option(names = "--tag", paramLabel = "K=V", description = "A tag for rules, such as rack=r1.")
+  @Option(
+      names = "--tag",
+      // Only before another K=, so that a value may have commas.
+      split = ",\\s*(?=[A-Za-z0-9][A-Za-z0-9._-]*=)",
+      splitSynopsisLabel = ",",
+      paramLabel = "K=V",
+      description = "A tag for rules, such as rack=r1.")
   Map<String, String> tags = new TreeMap<>();
 
   @Option(names = "--quota", paramLabel = "SIZE", description = "The most disk to use: 200GiB.")

@@ -45,6 +45,7 @@ public final class PlaceCommand implements Subcommand, Callable<Integer> {
       text.append("  and ").append(shards - MAX_LINES).append(" more, which --json lists\n");
     }
     solution.reasons().forEach(reason -> text.append(reason).append('\n'));
+    solution.remarks().forEach(remark -> text.append("note: ").append(remark).append('\n'));
     return text.toString();
   }
 }

@@ -68,6 +68,11 @@ record PlaceFile(
 
   private static Site site(Path file, Host host, int at) {
     Map<String, String> tags = Objects.requireNonNullElse(host.tags(), Map.of());
+    try {
+      Site.requireOneValueEach(tags);
+    } catch (IllegalArgumentException bad) {
+      throw StrictFile.fault(file, String.valueOf(bad.getMessage()), "hosts", at, "tags");
+    }
     String held = tags.getOrDefault(Site.SHARDS, "0");
     if (!held.matches("[0-9]{1,8}")) {
       throw StrictFile.fault(

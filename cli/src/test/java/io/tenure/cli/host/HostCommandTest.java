@@ -30,6 +30,11 @@ class HostCommandTest {
           listen: 127.0.0.1:0        | --quota=5         | is not a size
           listen: 0.0.0.0:0          | --tag=rack=r1     | say --insecure
           listen: 0.0.0.0:0          | --insecure        | --advertise
+          advertise: 0.0.0.0:7400    | --tag=rack=r1     | cannot dial 0.0.0.0:7400
+          advertise: "[::]:7400"     | --tag=rack=r1     | cannot dial [::]:7400
+          advertise: 127.0.0.1:0     | --tag=rack=r1     | cannot dial 127.0.0.1:0
+          tags: {Rack: r2}           | --tag=rack=r1     | is given twice
+          listen: 127.0.0.1:0        | --tag=a=b,ip=c    | ip is built in
           settings: {standing: 0s}   | --tag=rack=r1     | host.yaml:5: settings: standing must be
           settings: {standings: 20s} | --tag=rack=r1     | host.yaml:5: settings.standings: unknown key
           """)

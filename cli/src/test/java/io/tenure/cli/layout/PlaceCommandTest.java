@@ -65,6 +65,13 @@ class PlaceCommandTest {
   }
 
   @Test
+  void aValueThatNoHostHasIsRemarkedOn() throws IOException {
+    assertThat(place("in.yaml", HOSTS + "rules: [host != bb]")).isZero();
+
+    assertThat(out.toString()).contains("'host != bb': no host has host = bb; the nearest is b");
+  }
+
+  @Test
   void spreadsManyShards() throws IOException {
     assertThat(place("in.yaml", HOSTS + "rules: []\nshards: 100")).isZero();
 

@@ -43,7 +43,7 @@ record Target(String tag, String value) {
   }
 
   boolean covers(Site site) {
-    return value.equals(site.tag(tag));
+    return site.has(tag, value);
   }
 
   @Override

@@ -35,7 +35,7 @@ public record ClassSpec(
           "a class's name is 1 to 63 letters, digits, '_', '.' or '-', starting with a letter or"
               + " digit");
     }
-    for (Rule rule : Policy.parse(replicas, rules).rules()) {
+    for (Rule rule : new Policy(replicas, rules.stream().map(Rule::parse).toList()).rules()) {
       if (rule.strict() && rule.needsMoreThan(replicas)) {
         throw new IllegalArgumentException(
             "'%s' can never be met with %d replicas".formatted(rule, replicas));
