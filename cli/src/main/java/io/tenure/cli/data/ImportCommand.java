@@ -61,13 +61,7 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
     if (!Files.isRegularFile(file)) {
       throw CommandFailure.badInput(file + " is not a file");
     }
-    var progress = new Ticker(out::progress);
-    BackupReader.read(
-        file,
-        (object, line) -> {
-          total += line >= fromLine ? 1 : 0;
-          progress.accept("checking line " + line);
-        });
+    check();
     Loader.Tally loaded = pass("loading");
     // Sent again, each object is compared with what its home has, which also finds an id that the
     // file gives twice with different states.
@@ -80,6 +74,21 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
             verified.examples());
     out.print(report, () -> describe(report));
     return report.kept() == 0 ? 0 : CommandFailure.REFUSED;
+  }
+
+  /** Finds every fault that can be known beforehand, so that a bad file loads nothing. */
+  private void check() {
+    var progress = new Ticker(out::progress);
+    var homes = new Homes(host.client());
+    BackupReader.read(
+        file,
+        (object, line) -> {
+          if (line >= fromLine) {
+            total++;
+            homes.requireJoined(homed(object).home(), file, line);
+          }
+          progress.accept("checking line " + line);
+        });
   }
 
   private Loader.Tally pass(String doing) {

@@ -62,6 +62,7 @@ class BackupTest {
     try (Lab restored = lab("new", "{use: {hosts: 1}}", "[use]")) {
       assertThat(run(restored, "import", "inventory", backup.toString()).err())
           .contains("deu is not joined");
+      assertThat(run(restored, "object", "list", "inventory").out()).isBlank();
       assertThat(run(restored, "import", "inventory", backup.toString(), "--home", "use").status())
           .isZero();
       try (var tenure = Tenure.connect(restored.host("use/h1").address());

@@ -1,0 +1,49 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
+import io.tenure.host.api.config.ConfigView;
+import io.tenure.protocol.wire.ErrorCode;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The clusters that an import's lines may name as their home. The host is asked once for each. */
+final class Homes {
+  private final HostClient host;
+  private final Set<@Nullable String> joined = new HashSet<>();
+
+  Homes(HostClient host) {
+    this.host = host;
+  }
+
+  /** A null home is the host's own cluster. */
+  void requireJoined(@Nullable String home, Path file, long line) {
+    if (joined.contains(home)) {
+      return;
+    }
+    List<String> clusters =
+        Backoff.retrying(() -> host.get("/v1/config", ConfigView.class)).clusters();
+    if (home == null ? !ownIsJoined() : !clusters.contains(home)) {
+      throw CommandFailure.of(
+          ErrorCode.NOT_JOINED,
+          "%s:%d: %s is not joined, so nothing was loaded; name one of %s with --home"
+              .formatted(
+                  file, line, home == null ? "the host's cluster" : "cluster " + home, clusters));
+    }
+    joined.add(home);
+  }
+
+  private boolean ownIsJoined() {
+    try {
+      host.get("/health", Map.class);
+      return true;
+    } catch (CommandFailure unready) {
+      // Any other cause may pass, and loading waits for it.
+      return unready.code() != ErrorCode.NOT_JOINED;
+    }
+  }
+}
