@@ -173,7 +173,7 @@ public final class CertsCommand implements Subcommand {
               file.toString(),
               read.identity().kind().toString(),
               read.identity().name(),
-              Credentials.expiry(read.certificate()).toString(),
+              read.expiry().toString(),
               CertificateWatch.addresses(read.certificate()),
               read.authorities().stream().map(a -> a.getSubjectX500Principal().getName()).toList(),
               browser);

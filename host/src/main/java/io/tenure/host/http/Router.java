@@ -28,8 +28,10 @@ public final class Router {
 
   private final List<Route> routes = new ArrayList<>();
 
+  /** Serves HEAD too, which load balancers probe with. The codec leaves the body out. */
   public void get(String path, Role role, Function<Call, Async<?>> handler) {
     add("GET", path, role, (call, body) -> handler.apply(call));
+    add("HEAD", path, role, (call, body) -> handler.apply(call));
   }
 
   public void delete(String path, Role role, Function<Call, Async<?>> handler) {

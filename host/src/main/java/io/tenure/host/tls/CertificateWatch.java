@@ -4,7 +4,6 @@ import io.netty.util.NetUtil;
 import io.tenure.core.port.Address;
 import io.tenure.host.net.Endpoints;
 import io.tenure.protocol.tls.CertificateFile;
-import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -81,7 +80,7 @@ public final class CertificateWatch {
   }
 
   private Instant expiry() {
-    return Credentials.expiry(file.current().certificate());
+    return file.current().expiry();
   }
 
   private void warn(String warning) {

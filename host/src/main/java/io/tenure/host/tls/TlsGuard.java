@@ -72,7 +72,7 @@ public final class TlsGuard implements Guard {
 
   @Override
   public Optional<Instant> expiry() {
-    return Optional.of(Credentials.expiry(file.current().certificate()));
+    return Optional.of(file.current().expiry());
   }
 
   @Override

@@ -95,6 +95,13 @@ class HttpConnectionTest {
   }
 
   @Test
+  void headIsAnsweredAsGetIsButWithoutTheBody() throws IOException {
+    assertThat(exchange("HEAD /later HTTP/1.1\r\nConnection: close\r\n\r\n"))
+        .startsWith("HTTP/1.1 429")
+        .endsWith("\r\n\r\n");
+  }
+
+  @Test
   void aPageFromElsewhereIsRefused() throws IOException {
     for (String header : List.of("Origin: http://page.example", "Host: page.example:7480")) {
       assertThat(exchange(post("/echo/a", "{\"count\":1}", header + "\r\nConnection: close")))

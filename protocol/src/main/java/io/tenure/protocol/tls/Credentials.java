@@ -85,6 +85,23 @@ public record Credentials(
     }
   }
 
+  /** When the file stops being valid: the earliest expiry from its certificate up to the root. */
+  public Instant expiry() {
+    return expiryOfChain(certificate, authorities);
+  }
+
+  /** Of authorities with one name, as after a renewal, the one that lasts longest counts. */
+  private static Instant expiryOfChain(X509Certificate link, List<X509Certificate> above) {
+    var issuer = link.getIssuerX500Principal();
+    var further = above.stream().filter(a -> !a.getSubjectX500Principal().equals(issuer)).toList();
+    return above.stream()
+        .filter(authority -> !further.contains(authority))
+        .map(authority -> expiryOfChain(authority, further))
+        .max(Instant::compareTo)
+        .filter(end -> end.isBefore(expiry(link)))
+        .orElse(expiry(link));
+  }
+
   public static Instant expiry(X509Certificate certificate) {
     return certificate.getNotAfter().toInstant();
   }
