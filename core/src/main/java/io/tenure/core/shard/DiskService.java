@@ -72,7 +72,8 @@ final class DiskService {
             DiskReport.newBuilder()
                 .setShard(shard)
                 .setTerm(replica.term())
-                .setLast(replica.disk().last()));
+                .setLast(replica.disk().last())
+.setInDoubt(replica.inDoubt()));
       }
     }
     return reports.build();

@@ -341,6 +341,10 @@ final class Leader {
   }
 
   private void synced(long inTerm, long last) {
+    if (inTerm < syncedTerm) {
+      // A term without backups syncs twice, so the next one's sync may overtake it.
+      return;
+    }
     synced = last;
     if (syncedTerm != inTerm) {
       syncedTerm = inTerm;

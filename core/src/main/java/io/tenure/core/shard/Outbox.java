@@ -106,19 +106,32 @@ final class Outbox {
       tickSoon();
     }
     if (!unsynced.isEmpty()) {
-      var marks = new ArrayList<Leader.SyncMark>(unsynced.size());
-      List<Leader> leaders = new ArrayList<>(unsynced);
+      var backed = new ArrayList<Leader>(unsynced.size());
+      var alone = new ArrayList<Leader>(0);
+      unsynced.forEach(leader -> (leader.backupCount() > 0 ? backed : alone).add(leader));
       unsynced.clear();
-      leaders.forEach(leader -> marks.add(leader.mark()));
       Arrears.Lot lot = ownArrears.begin(unsyncedWork);
       unsyncedWork = 0;
+      Runnable advanceBacked = advancing(backed);
       store.sync(
           () -> {
             ownArrears.clear(lot);
-            marks.forEach(Leader.SyncMark::reached);
-            Prefetcher.inGroups(leaders, lookahead::forAdvancing, Leader::advance);
+            advanceBacked.run();
           });
+      if (!alone.isEmpty()) {
+        store.syncAndMark(advancing(alone));
+      }
     }
+  }
+
+  /** What to run once all that these have appended so far has synced here. */
+  private Runnable advancing(List<Leader> leaders) {
+    var marks = new ArrayList<Leader.SyncMark>(leaders.size());
+    leaders.forEach(leader -> marks.add(leader.mark()));
+    return () -> {
+      marks.forEach(Leader.SyncMark::reached);
+      Prefetcher.inGroups(leaders, lookahead::forAdvancing, Leader::advance);
+    };
   }
 
   private void acknowledge(Peer from, ShardBatchAck ack) {

@@ -37,6 +37,7 @@ final class Replica {
   private History history;
   private Ranges gaps;
   private long horizon;
+  private boolean inDoubt;
   private long promised;
   private long expectedBytes;
   private int unsyncedPages;
@@ -52,6 +53,7 @@ final class Replica {
     history = new History(meta.getHistoryList());
     gaps = Ranges.of(meta.getGapsList());
     horizon = meta.getHorizon();
+    inDoubt = meta.getInDoubt();
     if (horizon > 0) {
       disk.forgetTombstones(horizon);
     }
@@ -73,6 +75,17 @@ final class Replica {
 
   void promise(long later) {
     promised = later;
+  }
+
+  /** Whether it may lack entries of its {@link #term} that it acknowledged. */
+  boolean inDoubt() {
+    return inDoubt;
+  }
+
+  /** Lasts until its next term, through restarts that find nothing wrong with the log. */
+  void doubt() {
+    inDoubt = true;
+    disk.setMeta(meta());
   }
 
   long horizon() {
@@ -104,6 +117,7 @@ final class Replica {
   TermStart lead(long newTerm) {
     promised = newTerm;
     term = newTerm;
+    inDoubt = false;
     history = history.begin(newTerm, disk.last());
     disk.setMeta(meta());
     return TermStart.newBuilder()
@@ -131,6 +145,7 @@ final class Replica {
     }
     long committed = Math.max(disk.committed(), start.getCommitted());
     term = promised;
+    inDoubt = false;
     history = theirs;
     gaps = gaps.plus(disk.committed(), committed);
     expectedBytes = start.getBytes();
@@ -257,6 +272,7 @@ final class Replica {
         .addAllHistory(history.spans())
         .addAllGaps(gaps.list())
         .setHorizon(horizon)
+        .setInDoubt(inDoubt)
         .build()
         .toByteString();
   }

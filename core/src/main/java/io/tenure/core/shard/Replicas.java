@@ -19,6 +19,9 @@ final class Replicas {
     for (Store.Replica disk : store.replicas()) {
       byId.put(disk.id(), new Replica(store, disk, probe));
     }
+    if (store.inDoubt()) {
+      byId.values().forEach(Replica::doubt);
+    }
   }
 
   @Nullable Replica find(long shard) {

@@ -56,7 +56,8 @@ final class Succession {
 
   /**
    * The primary when every reachable member has restarted. Any one disk may have been rolled back,
-   * so it takes the later of two that reached the open term, or else everyone's answer.
+   * so it takes the later of two that reached the open term, or else everyone's answer. A disk in
+   * doubt is not one of the two, though it may be the latest.
    *
    * @param asked the hosts that may have the latest disk
    * @param answers by host; a host without the shard reports term 0
@@ -69,7 +70,8 @@ final class Succession {
             .filter(answer -> answer.getValue().getTerm() >= Math.max(1, open))
             .toList();
     boolean everyone = answers.keySet().containsAll(asked);
-    if (!everyone && (state.getRecovering() || reached.size() < 2)) {
+    long sound = reached.stream().filter(answer -> !answer.getValue().getInDoubt()).count();
+    if (!everyone && (state.getRecovering() || sound < 2)) {
       return null;
     }
     if (open == 0 && reached.isEmpty()) {

@@ -23,6 +23,10 @@ final class Batch {
     }
   }
 
+  static int wholePages(int bytes) {
+    return Math.ceilDiv(bytes, PAGE_BYTES) * PAGE_BYTES;
+  }
+
   int bytes() {
     return buffer.position();
   }
@@ -43,7 +47,8 @@ final class Batch {
 
   /**
    * Zeros follow the frames to the end of the page, so that the system need not read the page
-   * first. A small batch that grows the file adds more, so that the next ones overwrite.
+   * first. There is at least a frame header's worth, by which recovery knows a clean end. A small
+   * batch that grows the file adds more, so that the next ones overwrite.
    *
    * @param behind how many batches the disk has still to sync before this one
    */
@@ -57,7 +62,7 @@ final class Batch {
     if (end > segment.file.size() && bytes() < SMALL_BYTES) {
       ahead = Math.clamp(segmentBytes - end, 0, Math.min(end, AHEAD_BYTES));
     }
-    int length = Math.ceilDiv(end + ahead, PAGE_BYTES) * PAGE_BYTES - offset;
+    int length = wholePages(end + Math.max(ahead, FrameCodec.HEADER_BYTES)) - offset;
     reserve(length - bytes());
     Arrays.fill(buffer.array(), bytes(), length, (byte) 0);
     segment.file.write(offset, ByteBuffer.wrap(buffer.array(), 0, length), synced);

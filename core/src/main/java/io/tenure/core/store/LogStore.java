@@ -31,10 +31,12 @@ public final class LogStore implements Store {
   private final RowLookahead lookahead = new RowLookahead();
   private final Compactor compactor;
   private final RollCall rollCall;
+  private final CommitMarks marks;
   private final Scrub scrub;
   private final List<Consumer<Replica>> damageListeners = new ArrayList<>();
   private final Set<Long> newlyDamaged = new TreeSet<>();
   private int ticksInSegment;
+  private boolean inDoubt;
 
   /** Recovers what the disk holds. */
   public LogStore(Ports ports) {
@@ -43,6 +45,7 @@ public final class LogStore implements Store {
     log = new Log(ports, segments);
     compactor = new Compactor(ports, log, segments, replicas.values());
     rollCall = new RollCall(log);
+    marks = new CommitMarks(ports.disk(), log, () -> rollCall.take(replicas.values()));
     scrub = new Scrub(ports.scheduler(), replicas.values());
     log.onNewSegment(
         () -> {
@@ -75,6 +78,16 @@ public final class LogStore implements Store {
   }
 
   @Override
+  public void syncAndMark(Runnable marked) {
+    marks.sync(marked);
+  }
+
+  @Override
+  public boolean inDoubt() {
+    return inDoubt;
+  }
+
+  @Override
   public boolean hasRoom() {
     return compactor.hasRoom();
   }
@@ -96,7 +109,8 @@ public final class LogStore implements Store {
 
   private void recover() {
     var recovery = new Recovery(ports.probe(), this::newState);
-    log.resumeAfter(recovery.replay(segments, log.replayFrom()));
+    log.resumeAfter(recovery.replay(segments, log.replayFrom(), marks.recover()));
+    inDoubt = recovery.endsTorn() || segments.foundBadHeader();
     recovery.replicas().forEach(this::add);
     for (long id : recovery.givenUp()) {
       LOG.warn(

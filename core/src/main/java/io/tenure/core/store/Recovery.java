@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,10 @@ final class Recovery implements SegmentReader.Visitor {
   private final Set<Long> givenUp = new TreeSet<>();
   private final List<Logged> staged = new ArrayList<>();
   private boolean metDamage;
+  private boolean torn;
+
+  /** The commit mark, until replay has reached its place in the log. */
+  private @Nullable Frame mark;
 
   Recovery(Probe probe, BiFunction<Long, KeyHash, ReplicaState> newState) {
     this.probe = probe;
@@ -43,8 +48,10 @@ final class Recovery implements SegmentReader.Visitor {
   }
 
   /** Returns the address at which the log ends. */
-  long replay(Segments segments, long firstSegment) {
-    var reader = new SegmentReader(this);
+  long replay(Segments segments, long firstSegment, @Nullable Frame commitMark) {
+    mark = commitMark;
+    long markedEnd = commitMark == null ? 0 : commitMark.previous();
+    var reader = new SegmentReader(this, markedEnd);
     long end = 0;
     for (Segment segment : segments.all()) {
       long number = segment.number();
@@ -53,6 +60,10 @@ final class Recovery implements SegmentReader.Visitor {
       }
       if (end != 0 && Segment.numberOf(end) != number - 1) {
         gap(end);
+        if (Segment.numberOf(markedEnd) < number) {
+          // It says nothing of what the missing segments held after it.
+          mark = null;
+        }
       }
       Segment next = segments.numbered(number + 1);
       if (next == null) {
@@ -62,6 +73,11 @@ final class Recovery implements SegmentReader.Visitor {
         reader.readSealed(segment, next.header.previousEnd());
       }
     }
+    if (end < markedEnd) {
+      gap(end);
+      end = markedEnd;
+    }
+    reach(end);
     List.copyOf(partial).forEach(this::giveUp);
     List.copyOf(doubted.keySet()).forEach(this::giveUp);
     return end;
@@ -79,8 +95,13 @@ final class Recovery implements SegmentReader.Visitor {
     return metDamage;
   }
 
+  boolean endsTorn() {
+    return torn;
+  }
+
   @Override
   public void frame(Frame frame, long address) {
+    reach(address);
     switch (frame.op()) {
       case STAGE -> {
         staged.add(new Logged(frame.entry(), address, frame.bodyLost()));
@@ -99,6 +120,7 @@ final class Recovery implements SegmentReader.Visitor {
 
   @Override
   public void gap(long address) {
+    reach(address);
     LOG.warn(
         "The log is damaged in segment {} at offset {}",
         Segment.numberOf(address),
@@ -112,6 +134,14 @@ final class Recovery implements SegmentReader.Visitor {
   @Override
   public void torn() {
     probe.count("store_torn_write");
+    torn = true;
+  }
+
+  private void reach(long address) {
+    if (mark != null && address >= mark.previous()) {
+      rollCall(mark);
+      mark = null;
+    }
   }
 
   private void chained(Frame frame, long address) {

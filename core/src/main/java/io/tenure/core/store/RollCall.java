@@ -1,6 +1,7 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -55,14 +56,18 @@ final class RollCall {
     if (log.isSynced()) {
       proofsOwed--;
     }
+    ShardEntry arguments = take(replicas);
+    beforeLast = last;
+    last = log.append(Frame.loose(Frame.Op.ROLL_CALL, 0, arguments));
+    callsEnd = log.appendedBytes();
+  }
+
+  /** What a call at the log's present end says. */
+  ShardEntry take(Collection<LogReplica> replicas) {
     List<LogReplica> changed =
         replicas.stream().filter(replica -> replica.state.lastFrame() > beforeLast).toList();
     var names = ByteBuffer.allocate(changed.size() * 2 * Long.BYTES);
     changed.forEach(replica -> names.putLong(replica.id()).putLong(replica.state.lastFrame()));
-    var arguments =
-        Frame.arguments(beforeLast, ByteString.EMPTY, ByteString.copyFrom(names.flip()));
-    beforeLast = last;
-    last = log.append(Frame.loose(Frame.Op.ROLL_CALL, 0, arguments));
-    callsEnd = log.appendedBytes();
+    return Frame.arguments(beforeLast, ByteString.EMPTY, ByteString.copyFrom(names.flip()));
   }
 }

@@ -26,6 +26,13 @@ record SegmentHeader(long number, int salt, int previousEnd, long replayFrom) {
     return first == null || (second != null && second.number > first.number) ? second : first;
   }
 
+  /** Whether no header was ever begun in the file. */
+  static boolean isBlank(Disk.File file) {
+    var in = ByteBuffer.allocate(BYTES);
+    file.read(0, in);
+    return in.clear().equals(ByteBuffer.allocate(BYTES));
+  }
+
   void writeTo(ByteBuffer out) {
     for (int copy = 0; copy < 2; copy++) {
       int at = out.position();

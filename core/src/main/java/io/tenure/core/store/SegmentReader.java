@@ -3,10 +3,12 @@ package io.tenure.core.store;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 
 /**
  * Reads segments for recovery. Bad bytes that a later batch shows to have synced are damage, and
- * reading goes on after them. Any others are a torn write, and the log ends there.
+ * reading goes on after them, as it does below a commit mark. Any others may be a torn write, and
+ * the log ends there.
  */
 final class SegmentReader {
   /** Told of a segment's contents in order. */
@@ -16,14 +18,20 @@ final class SegmentReader {
     /** Frames of unknown replicas are lost from here to the next one told. */
     void gap(long address);
 
+    /** The log ends in bad bytes that nothing shows to have synced. */
     void torn();
   }
 
   private final Visitor visitor;
+  private final long markedEnd;
   private ByteBuffer in = ByteBuffer.allocate(0);
 
-  SegmentReader(Visitor visitor) {
+  /**
+   * @param markedEnd the address up to which a commit mark says that the log had synced, or zero
+   */
+  SegmentReader(Visitor visitor, long markedEnd) {
     this.visitor = visitor;
+    this.markedEnd = markedEnd;
   }
 
   /** For a segment whose end its successor gives. */
@@ -50,11 +58,22 @@ final class SegmentReader {
       }
       at = seek(segment, at + FrameCodec.bytesAt(in, at));
     }
-    int end = read(segment, syncedEnd, lastFrame + 1);
-    if (end <= lastFrame) {
+    syncedEnd = Math.max(syncedEnd, markedOffset(segment));
+    int end = read(segment, syncedEnd, Math.max(syncedEnd, lastFrame + 1));
+    if (end <= lastFrame || !isBlank(end)) {
       visitor.torn();
     }
     return end;
+  }
+
+  /** Whether no frame was begun here, not even one whose header is now bad. */
+  private boolean isBlank(int from) {
+    int to = Math.min(in.limit(), from + FrameCodec.HEADER_BYTES);
+    return IntStream.range(from, to).allMatch(at -> in.get(at) == 0);
+  }
+
+  private int markedOffset(Segment segment) {
+    return Segment.numberOf(markedEnd) == segment.number() ? Segment.offsetOf(markedEnd) : 0;
   }
 
   private int read(Segment segment, int syncedEnd, int end) {
@@ -71,7 +90,9 @@ final class SegmentReader {
         at += FrameCodec.bytesAt(in, at);
       } else {
         visitor.gap(address);
-        at = seek(segment, at);
+        // The mark's roll call accounts only for what is lost below it, so a gap ends there.
+        int marked = markedOffset(segment);
+        at = Math.min(seek(segment, at), at < marked ? marked : Integer.MAX_VALUE);
       }
     }
     return at;

@@ -28,6 +28,7 @@ final class Segments {
   private long lastName;
   private long liveBytes;
   private long checkpointBytes;
+  private boolean foundBadHeader;
 
   Segments(Disk disk) {
     this.disk = disk;
@@ -40,6 +41,7 @@ final class Segments {
         SegmentHeader header = SegmentHeader.read(name, file);
         if (header == null) {
           spares.add(name);
+          foundBadHeader |= !SegmentHeader.isBlank(file);
         } else {
           found.add(new Segment(name, file, header));
         }
@@ -47,6 +49,11 @@ final class Segments {
     }
     found.sort(Comparator.comparingLong(Segment::number));
     found.forEach(segment -> byNumber.put(segment.number(), segment));
+  }
+
+  /** Whether a file had an unreadable header at the start. It may have been the newest segment. */
+  boolean foundBadHeader() {
+    return foundBadHeader;
   }
 
   /** The size at which a segment ends: small on a small disk, larger when files would be many. */

@@ -30,6 +30,18 @@ public interface Store {
   /** Calls back, in the order asked, once every change so far is durable. Syncs are shared. */
   void sync(Runnable synced);
 
+  /**
+   * As {@link #sync}, for changes that have no other copy. It takes a second write, after which no
+   * damage to them can pass for a torn write. Callbacks are in order only among themselves.
+   */
+  void syncAndMark(Runnable marked);
+
+  /**
+   * Whether the log ended in bad bytes when this process started. A torn write leaves those, and so
+   * does damage to the last changes, which any replica may then have lost though they had synced.
+   */
+  boolean inDoubt();
+
   /** False while the disk is nearly full. Take no new bodies then, or the host may stop. */
   boolean hasRoom();
 

@@ -1,5 +1,7 @@
 package io.tenure.sim.world;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
 import java.nio.ByteBuffer;
@@ -176,6 +178,22 @@ public final class SimDisk {
     Pages pages = files.large.computeIfAbsent(name, absent -> new Pages());
     pages.read(offset, one);
     pages.write(offset, one.put(0, (byte) (one.get(0) ^ 1)).clear());
+  }
+
+  /** Flips a bit of these bytes, wherever a large file has them. */
+  public void corrupt(ByteString bytes) {
+    String wanted = bytes.toString(ISO_8859_1);
+    boolean found = false;
+    for (String name : files.large.keySet()) {
+      String contents = contents(name).toString(ISO_8859_1);
+      for (int at = contents.indexOf(wanted); at >= 0; at = contents.indexOf(wanted, at + 1)) {
+        corrupt(name, at);
+        found = true;
+      }
+    }
+    if (!found) {
+      throw new AssertionError("The disk does not have those bytes");
+    }
   }
 
   Disk mount(SimProcess process) {

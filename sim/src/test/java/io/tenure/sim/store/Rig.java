@@ -1,7 +1,5 @@
 package io.tenure.sim.store;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -82,24 +80,7 @@ final class Rig {
     store().replicas().forEach(replica -> replica.commit(replica.last()));
   }
 
-  /** Flips a bit of these bytes, wherever the disk has them. */
   void corrupt(ByteString bytes) {
-    boolean found = false;
-    for (String name : machine.disk().list()) {
-      String contents = latin(machine.disk().contents(name));
-      for (int at = contents.indexOf(latin(bytes));
-          at >= 0;
-          at = contents.indexOf(latin(bytes), at + 1)) {
-        machine.disk().corrupt(name, at);
-        found = true;
-      }
-    }
-    if (!found) {
-      throw new AssertionError("The disk does not have those bytes");
-    }
-  }
-
-  private static String latin(ByteString bytes) {
-    return bytes.toString(ISO_8859_1);
+    machine.disk().corrupt(bytes);
   }
 }

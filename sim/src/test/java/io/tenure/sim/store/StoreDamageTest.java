@@ -1,5 +1,6 @@
 package io.tenure.sim.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,9 +9,17 @@ import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StoreDamageTest {
+  private static final String LOG = "log-1";
+  private static final int BODY_BYTES = 20;
+
+  /** A header, a key, a head and a body. */
+  private static final int FRAME_BYTES = 56 + 5 + 16 + BODY_BYTES;
+
   private final Rig rig = new Rig(1, 1L << 30);
 
   @Test
@@ -39,6 +48,70 @@ class StoreDamageTest {
     rig.corrupt(record.getBody());
     rig.restart();
     assertThat(rig.replica(1).damaged()).containsExactly(record.getPosition());
+  }
+
+  @Test
+  void anyBadByteOfTheLastFrameLeavesTheStoreInDoubt() {
+    for (int back = 1; back <= FRAME_BYTES; back++) {
+      var each = new Rig(back, 1L << 30);
+      ShardEntry record = each.put(1, 7, BODY_BYTES);
+      each.sync();
+      each.machine.disk().corrupt(LOG, endOf(each, record) - back);
+      each.restart();
+      assertThat(each.store().inDoubt()).as("%d bytes from the end", back).isTrue();
+    }
+  }
+
+  @Test
+  void aCleanEndLeavesNoDoubtThoughFilesAreUsedAgain() {
+    var small = new Rig(1, 4L << 20);
+    for (int life = 0; life < 200; life++) {
+      for (int writes = 0; writes < 10; writes++) {
+        small.put(1, writes, small.random.nextInt(3000));
+        small.sync();
+      }
+      small.rest();
+      small.restart();
+      assertThat(small.store().inDoubt()).as("life %d", life).isFalse();
+    }
+  }
+
+  @Test
+  void noBadByteBelowACommitMarkMakesAReplicaOlderOrCostsAnother() {
+    for (int back = 1; back <= FRAME_BYTES; back++) {
+      int from = back;
+      assertMarkedChangeIsNotForgotten(end -> IntStream.of(end - from));
+    }
+  }
+
+  @Test
+  void norDoesTheLossOfAWholeMarkedWrite() {
+    assertMarkedChangeIsNotForgotten(end -> IntStream.range(end - FRAME_BYTES, end + 512));
+  }
+
+  private static void assertMarkedChangeIsNotForgotten(IntFunction<IntStream> badOffsets) {
+    var each = new Rig(1, 1L << 30);
+    ShardEntry idle = each.put(2, 7, BODY_BYTES);
+    each.put(1, 7, BODY_BYTES);
+    each.rest();
+    ShardEntry record = each.put(1, 7, BODY_BYTES);
+    var marked = new ArrayList<ShardEntry>();
+    each.store().syncAndMark(() -> marked.add(record));
+    each.world.runUntil(() -> !marked.isEmpty());
+    badOffsets.apply(endOf(each, record)).forEach(at -> each.machine.disk().corrupt(LOG, at));
+    for (int life = 0; life < 3; life++) {
+      each.restart();
+      assertThat(each.replica(2).body(idle.getKey())).isEqualTo(idle.getBody());
+      if (each.replica(1).last() > 0) {
+        assertThat(each.replica(1).damaged()).containsExactly(record.getPosition());
+      }
+      each.world.runFor(Duration.ofMillis(100L << (4 * life)));
+    }
+  }
+
+  private static int endOf(Rig rig, ShardEntry record) {
+    String log = rig.machine.disk().contents(LOG).toString(ISO_8859_1);
+    return log.indexOf(record.getBody().toString(ISO_8859_1)) + record.getBody().size();
   }
 
   @Test

@@ -86,6 +86,9 @@ class StoreModelTest {
       if (rig.random.nextInt(4) == 0) {
         rig.store().sync(() -> synced[0] = now);
       }
+      if (call % 16 == 0) {
+        rig.store().syncAndMark(() -> {});
+      }
       if (rig.random.nextInt(3) == 0) {
         rig.world.runFor(
             Duration.ofNanos(

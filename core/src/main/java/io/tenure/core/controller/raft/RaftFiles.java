@@ -33,6 +33,7 @@ final class RaftFiles {
   private long salt;
   private long logEnd;
   private boolean checkpointed;
+  private boolean endedInBadRecord;
 
   RaftFiles(Ports ports, long disk) {
     this.disk = disk;
@@ -71,15 +72,27 @@ final class RaftFiles {
       ports.probe().count("controller_log_damaged");
       state.setTruncated(true);
     }
+    endedInBadRecord =
+        at + HEADER_BYTES <= log.capacity() && (hasSalt(log, at) || bodyAt(log, at) != null);
     return state.clearEntries().addAllEntries(entries).build();
+  }
+
+  /** Whether {@link #load} met a last record that is either torn or damaged. */
+  boolean endedInBadRecord() {
+    return endedInBadRecord;
   }
 
   /** A record is half of the salt, a length, a checksum and the body. */
   private @Nullable ByteString recordAt(ByteBuffer log, int at) {
+    return at + HEADER_BYTES <= log.capacity() && hasSalt(log, at) ? bodyAt(log, at) : null;
+  }
+
+  private boolean hasSalt(ByteBuffer log, int at) {
+    return log.getInt(at) == (int) salt;
+  }
+
+  private @Nullable ByteString bodyAt(ByteBuffer log, int at) {
     int room = log.capacity() - at - HEADER_BYTES;
-    if (room < 0 || log.getInt(at) != (int) salt) {
-      return null;
-    }
     int length = log.getInt(at + Integer.BYTES);
     if (length < 0 || length > room) {
       return null;

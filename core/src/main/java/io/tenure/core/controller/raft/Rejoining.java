@@ -99,6 +99,10 @@ final class Rejoining {
     // For an even group this is one more than half of the others: the quorum that this voter forgot
     // may have been of the next, larger group.
     int needed = Math.min(voters.size() / 2 + 1, voters.size() - 1);
+    if (truncated) {
+      // Others may have lost the same entries, and the one that it does not hear from kept them.
+      needed = voters.size() - 1;
+    }
     return voters.contains(self) && answered >= needed;
   }
 

@@ -61,6 +61,7 @@ final class VoterLog {
         new Snapshot(
             stored.getSnapshotMark(), stored.getSnapshotVoters(), stored.getSnapshotChunksList());
     entries = new ArrayList<>(stored.getEntriesList());
+    truncated |= files.endedInBadRecord() && !isSole();
   }
 
   /** The voter whose log this is; null if there is none. */
@@ -100,7 +101,11 @@ final class VoterLog {
     return snapshot.voters();
   }
 
-  /** Whether damage has cost this log some entries, and none has been added since. */
+  private boolean isSole() {
+    return Voter.of(voters()).size() == 1;
+  }
+
+  /** Whether damage may have cost this log some entries, and none has been added since. */
   boolean truncated() {
     return truncated;
   }
@@ -210,7 +215,12 @@ final class VoterLog {
           VoterDelta.newBuilder()
               .setKept(entriesWritten)
               .addAllEntries(entries.subList(entriesWritten, entries.size()));
-      files.append((ballotChanged ? delta.setBallot(ballot) : delta).build(), synced);
+      // A sole voter has nobody to tell it of a lost record. An empty one after it shows that it
+      // had synced, so that damage to it is not taken for a torn write.
+      var proof = VoterDelta.newBuilder().setKept(entries.size()).build();
+      files.append(
+          (ballotChanged ? delta.setBallot(ballot) : delta).build(),
+          isSole() ? () -> files.append(proof, synced) : synced);
     }
     entriesWritten = entries.size();
     ballotChanged = false;

@@ -1,0 +1,112 @@
+package io.tenure.sim.shard;
+
+import static io.tenure.sim.shard.ShardCluster.SHARD;
+import static io.tenure.sim.shard.ShardCluster.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.core.rpc.Refusal;
+import io.tenure.sim.world.Machine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bad bytes in the last write before a crash, which may or may not have been acknowledged. */
+class LastWriteTest extends OnSpareHosts {
+  private static final String LAST = "the last change";
+
+  @Test
+  void aLoneReplicaRefusesADamagedWriteAndServesTheRest() {
+    standAlone();
+    cluster.save("other", "sound");
+    cluster.save("k", LAST);
+    killAndDamage(a);
+    cluster.machine(a).start();
+
+    assertThat(cluster.read("other")).isEqualTo("sound");
+    assertThatThrownBy(() -> cluster.primary().body(bytes("k"))).isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void aLoneReplicaDoesNotForgetADamagedGrant() {
+    standAlone();
+    cluster.world.await(cluster.primary().amend(bytes("k"), bytes(LAST)));
+    killAndDamage(a);
+    cluster.machine(a).start();
+
+    assertNotServed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoDisksInDoubtWaitForTheThird(boolean restartedAgain) {
+    cluster.save("k", "one");
+    cluster.save("k", LAST);
+    cluster.machine(c).kill();
+    killAndDamage(a);
+    killAndDamage(b);
+    for (String name : List.of(a, b)) {
+      cluster.machine(name).start();
+      if (restartedAgain) {
+        cluster.world.runFor(Duration.ofSeconds(3));
+        cluster.machine(name).restart();
+      }
+    }
+    assertNotServed();
+
+    cluster.machine(c).start();
+    assertThat(cluster.read("k")).isEqualTo(LAST);
+  }
+
+  @Test
+  void aDoubtEndsWithTheNextTerm() {
+    cluster.save("k", LAST);
+    cluster.machine(c).kill();
+    killAndDamage(a);
+    killAndDamage(b);
+    List.of(a, b, c).forEach(name -> cluster.machine(name).start());
+    cluster.settle();
+
+    List.of(a, b, c).forEach(name -> cluster.machine(name).kill());
+    List.of(a, b).forEach(name -> cluster.machine(name).start());
+    assertThat(cluster.read("k")).isEqualTo(LAST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tornWritesOnEveryDiskNeedNoOperator(boolean alone) {
+    if (alone) {
+      standAlone();
+    }
+    for (int cut = 0; cut < 8; cut++) {
+      cluster.save("k", "saved " + cut);
+      cluster.startSave("torn", "x".repeat(20_000));
+      cluster.world.runFor(Duration.ofNanos(100_000L * (1 + cut)));
+      cluster.machines.values().forEach(Machine::powerOff);
+      cluster.machines.values().forEach(Machine::start);
+      assertThat(cluster.read("k")).isEqualTo("saved " + cut);
+      cluster.settle();
+    }
+    assertThat(cluster.world.probe("store_torn_write")).isPositive();
+  }
+
+  private void standAlone() {
+    cluster.place(a);
+    cluster.settle();
+    cluster.save("k", "one");
+  }
+
+  private void killAndDamage(String name) {
+    cluster.machine(name).kill();
+    cluster.machine(name).disk().corrupt(bytes(LAST));
+  }
+
+  private void assertNotServed() {
+    assertThat(
+            cluster.world.runWithin(Duration.ofSeconds(12), () -> cluster.primary(SHARD) != null))
+        .as("served")
+        .isFalse();
+  }
+}
