@@ -27,3 +27,23 @@ roll call is that later batch.
 One roll call was thought enough. The model test, which flips up to four bits and restarts, found at its 856th
 seed a change and the only roll call after it both hit, and the replica came back older. There are now
 two, and 4,000 seeds pass. Damage to the change and both calls would still look like a crash.
+
+## The last write before a crash
+
+That left the second or two before the roll calls. With real processes, a `SIGKILL` and one flipped bit in the last frame
+made a lone replica come back older, and grant one epoch twice. With three replicas, two such disks reopened a shard
+without the sound third. `LastWriteTest` and `LastRecordTest` tell both stories, for shards and for the controller's log.
+
+| Option | For | Against |
+|---|---|---|
+| Take every bad end for damage | Never wrong | A power cut tears the same write on all members, and its record is then refused for good |
+| A commit mark after every write | Decides every case | Two syncs for each commit, on every host |
+| Correct one flipped bit from the checksum | Free, and keeps the record | Does nothing for two bits or a bad sector |
+| A mark as the next batch of the log | No new file | It shares a sector with the change that it vouches for |
+| **A mark in another file for a lone member; doubt for the others** | Replicated shards pay nothing | A lone replica syncs twice. A change that is damaged on every member is still lost |
+
+Only the last was built. Three things were not plain at first:
+
+- A bad header hides that a frame was there at all. So each batch is followed by at least 56 zeros, and anything else at the end is doubt.
+- The restart writes a new segment, after which the log looks clean. So the doubt is kept in each replica's metadata.
+- A mark that gave only the log's end would drop every idle replica along with the damaged one. So it is a roll call too.

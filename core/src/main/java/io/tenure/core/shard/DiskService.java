@@ -73,7 +73,7 @@ final class DiskService {
                 .setShard(shard)
                 .setTerm(replica.term())
                 .setLast(replica.disk().last())
-.setInDoubt(replica.inDoubt()));
+                .setInDoubt(replica.inDoubt()));
       }
     }
     return reports.build();
