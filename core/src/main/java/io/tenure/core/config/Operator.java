@@ -63,6 +63,11 @@ public final class Operator {
         .then(survey -> plan(request, survey));
   }
 
+  /** This host's configuration. Refused while its disk may have put it back to an earlier one. */
+  public Async<Configuration> current() {
+    return surveyor.current();
+  }
+
   public Async<GroupStatus> status() {
     return surveyor
         .survey(List.of())
@@ -78,10 +83,7 @@ public final class Operator {
           ErrorCode.INVALID, "a group has at most " + NextConfiguration.MAX_JOINED + " clusters");
     }
     if (parts.clusterId() == 0) {
-      throw new Refusal(
-          ErrorCode.UNAVAILABLE,
-          "this host belongs to no cluster yet; run 'tenure cluster init' first",
-          1_000);
+      throw Surveyor.unformed();
     }
     return Async.DONE;
   }

@@ -41,7 +41,7 @@ final class StatusReport {
         continue;
       }
       clusters.add(cluster(seat.getCluster(), seat.getClusterId(), state(seat)));
-      if (done) {
+      if (done && survey.caughtUp()) {
         safe.add(seat.getCluster());
       }
     }
@@ -56,9 +56,9 @@ final class StatusReport {
     List<String> unprotected = handovers.unprotected();
     return new GroupStatus(
         configuration.getVersion(),
-        settled,
+        settled && survey.caughtUp(),
         clusters,
-        settled ? List.of() : survey.lagging(),
+        lagging(settled),
         unfinished,
         unfinished.stream().filter(each -> !each.waitsFor().isEmpty()).toList(),
         unprotected,
@@ -67,6 +67,14 @@ final class StatusReport {
             .map(ObjectClass::getName)
             .toList(),
         safe);
+  }
+
+  private List<String> lagging(boolean settled) {
+    if (!survey.caughtUp() && configuration.getVersion() > 0) {
+      return List.of(
+          "this host (it has restarted, and cannot yet tell if its version is the latest)");
+    }
+    return settled ? List.of() : survey.lagging();
   }
 
   /** The objects that a cluster holds and has not handed over, in words. */

@@ -19,8 +19,10 @@ import java.util.Map;
  * The group as one host found it just now.
  *
  * @param replies by cluster id; a dark cluster has none
+ * @param caughtUp false while the host's version may be that of a disk that was rolled back
  */
-record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies) implements Surroundings {
+record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caughtUp)
+    implements Surroundings {
   @Override
   public long identify(String cluster) {
     List<Long> known =

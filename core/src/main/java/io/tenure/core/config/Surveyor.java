@@ -8,13 +8,16 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.gossip.Contacts;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.SurveyReply;
 import io.tenure.core.wire.SurveyRequest;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -31,6 +34,9 @@ final class Surveyor {
   private final Acceptor acceptor;
   private final LeaseGrantor grantor;
   private final SeatLease standing;
+
+  /** A disk may have been rolled back or wiped, so a process starts out unsure of its version. */
+  private boolean caughtUp;
 
   Surveyor(
       Parts parts,
@@ -62,10 +68,66 @@ final class Surveyor {
         asked.add(card.getId());
       }
     }
+    return survey(asked);
+  }
+
+  /** This host's configuration, once it is known to be no earlier than any that it had before. */
+  Async<Configuration> current() {
+    if (caughtUp) {
+      return Async.of(parts.held().get());
+    }
+    if (parts.clusterId() == 0) {
+      return Async.refused(unformed());
+    }
+    // A first configuration comes from the host's own cluster, whatever the others have.
+    return (parts.held().version() == 0 ? survey(Set.of(parts.clusterId())) : survey(List.of()))
+        .map(
+            survey -> {
+              if (!survey.caughtUp()) {
+                throw new Refusal(
+                    ErrorCode.UNAVAILABLE,
+                    ("%s has version %d on its disk, and too few clusters have answered since it"
+                            + " started to tell whether that is the latest; see 'tenure status'")
+                        .formatted(parts.ports().self(), parts.held().version()),
+                    1_000);
+              }
+              return parts.held().get();
+            });
+  }
+
+  static Refusal unformed() {
+    return new Refusal(
+        ErrorCode.UNAVAILABLE,
+        "this host belongs to no cluster yet; check its --join, or run 'tenure cluster init' first",
+        1_000);
+  }
+
+  private Async<Survey> survey(Set<Long> asked) {
     Map<Long, SurveyReply> replies = new TreeMap<>();
     return Async.all(asked.stream().map(cluster -> ask(cluster, replies)).toList())
         .then(all -> catchUp(replies))
-        .map(done -> new Survey(parts.knowledge(), new TreeMap<>(replies)));
+        .map(
+            done -> {
+              caughtUp |= showNothingLater(replies);
+              return new Survey(parts.knowledge(), new TreeMap<>(replies), caughtUp);
+            });
+  }
+
+  /** As for {@link Standing}: a later version needs a majority's votes, so any half would know. */
+  private boolean showNothingLater(Map<Long, SurveyReply> replies) {
+    long version = parts.held().version();
+    List<Long> voters =
+        version == 0
+            ? List.of(parts.clusterId())
+            : Seats.joined(parts.held().get()).stream().map(Seat::getClusterId).toList();
+    long sure =
+        voters.stream()
+            .map(replies::get)
+            .filter(reply -> reply != null && !reply.getAbstains())
+            .filter(reply -> reply.getVersion() + (reply.getHoldsVote() ? 1 : 0) <= version)
+            .count();
+    return 2 * sure >= voters.size()
+        && (version == 0 || replies.values().stream().allMatch(r -> r.getVersion() <= version));
   }
 
   private Async<Done> ask(long cluster, Map<Long, SurveyReply> replies) {

@@ -10,6 +10,7 @@ import io.tenure.core.port.Disk;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
 import io.tenure.host.net.Guard;
 import java.time.Instant;
@@ -34,12 +35,15 @@ final class Gauges {
     var reading = new Gauges();
     reading.host(node);
     guard.expiry().ifPresent(reading::certificate);
+    Async<Done> version =
+        ifAnswered(node.group().operator().current(), held -> reading.version(held, node.group()));
     if (!node.controller().leading()) {
-      return Async.of(reading.gauges);
+      return version.map(_ -> reading.gauges);
     }
     reading.cluster(node);
     return Async.all(
             List.of(
+                version,
                 ifAnswered(Async.attempt(node.layout()::status), reading::layout),
                 ifAnswered(Async.attempt(node.group().operator()::status), reading::group)))
         .map(_ -> reading.gauges);
@@ -63,11 +67,6 @@ final class Gauges {
         "standing_left_seconds",
         "How long this host could go on granting if its cluster were cut off",
         seat == null ? 0 : group.standingLeftNanos(seat.getId()) / 1e9);
-    add(
-        "configuration_version",
-        "The version that this host has",
-        (double) group.configuration().getVersion());
-    flag("configuration_settled", "Whether every active host has that version", group.settled());
     flag("controller_leading", "Whether this host leads its cluster", node.controller().leading());
     add("replicas", "Replicas on this host's disk", node.shards().replicasHeld());
     add("primaries", "Shards that this host serves", node.shards().primaries().size());
@@ -79,6 +78,11 @@ final class Gauges {
   private void release(String of, Release release) {
     String help = "The release of this host, and the oldest in its cluster and in its group";
     add("release", help, 1, "of", of, "release", release.toString());
+  }
+
+  private void version(Configuration held, GroupMember group) {
+    add("configuration_version", "The version that this host has", (double) held.getVersion());
+    flag("configuration_settled", "Whether every active host has that version", group.settled());
   }
 
   private void certificate(Instant expiry) {

@@ -6,15 +6,18 @@ import static io.tenure.sim.config.Rig.submit;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.Settings;
 import io.tenure.core.config.GroupMember;
+import io.tenure.core.config.Operator;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.wire.HostLeaseReply;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +123,52 @@ class LeasesTest {
     assertThat(back.configuration().getVersion()).isEqualTo(wiped ? 0 : 1);
     rig.world.runUntil(back::active);
     assertThat(back.configuration().getVersion()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWipedOrRolledBackHostOffersNoVersionUntilItHasCaughtUp(boolean wiped) {
+    Rig rig = Rig.of("abc", "de");
+    Machine<Rig.Host> host = rig.follower("b");
+    var old = host.disk().snapshot();
+    rig.change("a", add("d"));
+    rig.change("a", add("e"));
+    rig.converge();
+    host.kill();
+    if (wiped) {
+      host.disk().wipe();
+    } else {
+      host.disk().restore(old);
+    }
+    var cut = rig.world.network().cut(List.of(host), rig.others(List.of(host)));
+    Operator back = host.start().get().group().operator();
+    assertThatThrownBy(() -> rig.world.await(back.current()))
+        .hasMessageContaining(wiped ? "no cluster yet" : "has version 1 on its disk");
+    assertThat(rig.world.await(back.status()).settled()).isFalse();
+
+    cut.heal();
+    var offered = new ArrayList<Long>();
+    while (offered.isEmpty()) {
+      back.current().whenDone(held -> offered.add(held.getVersion()), unsure -> {});
+      rig.world.runFor(Duration.ofMillis(5));
+    }
+    assertThat(offered).containsOnly(3L);
+  }
+
+  @Test
+  void aClusterThatIsRolledBackWholeDoesNotTakeItsOwnWord() {
+    Rig rig = Rig.of("abc", "d");
+    var old = rig.hosts("b").stream().map(host -> host.disk().snapshot()).toList().iterator();
+    rig.change("a", add("d"));
+    rig.converge();
+    rig.hosts("b").forEach(Machine::kill);
+    var cut = rig.isolate("b");
+    rig.hosts("b").forEach(host -> host.disk().restore(old.next()));
+    rig.hosts("b").forEach(Machine::start);
+    Operator back = rig.leader("b").get().group().operator();
+    assertThatThrownBy(() -> rig.world.await(back.current())).hasMessageContaining("version 1 on");
+    cut.heal();
+    assertThat(rig.world.await(back.current()).getVersion()).isEqualTo(2);
   }
 
   @Test

@@ -28,7 +28,9 @@ public final class ClassRoutes implements RouteSet {
   @Override
   public void addTo(Router router, Node node) {
     router.get(
-        "/v1/classes", Role.OPERATOR, call -> Async.of(listing(node.group().configuration())));
+        "/v1/classes",
+        Role.OPERATOR,
+        call -> node.group().operator().current().map(ClassRoutes::listing));
     router.post(
         "/v1/classes",
         Role.OPERATOR,

@@ -22,11 +22,11 @@ public final class ConfigRoutes implements RouteSet {
     router.get(
         "/v1/config",
         Role.ANYONE,
-        call -> Async.of(ConfigView.of(group.configuration(), group.settled())));
+        call -> group.operator().current().map(held -> ConfigView.of(held, group.settled())));
     router.get(
         "/v1/config/history",
         Role.OPERATOR,
-        call -> Async.of(ConfigView.history(group.configuration(), group.settled())));
+        call -> group.operator().current().map(held -> ConfigView.history(held, group.settled())));
     router.get("/v1/config/status", Role.OPERATOR, call -> group.operator().status());
     router.post(
         "/v1/config",
