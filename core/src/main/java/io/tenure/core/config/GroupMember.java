@@ -55,8 +55,10 @@ public final class GroupMember implements Group {
     contacts = new Contacts(ports.scheduler(), messenger, knowledge.cards());
     var gossip = new Gossip(ports, settings, messenger, controller, roster, knowledge, contacts);
     var calls = new ClusterCalls(ports, messenger, controller, knowledge.cards(), contacts);
-    envoy = new Envoy(ports, settings, controller, roster, knowledge, contacts, calls, gossip);
     seeds = new Seeds(ports, settings, controller, knowledge, contacts, gossip, seedAddresses);
+    envoy =
+        new Envoy(ports, settings, controller, roster, knowledge, contacts, calls, gossip, seeds);
+    controller.vouchFor(seed -> knowledge.cards().groupOnceAt(seed, controller.clusterId()));
 
     parts = new Parts(ports, settings, messenger, controller, knowledge, gossip, calls);
     acceptor = new Acceptor(parts);

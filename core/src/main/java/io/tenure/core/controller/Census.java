@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /** Finds the cluster's running hosts without a leader, by asking each for the others it knows. */
 final class Census {
@@ -41,6 +42,7 @@ final class Census {
   private final Consensus consensus;
   private final RosterLedger roster;
   private final LeaderLink link;
+  private ToLongFunction<Address> groupOnceAt = address -> 0;
   private String founder = "";
   private long pledgedNanos;
 
@@ -60,6 +62,10 @@ final class Census {
     this.roster = roster;
     this.link = link;
     messenger.serve(HostQuery.class, Scope.GROUP, this::report);
+  }
+
+  void vouchFor(ToLongFunction<Address> groupOnceAt) {
+    this.groupOnceAt = groupOnceAt;
   }
 
   /** Puts the query to every host that can be found from this one and from the hints. */
@@ -123,8 +129,14 @@ final class Census {
         known.addSeeds(peer.address().text());
       }
     }
-    applicant.getSeedsList().stream().filter(roster::lostAt).forEach(known::addSeeds);
+    applicant.getSeedsList().stream().filter(this::wasOurs).forEach(known::addSeeds);
     return known.build();
+  }
+
+  private boolean wasOurs(String seed) {
+    long group = messenger.group();
+    return roster.lostAt(seed)
+        || (group != 0 && groupOnceAt.applyAsLong(new Address(seed)) == group);
   }
 
   private HostReport describe(boolean withContacts) {

@@ -26,6 +26,7 @@ import io.tenure.core.wire.RosterSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One host's controller: puts the parts together, and takes the operator's commands. */
@@ -76,6 +77,7 @@ public final class ClusterController implements Controller {
   private final Proposer proposer;
   private final LeaderLink link;
   private final Forwarder forwarder;
+  private final Census census;
   private final Formation formation;
   private final Recovery recovery;
 
@@ -138,7 +140,7 @@ public final class ClusterController implements Controller {
             graces,
             floor,
             changeRoster);
-    var census = new Census(ports, messenger, identity, contacts, consensus, roster, link);
+    census = new Census(ports, messenger, identity, contacts, consensus, roster, link);
     var founder = new Founder(ports, identity, consensus, roster, census);
     formation = new Formation(ports, messenger, identity, contacts, roster, census, founder);
     recovery = new Recovery(ports, messenger, identity, consensus, proposer, census, founder);
@@ -156,6 +158,11 @@ public final class ClusterController implements Controller {
               consensus.start(identity.era());
               link.start();
             });
+  }
+
+  @Override
+  public void vouchFor(ToLongFunction<Address> groupOnceAt) {
+    census.vouchFor(groupOnceAt);
   }
 
   public Roster roster() {

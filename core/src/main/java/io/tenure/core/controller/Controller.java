@@ -6,6 +6,7 @@ import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's Raft group, as any of its hosts sees it. */
@@ -43,6 +44,12 @@ public interface Controller {
 
   /** The latest release of which {@link #clusterRuns} is true. */
   Release leastRelease();
+
+  /**
+   * Gives the group that once had a host at an address, or 0. A new host takes a silent seed of its
+   * leader's group, such as a retired cluster's, as no sign of being in the wrong place.
+   */
+  void vouchFor(ToLongFunction<Address> groupOnceAt);
 
   /** The last position that this host has applied. */
   long position();

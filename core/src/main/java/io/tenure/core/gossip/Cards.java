@@ -1,5 +1,6 @@
 package io.tenure.core.gossip;
 
+import io.tenure.core.port.Address;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import java.util.Collection;
@@ -40,6 +41,20 @@ public final class Cards {
     return one == other
         ? OptionalLong.of(1_000)
         : LongStream.concat(reported(one, other), reported(other, one)).min();
+  }
+
+  /** The group that is remembered to have had a host at this address; 0 if there is none. */
+  public long groupOnceAt(Address address, long asker) {
+    // A cluster's own doors are no evidence, as its one host may just have left that address.
+    return cards.values().stream()
+        .filter(
+            card ->
+                card.getSeedsList().contains(address.text())
+                    || (card.getId() != asker && card.getDoorsList().contains(address.text())))
+        .mapToLong(ClusterCard::getGroup)
+        .filter(group -> group != 0)
+        .findFirst()
+        .orElse(0);
   }
 
   /** Returns whether it was news. */

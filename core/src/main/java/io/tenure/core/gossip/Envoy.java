@@ -46,6 +46,7 @@ public final class Envoy {
   private final Contacts contacts;
   private final ClusterCalls calls;
   private final Gossip gossip;
+  private final Seeds seeds;
   private final Coalesced republish;
   private final Map<Long, Link> links = new TreeMap<>();
   private final Map<String, Integer> places = new HashMap<>();
@@ -59,7 +60,8 @@ public final class Envoy {
       Knowledge knowledge,
       Contacts contacts,
       ClusterCalls calls,
-      Gossip gossip) {
+      Gossip gossip,
+      Seeds seeds) {
     this.ports = ports;
     this.settings = settings;
     this.controller = controller;
@@ -68,6 +70,7 @@ public final class Envoy {
     this.contacts = contacts;
     this.calls = calls;
     this.gossip = gossip;
+    this.seeds = seeds;
     republish = new Coalesced(ports.scheduler(), CARD_DELAY_NANOS, this::publishCard);
   }
 
@@ -86,6 +89,7 @@ public final class Envoy {
     knowledge.held().onChange(this::review);
     controller.onUpgrade(this::review);
     knowledge.onNews(news -> review());
+    seeds.onMeeting(this::review);
     ports.scheduler().every(settings.gossipInterval().toNanos(), this::callAll);
     review();
   }
@@ -159,6 +163,8 @@ public final class Envoy {
             .setRelease(controller.leastRelease().number())
             .clearDoors()
             .addAllDoors(OwnCard.doors(ports.self(), roster))
+            .clearSeeds()
+            .addAllSeeds(seeds.remembered(published.getSeedsList()))
             .clearRoundTrips()
             .addAllRoundTrips(OwnCard.roundTrips(published, measured, knowledge.cards()));
     if (!card.build().equals(published)) {

@@ -29,7 +29,7 @@ public final class SeedPoll {
   /**
    * What the seeds said. Those of a cluster that is in no group yet are left out.
    *
-   * @param groups of the seeds that are in one
+   * @param groups of the seeds that are in one, or are silent and remembered to have been
    * @param unformed hosts in no cluster, as one is for a while after losing its disk
    * @param unheard seeds that did not answer, or could not yet speak for their cluster
    */
@@ -103,7 +103,14 @@ public final class SeedPoll {
         .handle(
             reply -> answered(seed, reply, result),
             why -> {
-              (why.code() == ErrorCode.FORBIDDEN ? result.unformed() : result.unheard()).add(seed);
+              long former = knowledge.cards().groupOnceAt(seed, controller.clusterId());
+              if (why.code() == ErrorCode.FORBIDDEN) {
+                result.unformed().add(seed);
+              } else if (former != 0) {
+                result.groups().put(seed, former);
+              } else {
+                result.unheard().add(seed);
+              }
               return Async.DONE;
             });
   }

@@ -6,8 +6,12 @@ import io.tenure.core.Settings;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.wire.ClusterCard;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Introduces this cluster to the clusters of the hosts named by {@code --join}, and them to it. A
@@ -17,6 +21,7 @@ import java.util.List;
 public final class Seeds {
   private static final long FIRST_RETRY_NANOS = MILLISECONDS.toNanos(200);
   private static final int AT_ONCE = 16;
+  private static final int REMEMBERED = 64;
   private static final int INTERVALS_BETWEEN_SEARCHES = 5;
 
   private final Ports ports;
@@ -27,6 +32,8 @@ public final class Seeds {
   private final Gossip gossip;
   private final List<Address> seeds;
   private final List<Address> unmet;
+  private final Map<Address, Long> clustersMet = new LinkedHashMap<>();
+  private Runnable onMeeting = () -> {};
   private boolean introducing;
 
   public Seeds(
@@ -54,6 +61,26 @@ public final class Seeds {
       ports.scheduler().every(INTERVALS_BETWEEN_SEARCHES * intervalNanos, this::search);
       begin();
     }
+  }
+
+  void onMeeting(Runnable listener) {
+    onMeeting = listener;
+  }
+
+  /** Those on this cluster's card, and then any others at which this host has met its group. */
+  List<String> remembered(List<String> published) {
+    var all = new LinkedHashSet<>(published);
+    long group = knowledge.held().get().getGroup();
+    clustersMet.entrySet().stream()
+        .limit(REMEMBERED / 2)
+        .forEach(
+            met -> {
+              ClusterCard card = knowledge.cards().get(met.getValue());
+              if (group != 0 && card != null && card.getGroup() == group) {
+                all.add(met.getKey().text());
+              }
+            });
+    return all.stream().skip(Math.max(0, all.size() - REMEMBERED)).toList();
   }
 
   private void begin() {
@@ -89,6 +116,8 @@ public final class Seeds {
             reply -> {
               if (knowledge.cards().get(reply.getFrom()) != null) {
                 unmet.remove(seed);
+                clustersMet.put(seed, reply.getFrom());
+                onMeeting.run();
               }
             },
             silent -> {});

@@ -72,6 +72,28 @@ class BelongingTest {
     ours.assertRefused("n", found("n"), ErrorCode.CONFLICT, "are in a group already");
   }
 
+  /** Of seven hosts, the last two are not on their cluster's card. */
+  @Test
+  void seedsOfARetiredClusterKeepOutNeitherAReplacementHostNorANewCluster() {
+    ours.build("old", 7);
+    ours.change("a", new Change.Add(List.of("old")));
+    var seeds = ours.clusters.get("old").reversed().stream().map(Machine::address).toList();
+    ours.build("c", 1, List.of(seeds.get(0), seeds.get(1), seed(ours, "a")));
+    ours.converge();
+    ours.change("a", new Change.Retire(List.of("old"), false, null));
+    ours.converge();
+    ours.clusters.get("old").forEach(Machine::powerOff);
+    ours.hosts("abc").forEach(Machine::restart);
+    ours.converge();
+
+    var file = List.of(seeds.get(0), seeds.get(1), seed(ours, "b"));
+    ours.clusters.get("b").add(ours.host("b", "h4", "r4", () -> file).start());
+    ours.build("n", 3, file);
+    ours.converge();
+    assertThat(ours.allActive("b")).isTrue();
+    assertThat(ours.hosts("n")).noneMatch(BelongingTest::blank);
+  }
+
   private static Change found(String cluster) {
     return new Change.Inject(List.of(cluster), false, null);
   }

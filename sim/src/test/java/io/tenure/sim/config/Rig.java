@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Clusters whose hosts run the controller and the configuration, under a {@link Referee}. */
@@ -80,30 +81,37 @@ final class Rig {
     var machines = new ArrayList<Machine<Host>>();
 
     for (int i = 0; i < hosts; i++) {
-      var tags = Map.of("rack", "r" + i % 4);
       boolean last = i == hosts - 1;
-      machines.add(
-          world.machine(
-              cluster,
-              "h" + (i + 1),
-              ports -> {
-                var seeds = new ArrayList<>(last ? foreignSeeds : List.of());
-                machines.stream().limit(3).forEach(seed -> seeds.add(seed.address()));
-                Settings own = settings;
-                var messenger = new Messenger(ports);
-                var controller = new ClusterController(ports, own, messenger, tags, seeds);
-                var group =
-                    new GroupMember(ports, own, messenger, controller, controller.roster(), seeds);
-                referee.follow(group);
-                controller.start();
-                group.start();
-                return new Host(controller, group);
-              }));
+      Supplier<List<Address>> seeds =
+          () ->
+              Stream.concat(
+                      last ? foreignSeeds.stream() : Stream.empty(),
+                      machines.stream().limit(3).map(Machine::address))
+                  .toList();
+      machines.add(host(cluster, "h" + (i + 1), "r" + i % 4, seeds));
     }
     clusters.put(cluster, machines);
     machines.forEach(Machine::start);
     world.runFor(Duration.ofMillis(200));
     world.await(machines.getFirst().get().controller().init(8));
+  }
+
+  Machine<Host> host(String cluster, String name, String rack, Supplier<List<Address>> join) {
+    return world.machine(
+        cluster,
+        name,
+        ports -> {
+          List<Address> seeds = join.get();
+          var messenger = new Messenger(ports);
+          var controller =
+              new ClusterController(ports, settings, messenger, Map.of("rack", rack), seeds);
+          var group =
+              new GroupMember(ports, settings, messenger, controller, controller.roster(), seeds);
+          referee.follow(group);
+          controller.start();
+          group.start();
+          return new Host(controller, group);
+        });
   }
 
   List<Machine<Host>> hosts(String letters) {
