@@ -26,12 +26,15 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends and dispatches messages by type, and pairs requests with replies. It stamps each packet
  * with the sender's group, cluster and configuration version, and drops those from strangers.
  */
 public final class Messenger {
+  private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
   private static final int MAX_OPEN_CALLS = 200_000;
 
   /** Who may send a message. */
@@ -46,6 +49,7 @@ public final class Messenger {
 
   private final Ports ports;
   private final Set<Class<?>> known = new HashSet<>();
+  private final Set<Class<?>> reportedTooLarge = new HashSet<>();
   private final Map<Integer, Parser<? extends Message>> parsers = new HashMap<>();
   private final Map<Class<?>, Handler> handlers = new HashMap<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -116,7 +120,9 @@ public final class Messenger {
   }
 
   public void send(Address to, Message body) {
-    transmit(to, 0, body);
+    if (fits(body)) {
+      transmit(to, 0, body);
+    }
   }
 
   /** Asks once. With no reply in time, or a broken connection, the result is {@code UNKNOWN}. */
@@ -124,6 +130,9 @@ public final class Messenger {
       Address to, Message request, Class<R> replyType, long timeoutNanos) {
     if (calls.size() >= MAX_OPEN_CALLS) {
       return Async.refused(new Refusal(ErrorCode.OVERLOADED, "too many calls are open", 200));
+    }
+    if (!fits(request)) {
+      return Async.refused(tooLarge(request));
     }
     expect(replyType);
     long id = ++lastCall;
@@ -144,8 +153,31 @@ public final class Messenger {
 
   private void reply(Peer to, long call, Message body) {
     if (call > 0) {
-      transmit(to.address(), -call, body);
+      transmit(to.address(), -call, fits(body) ? body : tooLarge(body).failure());
     }
+  }
+
+  /** No protocol should build such a message, but one that does must not cost the host its life. */
+  private boolean fits(Message body) {
+    if (body.getSerializedSize() <= Network.MAX_BODY_BYTES) {
+      return true;
+    }
+    ports.probe().count("message_too_large");
+    if (reportedTooLarge.add(body.getClass())) {
+      LOG.error("{}; please report this", tooLarge(body).reason());
+    }
+    return false;
+  }
+
+  /** The request that a lost answer belongs to may have been carried out, hence the code. */
+  private static Refusal tooLarge(Message body) {
+    return new Refusal(
+        ErrorCode.UNKNOWN,
+        "a %s of %d bytes was not sent, as a message between hosts has at most %d"
+            .formatted(
+                body.getDescriptorForType().getName(),
+                body.getSerializedSize(),
+                Network.MAX_BODY_BYTES));
   }
 
   private void due(long id, Lane lane) {

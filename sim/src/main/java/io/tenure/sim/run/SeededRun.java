@@ -102,6 +102,9 @@ public final class SeededRun {
     world.runFor(RECOVERY.dividedBy(2));
     world.trace().note("full service is due");
     new Audit(group, load).run();
+    if (world.probe("message_too_large") > 0) {
+      throw new BrokenInvariant("MESSAGES_FIT", "a host built a message that no link carries");
+    }
   }
 
   private void build() {
