@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
@@ -61,6 +62,29 @@ class SocketTest {
       assertThatThrownBy(() -> Tenure.connect(options(host).withTimeout(SHORT), tls))
           .isInstanceOf(TenureException.class)
           .hasMessageContaining("UNAVAILABLE");
+    }
+  }
+
+  @Test
+  void followsANameThatHasSeveralAddressesAndThenMoves() throws Exception {
+    var factory = ServerSocketFactory.getDefault();
+    SSLContext tls = tlsFor("dns:moving.test");
+    Path hosts = folder.resolve("hosts");
+    try (var first = listen(tls.getServerSocketFactory())) {
+      String name = "moving.test:" + first.getLocalPort();
+      Files.writeString(hosts, "127.0.0.2 moving.test\n127.0.0.1 moving.test # the live one");
+      // The JVM has chosen its own resolver by now, so only the client's look-ups see this file.
+      System.setProperty("jdk.net.hosts.file", hosts.toString());
+      Tenure.connect(Options.of(List.of(name)), tls).close();
+
+      Files.writeString(hosts, "127.0.0.3 moving.test");
+      var moved = InetAddress.getByName("127.0.0.3");
+      try (var second = serving(factory.createServerSocket(0, 50, moved));
+          var tenure = Tenure.connect("moving.test:" + second.getLocalPort())) {
+        assertThat(tenure.activate("c", "p").state()).asString().isEqualTo("p");
+      }
+    } finally {
+      System.clearProperty("jdk.net.hosts.file");
     }
   }
 
@@ -132,7 +156,10 @@ class SocketTest {
   }
 
   private static ServerSocket listen(ServerSocketFactory factory) throws IOException {
-    ServerSocket listener = factory.createServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    return serving(factory.createServerSocket(0, 50, InetAddress.getLoopbackAddress()));
+  }
+
+  private static ServerSocket serving(ServerSocket listener) {
     var thread =
         new Thread(
             () -> {

@@ -2,12 +2,15 @@ package io.tenure.client.net;
 
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
+import io.tenure.protocol.Names;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -39,6 +42,7 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<SocketConnection> unflushed = new ArrayDeque<>();
   private final Queue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.due() - b.due()));
+  private final Map<String, Integer> dials = new HashMap<>();
   private final AtomicBoolean asleep = new AtomicBoolean();
   private volatile boolean closed;
 
@@ -97,13 +101,20 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
   public Connection connect(String address, Connection.Listener listener) {
     var connection = new SocketConnection(this, listener);
     int colon = address.lastIndexOf(':');
+    String host = address.substring(0, colon);
+    int port = Integer.parseInt(address.substring(colon + 1));
+    // Each connection starts at the next of a name's addresses, as the last may lead to a dead
+    // host.
+    int turn = Names.isName(host) ? dials.merge(address, 1, Integer::sum) - 1 : 0;
     // Looking a name up may block for seconds.
     resolver.execute(
         () -> {
-          var resolved =
-              new InetSocketAddress(
-                  address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
-          tasks.add(() -> connection.open(resolved, selector, tls));
+          var found = new ArrayDeque<InetSocketAddress>();
+          Names.lookUp(host).forEach(ip -> found.add(new InetSocketAddress(ip, port)));
+          for (int i = found.isEmpty() ? 0 : turn % found.size(); i > 0; i--) {
+            found.add(found.remove());
+          }
+          tasks.add(() -> connection.open(found, selector, tls));
           selector.wakeup();
         });
     return connection;

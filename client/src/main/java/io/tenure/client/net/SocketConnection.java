@@ -9,6 +9,7 @@ import io.tenure.protocol.wire.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.net.StandardSocketOptions;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.util.Queue;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ final class SocketConnection implements Connection {
   private static final int USUAL_BYTES = 32 << 10;
   private static final int MAX_KEPT_BYTES = 1 << 20;
   private static final int MAX_UNSENT_BYTES = 64 << 20;
+
+  /** Allows for one lost packet, which TCP repeats after a second. */
+  private static final long CONNECT_NANOS = 1_400_000_000L;
 
   private final EventLoop loop;
   private final Listener listener;
@@ -36,6 +41,7 @@ final class SocketConnection implements Connection {
   private @Nullable SocketChannel channel;
   private @Nullable SelectionKey key;
   private @Nullable Wire wire;
+  private @Nullable Runnable tryNext;
   private boolean connected;
   private boolean reached;
   private boolean flushDue;
@@ -46,26 +52,41 @@ final class SocketConnection implements Connection {
     this.listener = listener;
   }
 
-  void open(InetSocketAddress address, Selector selector, @Nullable SSLContext tls) {
+  /** Connects to the first of the addresses that accepts in time. */
+  void open(Queue<InetSocketAddress> addresses, Selector selector, @Nullable SSLContext tls) {
+    InetSocketAddress address = addresses.poll();
     if (closed) {
       return;
     }
+    tryNext = addresses.isEmpty() ? null : () -> open(addresses, selector, tls);
     try {
-      if (address.isUnresolved()) {
+      if (address == null) {
         throw new UnknownHostException("unknown host");
       }
-      channel = SocketChannel.open();
-      channel.configureBlocking(false);
-      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      SocketChannel attempt = SocketChannel.open();
+      channel = attempt;
+      attempt.configureBlocking(false);
+      attempt.setOption(StandardSocketOptions.TCP_NODELAY, true);
       wire =
           tls == null
-              ? new Wire.Plain(channel)
-              : new TlsWire(channel, tls, address.getHostString(), address.getPort());
-      key = channel.register(selector, SelectionKey.OP_CONNECT, this);
-      connected = channel.connect(address);
+              ? new Wire.Plain(attempt)
+              : new TlsWire(attempt, tls, address.getHostString(), address.getPort());
+      key = attempt.register(selector, SelectionKey.OP_CONNECT, this);
+      loop.after(CONNECT_NANOS, () -> requireConnected(attempt));
+      connected = attempt.connect(address);
       flush();
     } catch (IOException failure) {
       fail(failure);
+    }
+  }
+
+  private void requireConnected(SocketChannel attempt) {
+    if (attempt.isOpen() && !connected) {
+      // It may be this process that was paused, so the socket is asked once more.
+      ready();
+      if (attempt.isOpen() && !connected) {
+        fail(new SocketTimeoutException("it accepted no connection"));
+      }
     }
   }
 
@@ -89,6 +110,10 @@ final class SocketConnection implements Connection {
   @Override
   public void close() {
     closed = true;
+    closeChannel();
+  }
+
+  private void closeChannel() {
     try {
       if (channel != null) {
         channel.close();
@@ -203,7 +228,11 @@ final class SocketConnection implements Connection {
   }
 
   private void fail(IOException failure) {
-    if (!closed) {
+    Runnable next = tryNext;
+    if (!closed && !connected && next != null) {
+      closeChannel();
+      next.run();
+    } else if (!closed) {
       close();
       listener.closed(TlsFailures.explain(failure), reached);
     }

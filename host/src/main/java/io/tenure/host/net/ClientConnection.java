@@ -29,6 +29,9 @@ final class ClientConnection extends Framed implements Caller {
   private static final int SMALL_ANSWER_BYTES = 1 << 10;
   private static final int IDLE_SECONDS = 3600;
 
+  /** Of all connections' requests, on their way to a core that is busy. Renewals always pass. */
+  private static final int MAX_UNTAKEN_BYTES = 16 << 20;
+
   /** Unknown fields are kept with a request, so their bytes must be bounded too. */
   private static final int MAX_BYTES_BESIDE_STATE = 4 << 10;
 
@@ -134,6 +137,9 @@ final class ClientConnection extends Framed implements Caller {
     if (openRequests >= MAX_OPEN_REQUESTS || outbox.isFull()) {
       return new Refusal(
           ErrorCode.OVERLOADED, "too many requests or unread answers on one connection", 200);
+    }
+    if (!request.hasRenew() && requests.untakenBytes() > MAX_UNTAKEN_BYTES) {
+      return new Refusal(ErrorCode.OVERLOADED, "this host is far behind with its requests", 200);
     }
     if (bytes - request.getWrite().getState().size() > MAX_BYTES_BESIDE_STATE) {
       return new Refusal(

@@ -2,7 +2,9 @@ package io.tenure.host.net;
 
 import io.netty.util.NetUtil;
 import io.tenure.core.port.Address;
+import io.tenure.protocol.Names;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,12 +28,30 @@ public final class Endpoints {
 
   /** May wait for DNS, so it is never called on the core's thread. */
   public static InetSocketAddress resolve(Address address) {
-    InetSocketAddress named = parse(address);
-    var resolved = new InetSocketAddress(named.getHostString(), named.getPort());
-    if (resolved.isUnresolved()) {
+    List<InetSocketAddress> found = resolveAll(parse(address));
+    if (found.isEmpty()) {
       throw new IllegalArgumentException("the name in " + address + " has no IP address");
     }
-    return resolved;
+    return found.getFirst();
+  }
+
+  /** What the address stands for just now, which may be nothing. It may wait for DNS too. */
+  static List<InetSocketAddress> resolveAll(Address address) {
+    try {
+      return resolveAll(parse(address));
+    } catch (IllegalArgumentException malformed) {
+      return List.of();
+    }
+  }
+
+  private static List<InetSocketAddress> resolveAll(InetSocketAddress named) {
+    return Names.lookUp(named.getHostString()).stream()
+        .map(ip -> new InetSocketAddress(ip, named.getPort()))
+        .toList();
+  }
+
+  static boolean isNamed(Address address) {
+    return Names.isName(parse(address).getHostString());
   }
 
   public static Address of(InetSocketAddress address) {

@@ -13,6 +13,8 @@ import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.wire.LinkHello;
+import java.net.InetSocketAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One connection between two hosts, in the format of link.proto. Both send on it. */
@@ -39,6 +41,9 @@ final class Link extends Framed {
   private boolean unused = true;
   private boolean parting;
   private int idleSweeps;
+  private boolean sentSinceReview;
+  private boolean awaitsAnswer;
+  private boolean awaitedAtReview;
 
   /** The address and lane are those dialled; an accepted connection learns them from the hello. */
   Link(TcpNetwork network, Outbox outbox, Peer self, @Nullable Address address, Lane lane) {
@@ -84,6 +89,8 @@ final class Link extends Framed {
       return false;
     }
     unused = false;
+    sentSinceReview = true;
+    awaitsAnswer = true;
     idleSweeps = 0;
     Message body = packet.body();
     ByteBuf frame =
@@ -109,10 +116,32 @@ final class Link extends Framed {
     }
     idleSweeps++;
     if (idleSweeps == IDLE_SWEEPS) {
-      part();
-      outbox.startFrame(0);
+      sayGoodbye();
     } else if (idleSweeps > IDLE_SWEEPS) {
       drop();
+    }
+  }
+
+  /**
+   * Whether it is in use, and either has heard nothing back since the last time that this was
+   * asked, or was dialled by another address than its peer's own.
+   */
+  boolean inDoubt() {
+    boolean doubt = awaitedAtReview || (sentSinceReview && isAlias());
+    awaitedAtReview = awaitsAnswer && sentSinceReview;
+    sentSinceReview = false;
+    return doubt && !parting;
+  }
+
+  /** {@code current} is what its name stands for now. A name that is missing may soon be back. */
+  void leaveUnlessAt(List<InetSocketAddress> current) {
+    if (parting || channel == null || !(channel.remoteAddress() instanceof InetSocketAddress at)) {
+      return;
+    }
+    boolean moved = current.stream().noneMatch(each -> each.getAddress().equals(at.getAddress()));
+    if (!current.isEmpty() && (moved || (isAlias() && current.size() > 1))) {
+      idleSweeps = IDLE_SWEEPS;
+      sayGoodbye();
     }
   }
 
@@ -127,6 +156,8 @@ final class Link extends Framed {
 
   @Override
   void read(ByteBuf frame) throws InvalidProtocolBufferException {
+    awaitsAnswer = false;
+    awaitedAtReview = false;
     if (peer == null) {
       greet(LinkHello.parseFrom(frame.nioBuffer()));
     } else if (!frame.isReadable()) {
@@ -168,6 +199,15 @@ final class Link extends Framed {
     if (!parting) {
       network.offer(this, address, peer);
     }
+  }
+
+  private boolean isAlias() {
+    return peer != null && !peer.address().equals(address);
+  }
+
+  private void sayGoodbye() {
+    part();
+    outbox.startFrame(0);
   }
 
   private void part() {

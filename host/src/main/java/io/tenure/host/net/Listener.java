@@ -1,7 +1,10 @@
 package io.tenure.host.net;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -12,14 +15,17 @@ import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** A bound port. Connections wait in the kernel until the host is ready to {@link #accept} them. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Listener {
-  private static final int USUAL_CALLERS = 16_384;
+  private static final int MOST_CALLERS = 16_384;
 
   /** A whole cluster dials a new leader at once, when its turns are longest. Netty takes 16. */
   private static final int ACCEPTS_PER_TURN = 256;
@@ -34,20 +40,25 @@ public final class Listener {
   private Consumer<Channel> setUp = Channel::close;
   private final AtomicInteger connections = new AtomicInteger();
 
+  /** Those that have yet to send a byte, oldest first. Only the accepting loop touches this. */
+  private final SequencedSet<Channel> mute = new LinkedHashSet<>();
+
   /** Waits for the bind, so it is not called on the loop. */
   public Listener(Loop loop, Address address, Probe probe) throws IOException {
-    this(loop, address, probe, USUAL_CALLERS);
+    this(loop, address, probe, affordableCallers());
   }
 
   Listener(Loop loop, Address address, Probe probe, int maxCallers) throws IOException {
     this.maxCallers = maxCallers;
     this.probe = probe;
+    // Those of one turn are all open before the first is looked at.
+    int acceptsPerTurn = Math.clamp(maxCallers / 16, 1, ACCEPTS_PER_TURN);
     ChannelFuture bound =
         loop.server()
             .option(ChannelOption.AUTO_READ, false)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(acceptsPerTurn))
             .childAttr(LISTENER, this)
             .childHandler(
                 new ChannelInitializer<>() {
@@ -83,7 +94,7 @@ public final class Listener {
 
   /** Refuses a new caller that is one too many. Other hosts are not asked. */
   public void requireRoom() {
-    if (connections.get() > maxCallers) {
+    if (connections.get() - mute.size() > maxCallers) {
       probe.count("connection_refused_at_limit");
       throw new Refusal(
           ErrorCode.OVERLOADED, "this port has its limit of " + maxCallers + " connections", 1_000);
@@ -100,15 +111,53 @@ public final class Listener {
     return unread;
   }
 
+  /**
+   * A host that cannot open a file stops. With a quarter of the descriptors for each of its two
+   * ports, and their slack, three eighths are left for files and for dialling.
+   */
+  private static int affordableCallers() {
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return Math.clamp(system.getMaxFileDescriptorCount() / 4, 1, MOST_CALLERS);
+  }
+
   private void admit(Channel connection) {
     // The extra quarter is for other hosts, and for telling callers why they are refused.
-    if (connections.get() >= maxCallers + maxCallers / 4) {
+    if (connections.get() >= maxCallers + maxCallers / 4 && !dropMute()) {
       probe.count("connection_refused_at_limit");
       connection.close();
       return;
     }
     connections.incrementAndGet();
     connection.closeFuture().addListener(_ -> connections.decrementAndGet());
+    connection.pipeline().addLast(new FirstByte());
     setUp.accept(connection);
+  }
+
+  /** Connections that say nothing must not keep out a host, a game server or a health check. */
+  private boolean dropMute() {
+    if (mute.isEmpty()) {
+      return false;
+    }
+    probe.count("mute_connection_dropped");
+    mute.removeFirst().close();
+    return true;
+  }
+
+  private final class FirstByte extends ChannelInboundHandlerAdapter {
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      mute.add(context.channel());
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+      mute.remove(context.channel());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      context.pipeline().remove(this);
+      context.fireChannelRead(bytes);
+    }
   }
 }

@@ -8,8 +8,6 @@ import io.tenure.core.gateway.Gateway;
  * system calls would be most of a turn of the core's, and a commit waits for a turn ten times.
  */
 public final class Reception {
-  private static final int MAX_UNTAKEN_REQUEST_BYTES = 16 << 20;
-
   private final Loop loop;
   private final Guard guard;
   private final Gateway gateway;
@@ -23,9 +21,9 @@ public final class Reception {
     this.guard = guard;
     this.gateway = gateway;
     outboxes = new Outbox.Pool(loop);
-    requests = new Relay(loop, core, MAX_UNTAKEN_REQUEST_BYTES);
-    // The core waits for nobody. Answers are bounded by their outboxes, which they count against.
-    answers = new Relay(core, loop, Relay.NEVER_WAITS);
+    requests = new Relay(loop, core);
+    // Answers are bounded by their outboxes, which they count against.
+    answers = new Relay(core, loop);
   }
 
   /** Takes a connection from the core's loop. {@code ready} runs once it can be read from. */

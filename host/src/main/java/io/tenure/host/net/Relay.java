@@ -3,34 +3,34 @@ package io.tenure.host.net;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 
-/** Passes work from one loop to another in order, a turn's worth with one wake-up. */
+/**
+ * Passes work from one loop to another in order, with one wake-up for all that gathers meanwhile.
+ * Neither loop ever waits for the other, since both carry renewals: a sender that must be bounded
+ * asks how much is {@link #untakenBytes untaken}.
+ */
 final class Relay {
-  /** In place of a bound. Of two relays between the same loops, one must have it. */
-  static final int NEVER_WAITS = 0;
-
   /** A task counts for this much beside the bytes that it carries. */
-  private static final int TASK_BYTES = 4 << 10;
-
-  private static final int BUNDLE_BYTES = 1 << 20;
+  private static final int TASK_BYTES = 512;
 
   private final Loop from;
   private final Loop to;
-  private final int maxBytes;
-  private final Semaphore room;
   private List<Runnable> bundle = new ArrayList<>();
-  private int bundleBytes;
+  private long bundleBytes;
 
-  /**
-   * The first loop stands still while the second is more than {@code maxBytes} or two turns behind
-   * it. Further turns would start no work sooner, and each costs system calls.
-   */
-  Relay(Loop from, Loop to, int maxBytes) {
+  /** Sent and not yet taken. Guarded by this relay's lock. */
+  private List<Runnable> sent = new ArrayList<>();
+
+  private volatile long sentBytes;
+
+  Relay(Loop from, Loop to) {
     this.from = from;
     this.to = to;
-    this.maxBytes = maxBytes;
-    room = new Semaphore(maxBytes);
+  }
+
+  /** On the sending loop. */
+  long untakenBytes() {
+    return bundleBytes + sentBytes;
   }
 
   void pass(int bytes, Runnable task) {
@@ -39,34 +39,39 @@ final class Relay {
       return;
     }
     if (bundle.isEmpty()) {
-      from.soon(() -> send(maxBytes / 2));
+      from.soon(this::send);
     }
     bundle.add(task);
     bundleBytes += TASK_BYTES + bytes;
-    if (bundleBytes >= BUNDLE_BYTES) {
-      send(0);
+  }
+
+  private void send() {
+    boolean first;
+    synchronized (this) {
+      first = sent.isEmpty();
+      sent.addAll(bundle);
+      sentBytes = untakenBytes();
+    }
+    bundle = new ArrayList<>();
+    bundleBytes = 0;
+    try {
+      if (first) {
+        // A stream of tasks would keep the other loop from its sockets; a timer waits for their
+        // turn.
+        to.execute(() -> to.after(0, this::take));
+      }
+    } catch (RejectedExecutionException hostIsClosing) {
+      // Nobody is left to do the work.
     }
   }
 
-  private void send(int leastBytes) {
-    if (bundle.isEmpty()) {
-      return;
+  private void take() {
+    List<Runnable> tasks;
+    synchronized (this) {
+      tasks = sent;
+      sent = new ArrayList<>();
+      sentBytes = 0;
     }
-    List<Runnable> tasks = bundle;
-    int bytes = Math.clamp(bundleBytes, leastBytes, maxBytes);
-    bundle = new ArrayList<>();
-    bundleBytes = 0;
-    room.acquireUninterruptibly(bytes);
-    Runnable work =
-        () -> {
-          room.release(bytes);
-          tasks.forEach(Runnable::run);
-        };
-    try {
-      // A stream of tasks would keep the other loop from its sockets; a timer waits for their turn.
-      to.execute(() -> to.after(0, work));
-    } catch (RejectedExecutionException hostIsClosing) {
-      room.release(bytes);
-    }
+    tasks.forEach(Runnable::run);
   }
 }

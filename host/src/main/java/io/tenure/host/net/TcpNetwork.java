@@ -19,7 +19,10 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.port.Probe;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class TcpNetwork implements Network {
   static final long SWEEP_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long NAME_REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
   private static final int CONNECT_MS = 2_500;
 
   private final Loop loop;
@@ -50,6 +55,7 @@ public final class TcpNetwork implements Network {
   private final Map<Lane, Map<Address, Link>> lanes =
       Map.of(Lane.CONTROL, new HashMap<>(), Lane.DATA, new HashMap<>());
   private final Set<Link> connected = new LinkedHashSet<>();
+  private final Map<Address, Integer> turns = new HashMap<>();
   private @Nullable Receiver receiver;
 
   public TcpNetwork(Loop loop, Peer self, Guard guard, Probe probe) {
@@ -64,6 +70,7 @@ public final class TcpNetwork implements Network {
   public void listen(Receiver receiver) {
     this.receiver = receiver;
     loop.every(SWEEP_NANOS, this::sweep);
+    loop.every(NAME_REVIEW_NANOS, this::reviewNames);
   }
 
   /** Takes both hosts and clients on the one port. */
@@ -86,9 +93,6 @@ public final class TcpNetwork implements Network {
 
   @Override
   public void send(Address to, Packet packet) {
-    if (packet.body().getSerializedSize() > MAX_BODY_BYTES) {
-      throw new IllegalArgumentException("too large to send: " + packet.body().getClass());
-    }
     Lane lane = Lane.of(packet.body());
     Link link = routes(lane).get(to);
     if (link == null) {
@@ -158,32 +162,60 @@ public final class TcpNetwork implements Network {
     return link;
   }
 
+  /** Each dial starts at the next of a name's addresses, so that all are met in time. */
   private void dial(Link link, Address to) {
-    resolver.execute(
-        () -> {
-          try {
-            InetSocketAddress resolved = Endpoints.resolve(to);
-            loop.execute(() -> connect(link, to, resolved));
-          } catch (IllegalArgumentException unknown) {
-            loop.execute(() -> failed(link, to, true));
+    resolve(
+        to,
+        found -> {
+          var order = new ArrayList<>(found);
+          if (order.size() > 1) {
+            Collections.rotate(order, 1 - turns.merge(to, 1, Integer::sum));
           }
+          connect(link, to, order.iterator(), true);
         });
   }
 
-  private void connect(Link link, Address to, InetSocketAddress resolved) {
+  private void resolve(Address address, Consumer<List<InetSocketAddress>> then) {
+    resolver.execute(
+        () -> {
+          List<InetSocketAddress> found = Endpoints.resolveAll(address);
+          loop.execute(() -> then.accept(found));
+        });
+  }
+
+  private void connect(Link link, Address to, Iterator<InetSocketAddress> left, boolean refused) {
+    if (!left.hasNext()) {
+      failed(link, to, refused);
+      return;
+    }
     ChannelFuture attempt =
         loop.dialer()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MS)
             .handler(new UntilLinked())
-            .connect(resolved);
+            .connect(left.next());
     attempt.addListener(
         _ -> {
           if (attempt.isSuccess()) {
             secure(link, to, attempt.channel());
           } else {
-            failed(link, to, !(attempt.cause() instanceof ConnectTimeoutException));
+            boolean silent = attempt.cause() instanceof ConnectTimeoutException;
+            connect(link, to, left, refused && !silent);
           }
         });
+  }
+
+  /**
+   * A machine that is gone resets nothing, so a link to a name that has moved on would stay until
+   * TCP gave up. And a seed's name may stand for many hosts, this one included, which are called in
+   * turn. Either way the link says goodbye, and the next packet dials afresh.
+   */
+  void reviewNames() {
+    for (Link link : List.copyOf(connected)) {
+      Address address = link.address();
+      if (address != null && link.inDoubt() && Endpoints.isNamed(address)) {
+        resolve(address, link::leaveUnlessAt);
+      }
+    }
   }
 
   private void secure(Link link, Address to, Channel channel) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -18,27 +17,21 @@ class RelayTest {
   @AutoClose private final Loop to = new Loop("to", done::completeExceptionally);
 
   @Test
-  void tasksKeepTheirOrderAndTheSenderStaysWithinItsLead() {
-    var relay = new Relay(from, to, 4 * MIB);
-    var passed = new AtomicInteger();
+  void tasksKeepTheirOrderAndTheSenderNeverWaitsForAStuckReceiver() {
+    var relay = new Relay(from, to);
     var order = new ArrayList<Integer>();
-    var leads = new ArrayList<Integer>();
-    from.execute(
-        () -> {
-          for (int i = 0; i < TASKS; i++) {
-            int number = i;
-            relay.pass(
-                MIB,
-                () -> {
-                  order.add(number);
-                  leads.add(passed.get() - number);
-                });
-            passed.incrementAndGet();
-          }
-          relay.pass(0, () -> done.complete(true));
-        });
+    var stuck = new CompletableFuture<Void>();
+    to.execute(stuck::join);
+    for (int i = 0; i < TASKS; i++) {
+      int number = i;
+      CompletableFuture.runAsync(() -> relay.pass(MIB, () -> order.add(number)), from).join();
+    }
+    assertThat(CompletableFuture.supplyAsync(relay::untakenBytes, from).join())
+        .isGreaterThan((long) TASKS * MIB);
+    stuck.complete(null);
+    from.execute(() -> relay.pass(0, () -> done.complete(true)));
     done.join();
+    assertThat(CompletableFuture.supplyAsync(relay::untakenBytes, from).join()).isZero();
     assertThat(order).isEqualTo(IntStream.range(0, TASKS).boxed().toList());
-    assertThat(leads).allMatch(lead -> lead <= 4);
   }
 }

@@ -22,12 +22,16 @@ import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.SessionRef;
+import io.tenure.protocol.wire.Write;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -36,13 +40,19 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TcpNetworkTest {
   private static final int MAX_CALLERS = 8;
+
+  private static final String HOSTS_FILE = "jdk.net.hosts.file";
+
+  @TempDir Path folder;
 
   private record Got(Peer from, Packet packet) {}
 
@@ -138,6 +148,7 @@ class TcpNetworkTest {
 
   @AfterEach
   void stop() {
+    System.clearProperty(HOSTS_FILE);
     ends.forEach(end -> end.clients.close());
     ends.forEach(end -> end.loop.close());
     assertThat(bugs).isEmpty();
@@ -308,6 +319,77 @@ class TcpNetworkTest {
   }
 
   @Test
+  void connectionsThatSayNothingMakeRoomForOneThatSpeaks() throws Exception {
+    var end = new End();
+    var mute = new ArrayList<Socket>();
+    for (int i = 0; i < 3 * MAX_CALLERS; i++) {
+      mute.add(connect(end, ""));
+    }
+    try (Socket client = connect(end, "TNC1")) {
+      ask(client, Request.newBuilder().setId(7));
+      assertThat(Response.parseFrom(frame(client)).getId()).isEqualTo(7);
+    }
+    assertThat(mute.getFirst().getInputStream().read()).isEqualTo(-1);
+    for (Socket socket : mute) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void whileTheCoreIsStuckWritesAreRefusedAndARenewalIsNot() throws Exception {
+    var end = new End();
+    var stuck = new CompletableFuture<Void>();
+    try (Socket client = connect(end, "TNC1")) {
+      ask(client, Request.newBuilder().setId(1));
+      frame(client);
+      end.loop.execute(stuck::join);
+      var write = Write.newBuilder().setState(ByteString.copyFrom(new byte[1 << 20]));
+      for (int id = 2; id < 40; id++) {
+        ask(client, Request.newBuilder().setId(id).setWrite(write));
+      }
+      ask(client, Request.newBuilder().setId(40).setRenew(SessionRef.getDefaultInstance()));
+      assertThat(Response.parseFrom(frame(client)).getFailure().getCode())
+          .isEqualTo(ErrorCode.OVERLOADED);
+      stuck.complete(null);
+      Response answer;
+      do {
+        answer = Response.parseFrom(frame(client));
+      } while (answer.getId() != 40);
+      assertThat(answer.hasFailure()).isFalse();
+    } finally {
+      stuck.complete(null);
+    }
+  }
+
+  @Test
+  void aNameIsFollowedWhenItAppearsLateAndWhenItMovesFromAHostThatIsSilent() throws Exception {
+    var a = new End();
+    var old = new End("127.0.0.2:0");
+    int port = Endpoints.parse(old.self.address()).getPort();
+    var successor = new End("127.0.0.3:" + port);
+    var name = new Address("moving.test:" + port);
+    name("");
+    a.run(() -> a.network.send(name, packet(1)));
+    assertThat(a.events.take()).isEqualTo(name);
+
+    name("127.0.0.2 moving.test");
+    sendUntilHeard(a, name, old);
+    name("127.0.0.3 moving.test");
+    sendUntilHeard(a, name, successor);
+  }
+
+  @Test
+  void aNameWithSeveralAddressesLeadsToEachHostInTurn() throws Exception {
+    var a = new End("127.0.0.2:0");
+    int port = Endpoints.parse(a.self.address()).getPort();
+    var others = List.of(new End("127.0.0.4:" + port), new End("127.0.0.5:" + port));
+    name("127.0.0.2 all.test\n127.0.0.3 all.test\n127.0.0.4 all.test\n127.0.0.5 all.test");
+    for (End other : others) {
+      sendUntilHeard(a, new Address("all.test:" + port), other);
+    }
+  }
+
+  @Test
   void aCallFromALaterReleaseIsNotAnsweredAsDone() throws Exception {
     try (Socket client = connect(new End(), "TNC1")) {
       // The id 7, and an empty message in field 14.
@@ -348,6 +430,23 @@ class TcpNetworkTest {
     new Random(size).nextBytes(state);
     var body = Contents.newBuilder().setState(ByteString.copyFrom(state)).build();
     return new Packet(-1, 2, size, -size, body);
+  }
+
+  /** The JVM has chosen its own resolver by now, so only Tenure's look-ups see this file. */
+  private void name(String hosts) throws IOException {
+    System.setProperty(HOSTS_FILE, Files.writeString(folder.resolve("hosts"), hosts).toString());
+  }
+
+  private static void sendUntilHeard(End from, Address name, End to) throws InterruptedException {
+    do {
+      from.run(() -> from.network.send(name, packet(1)));
+    } while (to.events.poll(50, TimeUnit.MILLISECONDS) == null);
+  }
+
+  private static void ask(Socket client, Request.Builder request) throws IOException {
+    var out = new DataOutputStream(client.getOutputStream());
+    out.writeInt(request.build().getSerializedSize());
+    request.build().writeTo(out);
   }
 
   private static Socket connect(End end, String format) throws IOException {

@@ -1,0 +1,117 @@
+package io.tenure.protocol;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/**
+ * Looks up names that change, appear late and have several addresses, as on Kubernetes.
+ *
+ * <p>The JVM remembers an answer for 30 seconds or for ever, which outlasts a session, and a
+ * library may not change that for its whole process. But its cache tells capitals from small
+ * letters and resolvers do not. So each look-up spells the name in a new mix of the two, and gets a
+ * fresh answer from the system's own resolver, with its hosts file and search domains.
+ */
+public final class Names {
+  /** Every host dials a dead peer many times a second, which must not flood the resolver. */
+  public static final long FRESH_NANOS = 500_000_000L;
+
+  private static final Pattern NUMERIC = Pattern.compile("[0-9.]+|.*:.*");
+  private static final int MAX_NAMES = 16_384;
+
+  /** One for the process, like the cache that it has to get past. */
+  private static final Map<String, Name> known = new ConcurrentHashMap<>();
+
+  private Names() {}
+
+  /** Whether this is a name, and not an IP address. */
+  public static boolean isName(String host) {
+    return !NUMERIC.matcher(host).matches();
+  }
+
+  /** The host's addresses, each under the name as given; empty if it has none. This may block. */
+  public static List<InetAddress> lookUp(String host) {
+    if (!isName(host)) {
+      return ask(host, host);
+    }
+    if (known.size() > MAX_NAMES) {
+      known.clear();
+    }
+    return known.computeIfAbsent(host, Name::new).addresses();
+  }
+
+  /** The name, with a capital for each bit that is set in the number. */
+  static String spelling(String name, long number) {
+    char[] letters = name.toLowerCase(Locale.ROOT).toCharArray();
+    long bits = number;
+    for (int i = 0; i < letters.length && bits != 0; i++) {
+      if (letters[i] >= 'a' && letters[i] <= 'z') {
+        letters[i] = (bits & 1) == 0 ? letters[i] : Character.toUpperCase(letters[i]);
+        bits >>>= 1;
+      }
+    }
+    return new String(letters);
+  }
+
+  private static List<InetAddress> ask(String spelling, String name) {
+    try {
+      var found = new ArrayList<InetAddress>();
+      for (InetAddress address : InetAddress.getAllByName(spelling)) {
+        // A certificate is checked against the name that an address carries.
+        found.add(isName(name) ? InetAddress.getByAddress(name, address.getAddress()) : address);
+      }
+      return found;
+    } catch (UnknownHostException none) {
+      return List.of();
+    }
+  }
+
+  /** A JVM that is given a hosts file of its own asks no resolver, and minds the spelling. */
+  private static List<InetAddress> read(Path hostsFile, String name) {
+    try {
+      var found = new ArrayList<InetAddress>();
+      for (String line : Files.readAllLines(hostsFile, StandardCharsets.ISO_8859_1)) {
+        String[] words = line.replaceFirst("#.*", "").strip().split("\\s+");
+        if (!isName(words[0]) && Arrays.stream(words).anyMatch(name::equalsIgnoreCase)) {
+          found.addAll(ask(words[0], name));
+        }
+      }
+      return found;
+    } catch (IOException unreadable) {
+      return List.of();
+    }
+  }
+
+  private static final class Name {
+    private final String name;
+    private List<InetAddress> addresses = List.of();
+    private long lookUps;
+    private long askedNanos;
+
+    Name(String name) {
+      this.name = name;
+    }
+
+    synchronized List<InetAddress> addresses() {
+      if (lookUps == 0 || System.nanoTime() - askedNanos >= FRESH_NANOS) {
+        String file = System.getProperty("jdk.net.hosts.file");
+        addresses =
+            List.copyOf(
+                file == null ? ask(spelling(name, lookUps), name) : read(Path.of(file), name));
+        lookUps++;
+        askedNanos = System.nanoTime();
+      }
+      return addresses;
+    }
+  }
+}
