@@ -1,7 +1,7 @@
 package io.tenure.core.shard;
 
 import io.tenure.core.controller.Roster;
-import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -10,19 +10,23 @@ import io.tenure.core.wire.ShardState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Decides which of this host's incomplete replicas fetch their records next: fewest copies first.
+ * Decides which of this host's incomplete replicas fetch their records next: fewest copies first. A
+ * replica whose records no host in reach has goes behind all others, and is tried ever less often.
  */
 final class Copier {
   private static final long TICK_NANOS = Duration.ofMillis(250).toNanos();
+  private static final int MAX_IDLE_TICKS = 64;
   private static final int PACED_COPIES = 4;
 
   /** A primary that cannot serve until it has its records waits for no pace, and no other copy. */
@@ -39,7 +43,15 @@ final class Copier {
         public void release() {}
       };
 
-  private record Need(int copies, long order, Replica replica) {}
+  private record Need(boolean fruitless, int copies, long order, Replica replica) {}
+
+  /**
+   * Follows an attempt that found nothing.
+   *
+   * @param state the shard then; a change may mean a new source
+   * @param sources the processes that were in reach then
+   */
+  private record Setback(int idleTicks, long untilTick, ShardState state, List<Peer> sources) {}
 
   /**
    * Copies of one kind. A need that cannot be met when its turn comes is queued again each tick.
@@ -48,7 +60,10 @@ final class Copier {
     final int size;
     final Set<Replica> running = new HashSet<>();
     final Queue<Need> queue =
-        new PriorityQueue<>(Comparator.comparingInt(Need::copies).thenComparingLong(Need::order));
+        new PriorityQueue<>(
+            Comparator.comparing(Need::fruitless)
+                .thenComparingInt(Need::copies)
+                .thenComparingLong(Need::order));
 
     Pool(int size) {
       this.size = size;
@@ -70,6 +85,8 @@ final class Copier {
   /** Those whose last attempt failed, until the next tick. */
   private final Set<Replica> resting = new HashSet<>();
 
+  private final Map<Replica, Setback> setbacks = new HashMap<>();
+  private long ticks;
   private long needs;
   private boolean startDue;
   private boolean ticking;
@@ -103,10 +120,19 @@ final class Copier {
 
   private void enqueue(Replica replica) {
     ShardState state = map.state(replica.id);
-    if (state != null && !resting.contains(replica)) {
-      (leads(state) ? urgent : paced)
-          .queue.add(new Need(state.getCompleteCount(), ++needs, replica));
+    if (state != null && !resting.contains(replica) && !backingOff(replica, state)) {
+      var need =
+          new Need(setbacks.containsKey(replica), state.getCompleteCount(), ++needs, replica);
+      (leads(state) ? urgent : paced).queue.add(need);
     }
+  }
+
+  private boolean backingOff(Replica replica, ShardState state) {
+    Setback setback = setbacks.get(replica);
+    return setback != null
+        && ticks < setback.untilTick()
+        && setback.state().equals(state)
+        && setback.sources().equals(sources(state));
   }
 
   private void startSoon() {
@@ -132,10 +158,12 @@ final class Copier {
   /** Only this looks at all that wait. After a rack's loss they are thousands, for a minute. */
   private void tick() {
     ticking = false;
+    ticks++;
     resting.clear();
     urgent.queue.clear();
     paced.queue.clear();
     waiting.removeIf(replica -> replica.complete() || !isMember(replica));
+    setbacks.keySet().retainAll(waiting);
     waiting.forEach(this::enqueue);
     startCopies();
   }
@@ -169,12 +197,13 @@ final class Copier {
   private void start(
       Pool pool, Replica replica, ShardState state, HostPolicy.Reservation reservation) {
     pool.running.add(replica);
-    Async<Boolean> filled =
+    List<Peer> sources = sources(state);
+    Async<Copy.Outcome> filled =
         new Copy(
                 messenger,
                 steps,
                 replica,
-                sources(state),
+                sources.stream().map(Peer::address).toList(),
                 reservation,
                 () ->
                     isMember(replica)
@@ -184,30 +213,42 @@ final class Copier {
     filled.always(
         () -> {
           pool.running.remove(replica);
-          ports.probe().count(filled.now() ? "shard_copy_finished" : "shard_copy_interrupted");
-          if (!filled.now()) {
+          boolean finished = filled.now() == Copy.Outcome.FINISHED;
+          ports.probe().count(finished ? "shard_copy_finished" : "shard_copy_interrupted");
+          if (finished) {
+            setbacks.remove(replica);
+          } else {
             resting.add(replica);
+          }
+          if (filled.now() == Copy.Outcome.FRUITLESS) {
+            backOff(replica, state, sources);
           }
           onCopied.accept(replica);
           startSoon();
         });
   }
 
+  private void backOff(Replica replica, ShardState state, List<Peer> sources) {
+    Setback last = setbacks.get(replica);
+    int idle = last == null ? 1 : Math.min(2 * last.idleTicks(), MAX_IDLE_TICKS);
+    setbacks.put(replica, new Setback(idle, ticks + idle, state, sources));
+  }
+
   /** Complete members first, and of those the primary last, since it has the clients to serve. */
-  private List<Address> sources(ShardState state) {
+  private List<Peer> sources(ShardState state) {
     var hosts = new LinkedHashSet<>(state.getCompleteList().reversed());
     hosts.addAll(Terms.hosts(Terms.latest(state)));
     hosts.addAll(Terms.hosts(state.getOpen()));
     hosts.addAll(state.getFormerList());
     hosts.remove(ports.self().name());
-    var addresses = new ArrayList<Address>();
+    var peers = new ArrayList<Peer>();
     for (String name : hosts) {
       Roster.Host host = roster.host(name);
       if (host != null && host.up()) {
-        addresses.add(host.peer().address());
+        peers.add(host.peer());
       }
     }
-    return addresses;
+    return peers;
   }
 
   private boolean isMember(Replica replica) {

@@ -12,13 +12,23 @@ import java.util.function.BooleanSupplier;
 
 /** One attempt to fetch what a replica lacks, page by page, from each source until it runs dry. */
 final class Copy {
+  enum Outcome {
+    /** Nothing is missing any more. */
+    FINISHED,
+    /** It was stopped, or a source was busy or silent, so another attempt may well get further. */
+    INTERRUPTED,
+    /** Every source in reach answered, and none has anything that is missing. */
+    FRUITLESS
+  }
+
   private final Messenger messenger;
   private final CopySteps steps;
   private final Replica replica;
   private final Queue<Address> sources;
   private final HostPolicy.Reservation reservation;
   private final BooleanSupplier wanted;
-  private final Async<Boolean> result = new Async<>();
+  private final Async<Outcome> result = new Async<>();
+  private Outcome ifSourcesRunOut = Outcome.FRUITLESS;
 
   Copy(
       Messenger messenger,
@@ -35,8 +45,8 @@ final class Copy {
     this.wanted = wanted;
   }
 
-  /** Says in the end whether nothing is missing any more. The reservation is released by then. */
-  Async<Boolean> run() {
+  /** The reservation is released by the time that it ends. */
+  Async<Outcome> run() {
     result.always(reservation::release);
     fetch();
     return result;
@@ -45,7 +55,7 @@ final class Copy {
   private void fetch() {
     Address source = sources.peek();
     if (source == null || !wanted.getAsBoolean()) {
-      result.complete(false);
+      result.complete(wanted.getAsBoolean() ? ifSourcesRunOut : Outcome.INTERRUPTED);
       return;
     }
     CopyRequest request = replica.copyRequest();
@@ -58,7 +68,10 @@ final class Copy {
                 nextSource();
               }
             },
-            refusal -> nextSource());
+            refusal -> {
+              ifSourcesRunOut = Outcome.INTERRUPTED;
+              nextSource();
+            });
   }
 
   private boolean store(CopyRequest request, CopyPage page) {
@@ -67,18 +80,19 @@ final class Copy {
 
   private void stored(CopyRequest request, CopyPage page) {
     if (!wanted.getAsBoolean()) {
-      result.complete(false);
+      result.complete(Outcome.INTERRUPTED);
     } else if (replica.copyRequest().getMissingList().equals(request.getMissingList())
         && page.getRecordsCount() == 0) {
       // The source has already replaced the damaged record that was asked for.
       nextSource();
     } else {
+      ifSourcesRunOut = Outcome.INTERRUPTED;
       boolean finished = replica.missing().isEmpty();
       Async<?> paced = reservation.pace(page.getSerializedSize());
       if (finished) {
-        result.complete(true);
+        result.complete(Outcome.FINISHED);
       } else {
-        paced.whenDone(go -> fetch(), refusal -> result.complete(false));
+        paced.whenDone(go -> fetch(), refusal -> result.complete(Outcome.INTERRUPTED));
       }
     }
   }

@@ -83,6 +83,36 @@ class RepairTest {
   }
 
   @Test
+  void lastCopiesAreRepairedWhileMostShardsHaveNoneToCopyFrom() {
+    Rig rig = Rig.of(16, 16, 256, BY_RACK).populate(1024, 100).settle();
+    rig.ask(layout -> layout.pause(true));
+    // One at a time, so that each shard has substitutes which lack its records.
+    List<Machine<Node>> lost = List.copyOf(rig.hosts().subList(3, 16));
+    for (Machine<Node> host : lost) {
+      host.kill();
+      rig.world.runFor(ofSeconds(8));
+    }
+    assertThat(rig.status().shardsAtOneCopy()).isGreaterThan(50);
+
+    rig.ask(layout -> layout.pause(false));
+    rig.world.runFor(ofSeconds(5));
+    assertThat(rig.status().shardsAtOneCopy()).isZero();
+    rig.world.runFor(ofSeconds(60));
+    long failed = rig.world.probe("shard_copy_interrupted");
+    rig.world.runFor(ofSeconds(16));
+
+    LayoutStatus status = rig.status();
+    assertThat(status.unavailableShards()).isGreaterThan(100);
+    assertThat(rig.world.probe("shard_copy_interrupted") - failed)
+        .as("each member of a lost shard has tried once more")
+        .isLessThanOrEqualTo(3L * status.unavailableShards());
+    lost.forEach(Machine::start);
+    rig.world.runFor(ofSeconds(8));
+    assertThat(rig.status().unavailableShards()).isZero();
+    rig.assertNothingLost();
+  }
+
+  @Test
   void objectsAreServedWhileRepairIsPaused() {
     Rig rig = Rig.of(4, 4, 32, BY_RACK).populate(128, 20_000).settle();
     rig.ask(layout -> layout.pause(true));
