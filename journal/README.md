@@ -41,6 +41,7 @@ models are not in this repository.
 | [forgetting-tombstones](forgetting-tombstones.md) | A shard forgets tombstones below a horizon |
 | [placer](placer.md) | Every rule is a cap on groups of hosts, and the search is complete |
 | [repair-and-balance](repair-and-balance.md) | A substitute at once, a copy in a minute; a drain is a wish |
+| [spreading-by-itself](spreading-by-itself.md) | Copies, voters and the directory are spread over failure domains without a rule |
 | [repair-at-peak](repair-at-peak.md) | Copying takes a share of the thread, which falls as work waits longer |
 | [stale-disk-readings](stale-disk-readings.md) | A host has the last word on its disk, for copies and for writes |
 

@@ -3,6 +3,7 @@ package io.tenure.placement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a policy to one host at a time, leaving to the search only the caps that hosts share. */
@@ -12,17 +13,20 @@ final class Appraiser {
 
   private final Policy policy;
   private final double headroom;
-  private final List<Rule> shared;
+  private final List<SharedCap> shared;
   private final Map<String, Integer> groupNumbers = new HashMap<>();
 
-  Appraiser(Policy policy, double headroom) {
+  Appraiser(Policy policy, List<Safeguard> safeguards, double headroom) {
     this.policy = policy;
     this.headroom = headroom;
-    shared = policy.rules().stream().filter(rule -> !(rule.form() instanceof Form.Every)).toList();
+    Stream<SharedCap> ofRules =
+        policy.rules().stream()
+            .filter(rule -> !(rule.form() instanceof Form.Every))
+            .map(rule -> SharedCap.of(rule, policy.replicas()));
+    shared = Stream.concat(ofRules, safeguards.stream().map(SharedCap::of)).toList();
   }
 
-  /** The rules whose caps several hosts may share. */
-  List<Rule> shared() {
+  List<SharedCap> shared() {
     return shared;
   }
 
@@ -45,7 +49,7 @@ final class Appraiser {
     long miss = 0;
     for (Rule rule : policy.rules()) {
       if (!rule.strict() && rule.excludes(judged, policy.replicas())) {
-        breaches++;
+        breaches += SharedCap.PREFERENCE;
         if (rule.form() instanceof Form.Every(Condition condition) && !condition.holds(site)) {
           miss += Math.round(coarse(condition.miss(site)) * 1e9);
         }
@@ -54,9 +58,9 @@ final class Appraiser {
     int[] groups = new int[shared.size()];
     int[] caps = new int[shared.size()];
     for (int i = 0; i < groups.length; i++) {
-      Form form = shared.get(i).form();
-      String group = form.group(shared.get(i).strict() ? site : judged);
-      caps[i] = form.cap(group, policy.replicas());
+      SharedCap rule = shared.get(i);
+      String group = rule.group().apply(rule.strict() ? site : judged);
+      caps[i] = rule.cap().applyAsInt(group);
       // A cap of nothing was charged above, and one of everything cannot be reached.
       boolean free = caps[i] <= 0 || caps[i] >= policy.replicas();
       groups[i] =

@@ -4,7 +4,7 @@ package io.tenure.placement;
  * What a layout, or one replica of it, costs. The fields are in order of importance, and add up.
  *
  * @param leaving replicas on hosts that are being emptied, or that have no room to fill them
- * @param breaches of {@code prefer} rules
+ * @param breaches of {@code prefer} rules and safeguards, by {@link SharedCap#weight}
  * @param copying the price of bringing the hosts up to date; see {@link Copy.State}
  * @param miss by how much bent numeric rules are missed, in billionths of their bounds
  * @param load the hosts' replicas of this class, this one included

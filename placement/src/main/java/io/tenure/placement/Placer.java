@@ -60,8 +60,13 @@ public final class Placer {
    *     replica, and twice which to gain one; it never makes a layout impossible
    */
   public Placer(Policy policy, double headroom) {
+    this(policy, List.of(), headroom);
+  }
+
+  /** Also spreads replicas as the safeguards ask, wherever the strict rules allow. */
+  public Placer(Policy policy, List<Safeguard> safeguards, double headroom) {
     this.policy = policy;
-    appraiser = new Appraiser(policy, headroom);
+    appraiser = new Appraiser(policy, safeguards, headroom);
     solver = new Solver(appraiser.shared());
     impossible = policy.broken(List.of()) != null;
   }

@@ -33,7 +33,7 @@ final class Search {
   private static final int BALANCE_WORK = 100_000;
   private static final int IMPROVING_WORK = 2_000_000;
 
-  private final List<Rule> shared;
+  private final List<SharedCap> shared;
   private final int size;
   private final int hostCount;
   private final List<Candidate> chosen = new ArrayList<>();
@@ -42,7 +42,7 @@ final class Search {
   private long steps;
   private long stepLimit;
 
-  Search(List<Rule> shared, int size, int hostCount) {
+  Search(List<SharedCap> shared, int size, int hostCount) {
     this.shared = shared;
     this.size = size;
     this.hostCount = hostCount;
@@ -152,11 +152,11 @@ final class Search {
           break;
         }
       } else if (overCap < needed && !shared.get(rule).strict()) {
-        offers.add(new Offer(host, host.cost.plusBreaches(1)));
+        offers.add(new Offer(host, host.cost.plusBreaches(shared.get(rule).weight())));
         overCap++;
       }
     }
-    int forced = size - chosen.size();
+    int forced = shared.isEmpty() ? 0 : (size - chosen.size()) * shared.get(rule).weight();
     chosen.subList(start, chosen.size()).clear();
     if (offers.size() < needed) {
       return null;
@@ -196,7 +196,7 @@ final class Search {
         if (shared.get(rule).strict()) {
           return FORBIDDEN;
         }
-        breaches++;
+        breaches += shared.get(rule).weight();
       }
     }
     return breaches;

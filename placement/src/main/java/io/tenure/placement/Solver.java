@@ -24,11 +24,11 @@ final class Solver {
   /** Steps times hosts. Rules can pose puzzles that take years, and the caller leads a cluster. */
   private static final long MOST_WORK = 2_000_000;
 
-  private final List<Rule> shared;
+  private final List<SharedCap> shared;
   private long effort;
   private boolean gaveUp;
 
-  Solver(List<Rule> shared) {
+  Solver(List<SharedCap> shared) {
     this.shared = shared;
   }
 

@@ -47,5 +47,7 @@ public interface Roster {
   /** Known to the leader only. */
   @Nullable DiskReading disk(String name);
 
+  FailureDomains domains();
+
   void onChange(Runnable listener);
 }

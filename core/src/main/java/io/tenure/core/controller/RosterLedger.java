@@ -50,6 +50,7 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
   private final Set<String> lostAddresses = new TreeSet<>();
   private final Map<String, DiskReading> readings = new HashMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
+  private final FailureDomains domains = new FailureDomains();
   private List<String> voters = List.of();
   private @Nullable List<Host> sorted;
   private @Nullable String refusal;
@@ -262,6 +263,11 @@ final class RosterLedger implements Roster, Ledger<RosterCommand, RosterResult, 
 
   void record(String name, DiskReading reading) {
     readings.put(name, reading);
+  }
+
+  @Override
+  public FailureDomains domains() {
+    return domains;
   }
 
   @Override

@@ -82,7 +82,7 @@ final class VoterKeeper {
     var health = new LinkedHashMap<Voter, VoterPlan.Health>();
     voters.forEach(voter -> health.put(voter, healthOf(voter, now)));
     List<String> names = voters.stream().map(Voter::name).toList();
-    switch (VoterPlan.next(roster.hosts(), health)) {
+    switch (VoterPlan.next(roster.hosts(), health, roster.domains())) {
       case VoterPlan.Add(var candidates) -> {
         // At random, so that one host with a stuck disk does not hold up every attempt.
         Peer host = candidates.get(ports.random().nextInt(candidates.size())).peer();

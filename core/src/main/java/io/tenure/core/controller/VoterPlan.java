@@ -1,13 +1,18 @@
 package io.tenure.core.controller;
 
 import io.tenure.core.controller.raft.Voter;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Which one change brings the voters nearer to the right number, alive and spread over racks.
+ * Which one change brings the voters nearer to the right number, alive and spread over failure
+ * domains.
  *
  * <p>A silent voter goes only after its successor has come: it may just be cut off, and among two
  * voters one lost disk stops the cluster. One that is gone for certain goes first, since it adds
@@ -35,31 +40,29 @@ final class VoterPlan {
 
   private final List<Roster.Host> hosts;
   private final Map<Voter, Health> voters;
-  private final Map<String, String> rackOfVoter = new TreeMap<>();
-  private final Map<String, Integer> votersPerRack = new TreeMap<>();
+  private final FailureDomains domains;
+  // The domains of each voter that still counts, by its name.
+  private final Map<String, List<String>> living = new TreeMap<>();
 
-  private VoterPlan(List<Roster.Host> hosts, Map<Voter, Health> voters) {
+  private VoterPlan(List<Roster.Host> hosts, Map<Voter, Health> voters, FailureDomains domains) {
     this.hosts = hosts;
     this.voters = voters;
+    this.domains = domains;
     voters.forEach(
         (voter, health) -> {
           if (health != Health.DEFUNCT && health != Health.GONE) {
-            rackOfVoter.put(voter.name(), "");
+            living.put(voter.name(), List.of());
           }
         });
-    for (Roster.Host host : hosts) {
-      if (rackOfVoter.replace(host.peer().name(), host.rack()) != null) {
-        votersPerRack.merge(host.rack(), 1, Integer::sum);
-      }
-    }
+    hosts.forEach(host -> living.computeIfPresent(host.peer().name(), (_, _) -> domains.of(host)));
   }
 
   static int wanted(int hosts) {
     return hosts >= 5 ? 5 : hosts >= 3 ? 3 : 1;
   }
 
-  static Step next(List<Roster.Host> hosts, Map<Voter, Health> voters) {
-    return new VoterPlan(hosts, voters).next();
+  static Step next(List<Roster.Host> hosts, Map<Voter, Health> voters, FailureDomains domains) {
+    return new VoterPlan(hosts, voters, domains).next();
   }
 
   private Step next() {
@@ -79,36 +82,61 @@ final class VoterPlan {
     }
     boolean healthy = with(Health.SILENT).isEmpty();
     if (voters.size() > wanted) {
-      Comparator<Voter> crowding =
-          Comparator.comparingInt(v -> crowd(rackOfVoter.getOrDefault(v.name(), "")));
+      Comparator<Voter> leftBehind = Comparator.comparingLong(v -> crowding(List.of(), v));
       return healthy
-          ? new Remove(with(Health.ANSWERING).stream().max(crowding).orElseThrow())
+          ? new Remove(with(Health.ANSWERING).stream().min(leftBehind).orElseThrow())
           : new Stay();
     }
     // Two voters fail twice as often as one, so they are only a step on the way to three.
     if (spares.size() < (voters.size() == 1 ? 2 : 1)) {
       return new Stay();
     }
-    // The voter that this makes one too many is removed next, from the most crowded rack.
-    int most = votersPerRack.values().stream().max(Integer::compare).orElse(0);
-    boolean spreads = healthy && leastCrowd(spares) + 1 < most;
-    return voters.size() < wanted || spreads ? add(spares) : new Stay();
+    if (voters.size() < wanted) {
+      return add(spares);
+    }
+    return healthy ? exchange(spares) : new Stay();
+  }
+
+  /** Adds a spare if removing another voter, which is the next step, then spreads them better. */
+  private Step exchange(List<Roster.Host> spares) {
+    long now = crowding(List.of(), null);
+    List<Voter> removable = with(Health.ANSWERING);
+    Map.Entry<Long, List<Roster.Host>> best =
+        best(
+            spares,
+            added -> removable.stream().mapToLong(v -> crowding(added, v)).min().orElse(now));
+    return best.getKey() < now ? new Add(best.getValue()) : new Stay();
   }
 
   private Step add(List<Roster.Host> from) {
-    int least = leastCrowd(from);
-    return new Add(from.stream().filter(host -> crowd(host.rack()) == least).toList());
+    return new Add(best(from, added -> crowding(added, null)).getValue());
+  }
+
+  /** The least cost, and the hosts whose domains have it. */
+  private Map.Entry<Long, List<Roster.Host>> best(
+      List<Roster.Host> among, Function<List<String>, Long> cost) {
+    Map<List<String>, Long> costs = new HashMap<>();
+    var ranked = new TreeMap<Long, List<Roster.Host>>();
+    for (Roster.Host host : among) {
+      long rank = costs.computeIfAbsent(domains.of(host), cost);
+      ranked.computeIfAbsent(rank, _ -> new ArrayList<>()).add(host);
+    }
+    return ranked.firstEntry();
+  }
+
+  /** With one more voter in these domains, and without that one. */
+  private long crowding(List<String> added, @Nullable Voter removed) {
+    var holders = new ArrayList<List<String>>(List.of(added));
+    living.forEach(
+        (name, its) -> {
+          if (removed == null || !name.equals(removed.name())) {
+            holders.add(its);
+          }
+        });
+    return FailureDomains.crowding(holders, (wanted(hosts.size()) + 1) / 2);
   }
 
   private List<Voter> with(Health health) {
     return voters.keySet().stream().filter(voter -> voters.get(voter) == health).toList();
-  }
-
-  private int leastCrowd(List<Roster.Host> among) {
-    return among.stream().mapToInt(host -> crowd(host.rack())).min().orElseThrow();
-  }
-
-  private int crowd(String rack) {
-    return votersPerRack.getOrDefault(rack, 0);
   }
 }

@@ -1,10 +1,13 @@
 package io.tenure.core.gossip;
 
+import io.tenure.core.controller.FailureDomains;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.wire.ClusterCard;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -17,15 +20,29 @@ final class OwnCard {
 
   private OwnCard() {}
 
+  /** The leader, and others that are as unlikely as can be to fail with it or with each other. */
   static List<String> doors(Peer leader, Roster roster) {
-    Map<String, Integer> seenInRack = new HashMap<>();
-    Stream<String> others =
-        roster.hosts().stream()
-            .filter(host -> host.up() && !host.peer().name().equals(leader.name()))
-            .map(host -> Map.entry(seenInRack.merge(host.rack(), 1, Integer::sum), host))
-            .sorted(Comparator.comparingInt(Map.Entry::getKey))
-            .map(ranked -> HostLists.address(ranked.getValue()));
-    return Stream.concat(Stream.of(leader.address().text()), others).limit(DOORS).toList();
+    var doors = new ArrayList<>(List.of(leader.address().text()));
+    var taken = new ArrayList<List<String>>();
+    var others = new LinkedHashMap<String, List<String>>();
+    for (Roster.Host host : roster.hosts()) {
+      if (host.peer().name().equals(leader.name())) {
+        taken.add(roster.domains().of(host));
+      } else if (host.up()) {
+        others.put(HostLists.address(host), roster.domains().of(host));
+      }
+    }
+    while (doors.size() < DOORS && !others.isEmpty()) {
+      Comparator<Map.Entry<String, List<String>>> crowding =
+          Comparator.comparingLong(
+              other ->
+                  FailureDomains.crowding(
+                      Stream.concat(taken.stream(), Stream.of(other.getValue())).toList(), DOORS));
+      String door = Collections.min(others.entrySet(), crowding).getKey();
+      doors.add(door);
+      taken.add(others.remove(door));
+    }
+    return doors;
   }
 
   /** Keeps each published figure until the measured one is a fifth away from it. */

@@ -41,23 +41,25 @@ final class Census {
     int relaxed = 0;
     int unmet = 0;
     var reasons = new LinkedHashSet<String>();
+    var exposure = new Exposure(terrain, table);
     List<ShardState> states = terrain.shards(table.number());
     for (ShardState shard : states) {
       ShardPlacement placement = shard.getPlacement();
       List<String> complete = terrain.completeInReach(shard);
       int missing = countCopies(table, shard, complete);
       underReplicated += complete.size() < table.policy().replicas() ? 1 : 0;
-      repairing += missing > 0 ? 1 : 0;
+      boolean toSpread = exposure.count(shard.getCompleteList());
+      repairing += missing > 0 || toSpread ? 1 : 0;
       reasons.addAll(terrain.complaints(table, placement));
       if (!placement.getUnmet().isEmpty()) {
         unmet++;
       } else if (placement.getRelaxed()) {
         relaxed++;
-
-      } else if (missing == 0) {
+      } else if (missing == 0 && !toSpread) {
         conforming++;
       }
     }
+    reasons.addAll(exposure.remarks());
     outages.stream()
         .filter(outage -> outage.shard().table() == table.number())
         .limit(MAX_LISTED - listed.size())

@@ -58,6 +58,7 @@ public final class Layout {
     cluster = ports.self().cluster();
     orders = new Orders(controller);
     tables = new Tables(group, roster);
+    roster.domains().define(tables::domainsOf);
     surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
     gatekeeper =
         new Gatekeeper(ports, messenger, controller, roster, tables, orders, shards::hasRoom);

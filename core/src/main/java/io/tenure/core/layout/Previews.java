@@ -198,6 +198,9 @@ final class Previews {
     }
     unknown.forEach(tag -> reasons.add("no host has the tag '" + tag + "'"));
     outcome.forEach(placement -> reasons.addAll(now.complaints(table, placement)));
+    var exposure = new Exposure(now, table);
+    outcome.forEach(placement -> exposure.count(placement.getHostsList()));
+    reasons.addAll(exposure.remarks());
     return ClassPreview.newBuilder()
         .setFeasible(outcome.stream().allMatch(placement -> placement.getUnmet().isEmpty()))
         .setShards(outcome.size())

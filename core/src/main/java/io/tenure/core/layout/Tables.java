@@ -5,22 +5,30 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
+import io.tenure.placement.Domain;
 import io.tenure.placement.Policy;
 import io.tenure.placement.Rule;
 import io.tenure.placement.Site;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The tables that this cluster keeps, with their parsed rules: the directory, and each class. */
 final class Tables {
-  /** A table. The directory's name is one that no class can have. */
-  record Table(int number, String name, Policy policy) {
+  /**
+   * A table. The directory's name is one that no class can have.
+   *
+   * @param domains what it should outlive the loss of, whatever its rules say
+   */
+  record Table(int number, String name, Policy policy, List<Domain> domains) {
     static Table of(ObjectClass objects) {
       return new Table(
           objects.getTable(),
           objects.getName(),
-          Policy.parse(objects.getReplicas(), objects.getRulesList()));
+          Policy.parse(objects.getReplicas(), objects.getRulesList()),
+          List.of(Domain.RACK));
     }
 
     /** Whether a host fails to clear a strict {@code freedisk} bound by this fraction. */
@@ -40,6 +48,7 @@ final class Tables {
 
   private final Group group;
   private final Roster roster;
+  private final Map<Roster.Host, List<String>> domainsOfHosts = new HashMap<>();
   private @Nullable List<Table> tables;
   private long version;
   private List<ObjectClass> classes = List.of();
@@ -64,10 +73,12 @@ final class Tables {
     }
     if (tables == null) {
       edition++;
+      domainsOfHosts.clear();
       tables = new ArrayList<>();
       if (version > 0) {
-        tables.add(directory());
-        tables.addAll(classes.stream().map(Table::of).toList());
+        List<Table> ofClasses = classes.stream().map(Table::of).toList();
+        tables.add(directory(Domain.usedBy(ofClasses.stream().map(Table::policy).toList())));
+        tables.addAll(ofClasses);
       }
     }
     return tables;
@@ -88,11 +99,21 @@ final class Tables {
     return null;
   }
 
-  private Table directory() {
+  /** The failure domains that the host is in, of every kind that some class is spread over. */
+  List<String> domainsOf(Roster.Host host) {
+    Table directory = find(ShardId.DIRECTORY);
+    List<Domain> domains = directory == null ? List.of(Domain.RACK) : directory.domains();
+    return domainsOfHosts.computeIfAbsent(
+        host,
+        _ -> {
+          Site site = Terrain.site(host);
+          return domains.stream().map(domain -> domain.tag() + " " + domain.of(site)).toList();
+        });
+  }
+
+  /** Every class needs the directory, so it must outlive whatever any of them does. */
+  private Table directory(List<Domain> domains) {
     int replicas = Math.clamp(roster.hosts().size(), 1, DIRECTORY_REPLICAS);
-    return new Table(
-        ShardId.DIRECTORY,
-        "(directory)",
-        Policy.parse(replicas, List.of("prefer at most 1 per rack")));
+    return new Table(ShardId.DIRECTORY, "(directory)", new Policy(replicas, List.of()), domains);
   }
 }

@@ -9,7 +9,9 @@ import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.SurveyedHost;
 import io.tenure.placement.Placer;
 import io.tenure.placement.Placer.Access;
+import io.tenure.placement.Policy;
 import io.tenure.placement.Rule;
+import io.tenure.placement.Safeguard;
 import io.tenure.placement.Site;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -177,8 +179,10 @@ final class Terrain {
     for (ShardState shard : shards(table.number())) {
       shard.getPlacement().getHostsList().forEach(host -> loads.merge(host, 1, Integer::sum));
     }
-    var placer = new Placer(table.policy(), HEADROOM);
-    for (Site site : sites()) {
+    List<Site> sites = sites();
+    Policy policy = table.policy();
+    var placer = new Placer(policy, Safeguard.of(policy, table.domains(), sites), HEADROOM);
+    for (Site site : sites) {
       if (usable(site.name()) && included.test(site)) {
         placer.add(site, loads.getOrDefault(site.name(), 0), access(site.name(), table.number()));
       }
