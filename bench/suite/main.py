@@ -72,7 +72,11 @@ def _lines(figures: Json, indent: str) -> Iterator[str]:
 
 
 def _sections(text: str) -> list[str]:
-    names = text.split(",")
+    """A name that ends in a dash stands for all that start so."""
+    names = []
+    for word in text.split(","):
+        family = [name for name in SECTIONS if word.endswith("-") and name.startswith(word)]
+        names += family or [word]
     for name in names:
         if name not in SECTIONS:
             raise argparse.ArgumentTypeError(f"'{name}' is not one of {', '.join(SECTIONS)}")
@@ -96,7 +100,7 @@ def _parser() -> argparse.ArgumentParser:
     add = parser.add_argument
     add("--quick", action="store_true", help=f"shorter runs, and by default {', '.join(QUICK)}")
     add("--json", action="store_true", help="print one line of JSON")
-    add("--only", type=_sections, metavar="SECTION,...", help="just these; the default is all")
+    add("--only", type=_sections, metavar="SECTION,...", help="just these; `sick-` is all of those")
     add("--tree", type=_folder, default=ROOT, help="measure another checkout's product")
     add("--patch", type=Path, help="measure a copy of the product with this patch applied")
     add("--dir", type=_folder, default="/var/tmp", help="on the disk to measure; needs 20 GB")

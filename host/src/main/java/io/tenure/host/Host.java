@@ -4,6 +4,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.Node;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Disk;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
@@ -18,6 +19,7 @@ import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import io.tenure.host.lab.LabNetwork;
+import io.tenure.host.lab.Sickness;
 import io.tenure.host.monitor.Monitor;
 import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
@@ -39,6 +41,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -139,14 +142,20 @@ public final class Host implements AutoCloseable {
     var router = new Router();
     var tcp = new TcpNetwork(loop, self, guard, counters);
     Network network = tcp;
+    Disk coresDisk = disk;
+    UnaryOperator<Gateway> inLab = UnaryOperator.identity();
     if (spec.lab() != null) {
-      network = new LabNetwork(tcp, loop, self, spec.lab()).controlledThrough(router);
+      var sickness = new Sickness(loop, clients, router);
+      network =
+          new LabNetwork(sickness.afflict(tcp), loop, self, spec.lab()).controlledThrough(router);
+      coresDisk = sickness.afflict(disk);
+      inLab = sickness::afflict;
     }
     var random = new SplittableRandom(entropy.nextLong());
-    var ports = new Ports(self, Release.CURRENT, loop, network, disk, random, counters);
+    var ports = new Ports(self, Release.CURRENT, loop, network, coresDisk, random, counters);
     var node = new Node(ports, spec.settings(), spec.tags(), spec.join());
 
-    Gateway gateway = Monitor.watch(node, guard, router, loop, counters::snapshot);
+    Gateway gateway = inLab.apply(Monitor.watch(node, guard, router, loop, counters::snapshot));
     new SessionRoutes().addTo(router, gateway);
     new ObjectRoutes().addTo(router, gateway);
     ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));

@@ -8,6 +8,7 @@ import io.tenure.cli.host.HostFile;
 import io.tenure.host.lab.Cut;
 import io.tenure.host.lab.LabConditions;
 import io.tenure.host.lab.LabNetwork;
+import io.tenure.host.lab.Slowness;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -132,9 +133,20 @@ public final class Lab implements AutoCloseable {
     tellCuts(running());
   }
 
+  /** Replaces the host's slowness, which lasts until it is healed or its process ends. */
+  public void slow(String id, Slowness slowness) {
+    LabHost host = host(id);
+    if (!host.running() || !HostProcess.isAlive(host)) {
+      throw CommandFailure.refused(id + " is not running; start or resume it first");
+    }
+    tell(List.of(host), "/v1/lab/slow", slowness);
+  }
+
+  /** Removes every cut, and the slowness of every running host. */
   public void heal() {
     folder.changeCuts(_ -> List.of());
     tellCuts(running());
+    tell(running(), "/v1/lab/slow", Slowness.NONE);
   }
 
   /** Ends every host. Their data and logs stay. */
@@ -179,20 +191,23 @@ public final class Lab implements AutoCloseable {
   }
 
   private void tellCuts(List<LabHost> hosts) {
-    var cuts = new LabNetwork.Cuts(folder.state().cuts());
+    tell(hosts, "/v1/lab/cuts", new LabNetwork.Cuts(folder.state().cuts()));
+  }
+
+  private static void tell(List<LabHost> hosts, String path, Object fault) {
     var patience = new Patience(USUAL_PATIENCE);
-    hosts.parallelStream().forEach(host -> patience.await(() -> tell(host, cuts)));
+    hosts.parallelStream().forEach(host -> patience.await(() -> tell(host, path, fault)));
   }
 
   /**
    * A host that is starting is asked again. One that has just died gets the cuts when it starts.
    */
-  private static @Nullable String tell(LabHost host, LabNetwork.Cuts cuts) {
+  private static @Nullable String tell(LabHost host, String path, Object fault) {
     try {
-      host.client().post("/v1/lab/cuts", cuts, Map.class);
+      host.client().post(path, fault, Map.class);
       return null;
     } catch (CommandFailure silent) {
-      return HostProcess.isAlive(host) ? host.id() + " has not been told of the cuts" : null;
+      return HostProcess.isAlive(host) ? host.id() + " has not been told of the fault" : null;
     }
   }
 }

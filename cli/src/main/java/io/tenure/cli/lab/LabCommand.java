@@ -4,6 +4,7 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.cli.host.HostFile;
+import io.tenure.host.lab.Slowness;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +44,32 @@ public final class LabCommand implements Subcommand {
   static final class Target {
     @Parameters(paramLabel = "HOST", description = "As cluster/name.")
     String id;
+  }
+
+  static final class Symptoms {
+    @Option(names = "--late", paramLabel = "TIME", description = "Added to all that it sends.")
+    Duration late = Duration.ZERO;
+
+    @Option(names = "--disk", paramLabel = "TIME", description = "Added to each sync.")
+    Duration disk = Duration.ZERO;
+
+    @Option(names = "--stall", paramLabel = "TIME", description = "How long it stands still.")
+    Duration stall = Duration.ZERO;
+
+    @Option(names = "--every", paramLabel = "TIME", description = "How often. Default: 1s.")
+    Duration every = Duration.ofSeconds(1);
+
+    @Option(names = "--speed", paramLabel = "SHARE", description = "0.5 computes at half speed.")
+    double speed = 1;
+
+    Slowness slowness() {
+      try {
+        return new Slowness(
+            late.toMillis(), disk.toMillis(), stall.toMillis(), every.toMillis(), speed);
+      } catch (IllegalArgumentException bad) {
+        throw CommandFailure.badInput(String.valueOf(bad.getMessage()));
+      }
+    }
   }
 
   @Command(description = "Start a process for each host, and return when the group serves.")
@@ -123,7 +150,12 @@ public final class LabCommand implements Subcommand {
     folder.lab().cut(List.of(a.split(",", -1)), List.of(b.split(",", -1)), oneWay);
   }
 
-  @Command(description = "Remove every cut.")
+  @Command(description = "Make a host sick. With no option, make it well again.")
+  void slow(@Mixin Target host, @Mixin Symptoms symptoms, @Mixin Folder folder) {
+    folder.lab().slow(host.id, symptoms.slowness());
+  }
+
+  @Command(description = "Remove every cut, and make every running host well.")
   void heal(@Mixin Folder folder) {
     folder.lab().heal();
   }

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.Main;
 import io.tenure.cli.lab.HttpGameServer.Held;
+import io.tenure.host.lab.Slowness;
 import io.tenure.host.status.Status;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
@@ -132,6 +133,23 @@ class LabTest {
   @Test
   void ownersGoOnSavingWhenTheLeaderIsPaused() {
     lab.resume(savesGoOnWithoutTheLeader("paused", lab::pause));
+  }
+
+  @Test
+  void aSickHostIsLateByAtLeastWhatWasAskedAndStillRight() {
+    try (var europe = new HttpGameServer(lab.host("deu/h1"), "europe-sick")) {
+      Held held = europe.activate("inventory", "sick", CREATE);
+      int version = 0;
+      for (var sick : List.of(new Slowness(60, 0, 0, 1000, 0.5), new Slowness(0, 60, 5, 50, 1))) {
+        List.of("deu/h1", "deu/h2", "deu/h3").forEach(host -> lab.slow(host, sick));
+        long began = System.nanoTime();
+        europe.write(held, ++version, "slowly");
+        assertThat(Duration.ofNanos(System.nanoTime() - began).toMillis()).isGreaterThan(59);
+      }
+      assertThat(europe.call("read", held).get("version").intValue()).isEqualTo(version);
+    } finally {
+      lab.heal();
+    }
   }
 
   @Test

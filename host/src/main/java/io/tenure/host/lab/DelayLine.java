@@ -3,20 +3,33 @@ package io.tenure.host.lab;
 import io.tenure.core.port.Scheduler;
 import java.util.ArrayDeque;
 
-/** Runs tasks a fixed time after they are added, in order, on one timer. */
+/** Runs tasks some time after they are added, in order, on one timer. */
 final class DelayLine {
   private record Delayed(long dueNanos, Runnable task) {}
 
   private final Scheduler scheduler;
-  private final long delayNanos;
   private final ArrayDeque<Delayed> queue = new ArrayDeque<>();
+  private long delayNanos;
 
   DelayLine(Scheduler scheduler, long delayNanos) {
     this.scheduler = scheduler;
     this.delayNanos = delayNanos;
   }
 
+  /** For tasks added from now on. */
+  void delay(long nanos) {
+    delayNanos = nanos;
+  }
+
+  boolean passesAtOnce() {
+    return delayNanos == 0 && queue.isEmpty();
+  }
+
   void add(Runnable task) {
+    if (passesAtOnce()) {
+      task.run();
+      return;
+    }
     if (queue.isEmpty()) {
       scheduler.after(delayNanos, this::runDue);
     }

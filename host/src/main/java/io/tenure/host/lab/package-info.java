@@ -1,2 +1,4 @@
-/** Wide-area delays and partitions, for hosts that were started for a lab and no others. */
+/**
+ * Wide-area delays, partitions and slowness, for hosts that were started for a lab and no others.
+ */
 package io.tenure.host.lab;

@@ -159,6 +159,7 @@ final class Faults {
         disk.latency(latency);
         yield () -> disk.latency(plan.diskLatency());
       }
+      case SICK_HOST -> sicken(host);
       case LOW_DISK -> fill(host, 900 << 10);
       case FULL_DISK -> fillUp(dice.oneIn(3) ? group.hosts(cluster) : List.of(host));
       case CORRUPTION, WIPE, ROLL_BACK, CLONE ->
@@ -178,6 +179,19 @@ final class Faults {
           REBUILD,
           SLOW_HANDOVER ->
           throw new IllegalArgumentException(kind + " is brought about elsewhere");
+    };
+  }
+
+  /** Slow enough to hold its shards up, and mostly too quick to be taken for dead. */
+  private Runnable sicken(Machine<Node> host) {
+    return switch (dice.between(1, 4)) {
+      case 1 -> {
+        host.sendLate(dice.millis(5, 400));
+        yield () -> host.sendLate(Duration.ZERO);
+      }
+      case 2 -> host.stutter(dice.millis(50, 600), Duration.ofSeconds(1));
+      case 3 -> host.stutter(Duration.ofMillis(45), Duration.ofMillis(50));
+      default -> host.stutter(Duration.ofMillis(5), Duration.ofMillis(10));
     };
   }
 

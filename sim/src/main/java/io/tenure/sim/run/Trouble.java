@@ -16,6 +16,7 @@ public enum Trouble {
   CLUSTER_CUT,
   OUTAGE,
   SLOW_DISK,
+  SICK_HOST,
   LOW_DISK,
   FULL_DISK,
   CORRUPTION,

@@ -29,6 +29,7 @@ public final class Machine<T> {
   private Release release = Release.CURRENT;
   private boolean powered = true;
   private long wallErrorMillis;
+  private long lateNanos;
 
   /** The connections that this machine has opened, by their far end. */
   final Map<Machine<?>, SimNetwork.Link> links = new LinkedHashMap<>();
@@ -143,6 +144,23 @@ public final class Machine<T> {
     }
   }
 
+  /** Adds to the way of all that this machine sends, to hosts and clients alike. */
+  public void sendLate(Duration delay) {
+    world.trace().note(this + " sends " + delay.toMillis() + " ms late");
+    lateNanos = delay.toNanos();
+  }
+
+  /**
+   * Has the machine stand still for a part of each period, until the result is run. With a period
+   * of a millisecond or two, that is a slower processor.
+   */
+  public Runnable stutter(Duration stall, Duration every) {
+    world.trace().note(this + " stands still for " + stall + " in each " + every);
+    var stutter = new Stutter(world, this, stall, every);
+    stutter.stall();
+    return stutter::end;
+  }
+
   /** Runs a task on the process's thread: now, when its pause ends, or never if it is down. */
   public void submit(Runnable task) {
     if (process != null) {
@@ -189,6 +207,10 @@ public final class Machine<T> {
 
   int id() {
     return id;
+  }
+
+  long lateNanos() {
+    return lateNanos;
   }
 
   long wallErrorMillis() {

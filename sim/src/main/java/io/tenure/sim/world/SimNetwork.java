@@ -39,10 +39,12 @@ public final class SimNetwork {
 
   /** One direction between two machines. */
   static final class Link {
+    private final Machine<?> from;
     private final long oneWayNanos;
     private long lastArrival;
 
-    private Link(long oneWayNanos) {
+    private Link(Machine<?> from, long oneWayNanos) {
+      this.from = from;
       this.oneWayNanos = oneWayNanos;
     }
   }
@@ -252,7 +254,8 @@ public final class SimNetwork {
     if (link == null) {
       long usual =
           from.cluster().equals(to.cluster()) ? LOCAL_ROUND_TRIP_NANOS : WIDE_ROUND_TRIP_NANOS;
-      link = new Link(roundTrips.getOrDefault(List.of(from.cluster(), to.cluster()), usual) / 2);
+      link =
+          new Link(from, roundTrips.getOrDefault(List.of(from.cluster(), to.cluster()), usual) / 2);
       from.links.put(to, link);
       to.callers.put(from, link);
     }
@@ -261,7 +264,8 @@ public final class SimNetwork {
 
   private long inOrder(Link link) {
     long jitter = random.nextLong(link.oneWayNanos / 50 + 50_000);
-    link.lastArrival = Math.max(link.lastArrival, world.nowNanos() + link.oneWayNanos + jitter);
+    long way = link.from.lateNanos() + link.oneWayNanos + jitter;
+    link.lastArrival = Math.max(link.lastArrival, world.nowNanos() + way);
     return link.lastArrival - world.nowNanos();
   }
 

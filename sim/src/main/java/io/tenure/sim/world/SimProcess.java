@@ -36,6 +36,7 @@ final class SimProcess implements Scheduler, Network {
   private @Nullable Receiver receiver;
   private boolean willDrain;
   private boolean paused;
+  private int stalls;
   private boolean alive = true;
 
   SimProcess(World world, Machine<?> machine) {
@@ -93,8 +94,21 @@ final class SimProcess implements Scheduler, Network {
     world.schedule(0, this, () -> {});
   }
 
+  /** Like a pause, until the result is run; but stalls may overlap each other, and a pause. */
+  Runnable stall() {
+    stalls++;
+    return () -> {
+      stalls--;
+      world.schedule(0, this, () -> {});
+    };
+  }
+
+  private boolean standsStill() {
+    return paused || stalls > 0;
+  }
+
   void handle(EventQueue.Event event) {
-    if (paused && alive) {
+    if (standsStill() && alive) {
       backlog.add(event);
     } else if (alive) {
       if (!backlog.isEmpty()) {
@@ -110,7 +124,7 @@ final class SimProcess implements Scheduler, Network {
 
   /** Input from outside: it is handled now, or when a pause ends. */
   void deliver(Runnable input) {
-    if (paused || !backlog.isEmpty()) {
+    if (standsStill() || !backlog.isEmpty()) {
       world.schedule(0, this, input);
     } else {
       run(input);

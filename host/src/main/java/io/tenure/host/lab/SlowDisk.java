@@ -1,0 +1,62 @@
+package io.tenure.host.lab;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.port.Disk;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A real disk whose syncs are reported late. */
+record SlowDisk(Disk real, DelayLine syncs) implements Disk {
+  @Override
+  public @Nullable ByteString load(String name) {
+    return real.load(name);
+  }
+
+  @Override
+  public void save(String name, ByteString contents, Runnable synced) {
+    real.save(name, contents, () -> syncs.add(synced));
+  }
+
+  @Override
+  public File open(String name) {
+    return new SlowFile(real.open(name), syncs);
+  }
+
+  @Override
+  public List<String> list() {
+    return real.list();
+  }
+
+  @Override
+  public void delete(String name) {
+    real.delete(name);
+  }
+
+  @Override
+  public long freeBytes() {
+    return real.freeBytes();
+  }
+
+  @Override
+  public long capacityBytes() {
+    return real.capacityBytes();
+  }
+
+  private record SlowFile(File real, DelayLine syncs) implements File {
+    @Override
+    public long size() {
+      return real.size();
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer into) {
+      real.read(offset, into);
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer data, Runnable synced) {
+      real.write(offset, data, () -> syncs.add(synced));
+    }
+  }
+}
