@@ -127,6 +127,7 @@ class Tenure:
             if_owned=if_owned,
             wait_ms=round(wait * 1000),
             accept_loss=accept_loss,
+            replace_own=True,
         )
         return await self._claim(session, name, claim.request, wire.Request(activate=claim), wait)
 
@@ -145,6 +146,7 @@ class Tenure:
         except BaseException as error:
             refused = isinstance(error, TenureError) and error.code != wire.UNKNOWN
             undo = wire.Activate(class_name=name[0], id=name[1], session=session.id, request=number)
+            undo.withdraw = True
             session.let_go(name, slot, None if refused else undo)
             raise
         if not session.owns(name, slot):

@@ -47,6 +47,8 @@ final class Activation extends Call {
     return Request.newBuilder()
         .setActivate(
             plain()
+                // The slot lets one claimant at a time get this far.
+                .setReplaceOwn(true)
                 .setCreate(claim.create())
                 .setIfOwned(claim.ifOwned())
                 .setWaitMs(claimant.waitLeftMs())
@@ -92,7 +94,7 @@ final class Activation extends Call {
       return;
     }
     if (unknown) {
-      slot.leave(new Tidying.Undo(slot, plain(), claimant.mints()));
+      slot.leave(new Tidying.Undo(slot, plain().setWithdraw(true), claimant.mints()));
     } else if (wantedEpoch != 0) {
       slot.release(wantedEpoch);
     } else {

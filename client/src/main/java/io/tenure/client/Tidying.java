@@ -40,7 +40,7 @@ abstract class Tidying extends Call {
     }
   }
 
-  /** Repeats an activation that ended unknown, without waiting or creating, to learn its epoch. */
+  /** Withdraws an activation that ended unknown, and lets go of any grant that it already has. */
   static final class Undo extends Tidying {
     private final Slot slot;
     private final Activate.Builder activate;

@@ -209,6 +209,7 @@ class RepeatTest {
     Activate asked = undo.request().getActivate();
     assertThat(asked.getRequest()).isEqualTo(first.request().getActivate().getRequest());
     assertThat(asked.getCreate()).isFalse();
+    assertThat(asked.getWithdraw()).isTrue();
     undo.grant(4);
     assertThat(rig.next(RELEASE).request().getRelease().getEpoch()).isEqualTo(4);
   }

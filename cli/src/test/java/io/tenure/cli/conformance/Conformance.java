@@ -149,6 +149,15 @@ abstract class Conformance {
   }
 
   @Test
+  void isGrantedAnObjectThatOnlyItsOwnStrayGrantHolds() {
+    tap.filter(
+        call -> call.response().hasGrant() ? refuse(call, ErrorCode.NOT_FOUND) : call.response());
+    assertThat(activate("fail create")).isEqualTo("error NOT_FOUND");
+    tap.filter(Tap.Exchange::response);
+    assertThat(activate("fail")).isEqualTo("ok 0");
+  }
+
+  @Test
   void releasesADoubtedGrantThatItDoesNotHold() {
     tap.filter(
         call -> call.response().hasGrant() ? refuse(call, ErrorCode.NOT_FOUND) : call.response());

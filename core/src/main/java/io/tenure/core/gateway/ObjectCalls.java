@@ -53,6 +53,9 @@ record ObjectCalls(
   }
 
   private Async<Grant.Builder> activate(Desk desk, Activate call) {
+    if (call.getWithdraw()) {
+      return grants.withdraw(desk, call);
+    }
     int waitMs = Target.waitMs(call);
     return activations.activate(
         desk, waitMs == call.getWaitMs() ? call : call.toBuilder().setWaitMs(waitMs).build());

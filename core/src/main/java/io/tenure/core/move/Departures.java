@@ -146,6 +146,7 @@ public final class Departures {
     if (atlas.seat(fetch.getForSeat()).getRemovedVersion() != 0) {
       throw Refusals.unavailable("the claimant's cluster has been retired");
     }
+    grants.rememberLast(record);
     Head head = record.head();
     var moved =
         Head.newBuilder()

@@ -27,6 +27,7 @@ public final class Grants {
   private final Sessions sessions;
   private final SeatRecords records;
   private final Owners owners;
+  private final EndedActivations endedActivations = new EndedActivations();
   private final ByteBudget granting = new ByteBudget(16, "states being granted");
 
   public Grants(Atlas atlas, Sessions sessions, SeatRecords records, Owners owners) {
@@ -58,10 +59,44 @@ public final class Grants {
     return seat;
   }
 
+  /** Refuses a late copy of an activation that is known to be over. */
+  public void requireOpen(SeatRecord record, Activate claim) {
+    Head head = record.head();
+    if (!isRepeat(head, claim)
+        && (endedActivations.contains(record, claim.getSession(), claim.getRequest())
+            || (mayReplace(head, claim) && !follows(head, claim)))) {
+      throw ended();
+    }
+  }
+
+  /** The record is about to forget its last activation, of which a copy may still be on its way. */
+  public void rememberLast(SeatRecord record) {
+    Head head = record.head();
+    if (head.getSession() != 0) {
+      endedActivations.add(record, head.getSession(), head.getRequest());
+    }
+  }
+
+  /** Ends an activation that its client has given up. Shows the grant, if it already has one. */
+  public Async<Grant.Builder> withdraw(Desk desk, Activate claim) {
+    return records.current(
+        desk,
+        admit(claim.getSession()),
+        claim.getId(),
+        IfOwned.FAIL,
+        record -> {
+          endedActivations.add(record, claim.getSession(), claim.getRequest());
+          return isRepeat(record.head(), claim) ? repeat(record) : desk.refuse(ended());
+        });
+  }
+
   /** Grants a held object, unless it has an owner. */
   public Async<Grant.Builder> grant(SeatRecord record, Activate claim, IfOwned ifOwned) {
     if (isRepeat(record.head(), claim)) {
       return repeat(record);
+    }
+    if (mayReplace(record.head(), claim) && follows(record.head(), claim)) {
+      return grantFree(record, claim);
     }
     return owners.ifFree(record, ifOwned, () -> grantFree(record, claim));
   }
@@ -69,7 +104,11 @@ public final class Grants {
   private Async<Grant.Builder> grantFree(SeatRecord record, Activate claim) {
     Head head = record.head();
     ByteString state = record.body();
-    Head.Builder next = ownedBy(head.toBuilder(), claim).clearCreated();
+    boolean stray = head.getOwned() && mayReplace(head, claim);
+    // Nobody was told that a stray grant created the object, so the one that replaces it says so.
+    boolean created = stray && claim.getCreate() && head.getCreated() && head.getVersion() == 0;
+    Head.Builder next = ownedBy(head.toBuilder(), claim).setCreated(created);
+    rememberLast(record);
     Async<Done> commit =
         granting.spend(
             state.size(),
@@ -77,12 +116,14 @@ public final class Grants {
                 head.getGrant() < Epochs.LAST_GRANT
                     ? record.changeAtHome(next.build())
                     : record.changeHead(next.setGeneration(head.getGeneration() + 1).setGrant(1)));
-    return commit.map(done -> describe(record.head(), state).setTakenOver(head.getOwned()));
+    return commit.map(
+        done -> describe(record.head(), state).setTakenOver(head.getOwned() && !stray));
   }
 
   /** Installs an object that has just arrived and grants it, in one commit. */
   public Async<Grant.Builder> install(
       SeatRecord record, Head arrived, ByteString state, Activate claim) {
+    rememberLast(record);
     return record
         .change(ownedBy(arrived.toBuilder(), claim), state)
         .map(done -> describe(record.head(), state));
@@ -110,6 +151,7 @@ public final class Grants {
           if (head.getKind() != Head.Kind.NONE) {
             return isRepeat(head, claim) ? repeat(record) : desk.refuse(ended());
           }
+          requireOpen(record, claim);
           ShardMark mark = desk.mark(Desk.sessionMark(claim.getSession()));
           if (mark.hasForgottenRequest()
               && Long.compareUnsigned(claim.getRequest(), mark.getForgottenRequest()) <= 0) {
@@ -143,6 +185,14 @@ public final class Grants {
 
   private static boolean isRepeat(Head head, Activate claim) {
     return head.getSession() == claim.getSession() && head.getRequest() == claim.getRequest();
+  }
+
+  private static boolean mayReplace(Head head, Activate claim) {
+    return claim.getReplaceOwn() && head.getSession() == claim.getSession();
+  }
+
+  private static boolean follows(Head head, Activate claim) {
+    return Long.compareUnsigned(claim.getRequest(), head.getRequest()) > 0;
   }
 
   private static Refusal ended() {

@@ -36,7 +36,9 @@ public final class ObjectRoutes {
       boolean create,
       @Nullable Choice ifOwned,
       @Nullable Integer waitMs,
-      boolean acceptLoss) {
+      boolean acceptLoss,
+      boolean replaceOwn,
+      boolean withdraw) {
     Claim {
       if (waitMs != null && waitMs < 0) {
         throw new IllegalArgumentException("waitMs must not be negative");
@@ -121,7 +123,9 @@ public final class ObjectRoutes {
                 .setIfOwned(IfOwned.valueOf(choice.name()))
                 // On the wire zero means the longest wait, which is not what 0 here asks for.
                 .setWaitMs(claim.waitMs() == null ? 0 : Math.max(1, claim.waitMs()))
-                .setAcceptLoss(claim.acceptLoss()));
+                .setAcceptLoss(claim.acceptLoss())
+                .setReplaceOwn(claim.replaceOwn())
+                .setWithdraw(claim.withdraw()));
   }
 
   private static Request.Builder mint(Call call, NewObject body) {

@@ -14,6 +14,8 @@ import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
@@ -28,20 +30,55 @@ class LateMessagesTest {
   @Test
   void aGrantMadeByALateRepeatIsReleasedForAClaimantThatNeverWaits() {
     stage.put("a", "inventory", "p", "sword");
-    long session = stage.await(stage.client("a").session());
     stage.get("b", "inventory", "p");
-    var repeat =
-        Activate.newBuilder()
-            .setClassName("inventory")
-            .setId("p")
-            .setSession(session)
-            .setRequest(1);
-    assertThat(stage.raw("a", Request.newBuilder().setActivate(repeat)).hasGrant()).isTrue();
+    // No host has heard of this number, as none would have after a change of primary.
+    assertThat(send(copy(0)).hasGrant()).isTrue();
 
     turnAwayTwice();
 
     assertThat(stage.get("b", "inventory", "p")).isEqualTo("sword");
     stage.group.check();
+  }
+
+  @Test
+  void aLateCopyOfAnActivationThatIsOverIsGrantedNothing() {
+    stage.put("a", "inventory", "p", "sword");
+    SimClient neighbour = stage.group.client("a");
+    stage.await(neighbour.release(stage.await(neighbour.activate("inventory", "p", Claim.FAIL))));
+    assertThat(send(copy(1)).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+
+    stage.get("a", "inventory", "p");
+    stage.get("b", "inventory", "p");
+    assertThat(send(copy(2)).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+    assertThat(stage.hold("b", "inventory", "p").grant().getRoamed()).isFalse();
+  }
+
+  @Test
+  void aLateCopyOfAnActivationThatWasWithdrawnCreatesNothing() {
+    assertThat(send(copy(7).setWithdraw(true)).getFailure().getCode())
+        .isEqualTo(ErrorCode.STALE_EPOCH);
+    assertThat(send(copy(7).setCreate(true)).getFailure().getCode())
+        .isEqualTo(ErrorCode.STALE_EPOCH);
+    assertThat(stage.hold("b", "inventory", "p").grant().getCreated()).isTrue();
+  }
+
+  @Test
+  void aSessionsOwnStrayGrantIsReplacedAtOnce() {
+    long stray = send(copy(0).setCreate(true)).getGrant().getEpoch();
+
+    Holding holding = stage.hold("a", "inventory", "p");
+
+    assertThat(holding.epoch()).isGreaterThan(stray);
+    assertThat(holding.grant().getCreated()).isTrue();
+    stage.group.check();
+  }
+
+  @Test
+  void aLateCopyNeverReplacesTheGrantOfALaterRequest() {
+    Holding holding = stage.hold("a", "inventory", "p");
+    assertThat(send(copy(0).setReplaceOwn(true)).getFailure().getCode())
+        .isEqualTo(ErrorCode.STALE_EPOCH);
+    stage.await(stage.client("a").write(holding, "still mine"));
   }
 
   @Test
@@ -116,6 +153,18 @@ class LateMessagesTest {
     world.runFor(Duration.ofSeconds(5));
 
     assertThat(served).hasValue(1);
+  }
+
+  private Activate.Builder copy(long request) {
+    return Activate.newBuilder()
+        .setClassName("inventory")
+        .setId("p")
+        .setSession(stage.await(stage.client("a").session()))
+        .setRequest(request);
+  }
+
+  private Response send(Activate.Builder copy) {
+    return stage.raw("a", Request.newBuilder().setActivate(copy));
   }
 
   private void turnAwayTwice() {
