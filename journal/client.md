@@ -14,11 +14,26 @@ A timeout per call cannot be short, as a claim may rightly wait a minute and a m
 
 ## An unknown write
 
-After a write ends `UNKNOWN`, the client does not know the object's version. It could keep the object and insist on repeating that write before any other, but then every caller needs code for a half-owned state. Chosen: the object is lost, and the next grant's state settles it. Callers already handle loss. The cost is one more activation after an outage longer than the timeout.
+After a write ends `UNKNOWN`, the client does not know the object's version. At first the object was then lost, and the next grant's state settled it. But with one of three hosts paused for longer than the timeout, repeats met `RULES_UNMET`, and players whose sessions were sound were thrown out.
+
+| Option | Why not |
+|---|---|
+| Block the write until its fate is known | A full disk would hang the game for hours, whatever its timeout |
+| Repeat it in the background | `state()` would change behind the game's back, and a struggling cluster would get every unsettled state twice a second |
+| Answer a repeat from the record | The first try may have reached too few replicas, so that is not saved |
+| **Report `UNKNOWN`, keep the object, and repeat the write before the next write or read** | Chosen. Nobody else can have seen the unknown state, so a caller may simply go on |
+
+A program written for the first rule drops the object and activates it again, and would wait for itself for ever. So a hold on which no call has been made since gives way to any claim.
+
+## Late copies
+
+A record names only its last activation, so a late copy of an earlier one was granted anew, and that stray grant then turned away its own session. Now the primary's host remembers the activations that records have forgotten, a client withdraws an activation that it gives up, and a claim may replace its own session's grant under a lower number.
+
+The memory is not durable. A durable list in each record would lengthen every grant and still overflow on a hot object, and a mark for each session would add a commit just after a failover. A copy that outlasts the memory needs a second fault, and costs what every late copy used to.
 
 ## The retry budget
 
-The usual budget fails a call when the tokens run out. Here a failed write loses the object, and a dead host fails thousands of calls at once. So only activations that certainly did nothing are shed; owners' calls queue for tokens.
+The usual budget fails a call when the tokens run out. Here a failed write is a lost save, and a dead host fails thousands of calls at once. So only activations that certainly did nothing are shed; owners' calls queue for tokens.
 
 ## Wrong guesses
 

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import random
 import ssl
+import time
 import zlib
 from collections.abc import Callable
 
@@ -12,6 +13,7 @@ import client_pb2 as wire
 
 Name = tuple[str, str]  # An object's class and id.
 CONNECT_SECONDS = 1.0
+PING_SECONDS = 2.0
 
 
 def failure(code: wire.ErrorCode, message: str) -> wire.Response:
@@ -41,12 +43,22 @@ class Link:
         answer = self._waiting[number] = asyncio.get_running_loop().create_future()
         body = request.SerializeToString()
         writer.write(len(body).to_bytes(4, "big") + body)
+        wait_end = time.monotonic() + seconds + request.activate.wait_ms / 1000
         try:
-            return await asyncio.wait_for(answer, seconds)
-        except TimeoutError:
-            return failure(wire.UNKNOWN, f"{self._address} did not answer")
+            await asyncio.wait([answer], timeout=min(seconds, PING_SECONDS / 2))
+            if not request.activate.wait_ms:
+                await asyncio.wait([answer], timeout=wait_end - time.monotonic())
+            # A wait for an owner lasts only while the host shows that it is alive.
+            while not answer.done() and time.monotonic() < wait_end and await self._answers_ping():
+                await asyncio.wait([answer], timeout=PING_SECONDS / 2)
         finally:
             del self._waiting[number]
+        if answer.done():
+            return answer.result()
+        return failure(wire.UNKNOWN, f"{self._address} did not answer")
+
+    async def _answers_ping(self) -> bool:
+        return (await self.call(wire.Request(), PING_SECONDS)).HasField("done")
 
     def close(self) -> None:
         if self._reading:

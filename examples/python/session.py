@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 import client_pb2 as wire
 
-from hosts import Hosts, Name
+from hosts import PING_SECONDS, Hosts, Name
 
 PASSING = (wire.UNKNOWN, wire.UNAVAILABLE, wire.OVERLOADED)
 ATTEMPT_SECONDS = 2.0
@@ -18,9 +18,18 @@ ATTEMPT_SECONDS = 2.0
 class TenureError(Exception):
     """With any code but UNKNOWN, nothing was granted or written."""
 
-    def __init__(self, code: wire.ErrorCode, message: str) -> None:
+    def __init__(
+        self, code: wire.ErrorCode, message: str, last: wire.Failure | None = None
+    ) -> None:
         super().__init__(f"{wire.ErrorCode.Name(code)}: {message}")
         self.code = code
+        self.last = last or wire.Failure(code=code)  # What the last attempt was told.
+
+
+def may_pass(failure: wire.Failure, unsure: bool) -> bool:
+    """Only a repeat settles an unknown attempt, so unmet rules then get time to mend."""
+    mending = unsure and failure.code == wire.RULES_UNMET and failure.retry_after_ms > 0
+    return mending or failure.code in PASSING
 
 
 async def repeat(
@@ -32,26 +41,27 @@ async def repeat(
 ) -> wire.Response:
     """Sends the same request until it has a verdict."""
     deadline = time.monotonic() + seconds
-    unsure = False
+    wait_end = time.monotonic() + request.activate.wait_ms / 1000
+    unsure = request.unsure
     backoff = 0.02
     while True:
-        allowed = ATTEMPT_SECONDS + request.activate.wait_ms / 1000
-        response = await hosts.call(request, name, min(allowed, deadline - time.monotonic()))
+        sent_at = time.monotonic()
+        response = await hosts.call(request, name, min(ATTEMPT_SECONDS, deadline - sent_at))
         if not response.HasField("failure"):
             return response
         last = response.failure
+        # Only a wait for an owner makes an attempt last so long, and that is not counted.
+        if time.monotonic() - sent_at > 2 * PING_SECONDS:
+            deadline = min(time.monotonic(), wait_end) + seconds
         unsure |= last.code == wire.UNKNOWN and not request.HasField("read")
         request.unsure = unsure and request.HasField("write")
         delay = last.retry_after_ms / 1000 + random.uniform(backoff / 2, backoff)
-        # Giving up while unsure costs the object, so unmet rules then get time to mend.
-        mending = unsure and last.code == wire.RULES_UNMET and last.retry_after_ms > 0
-        passing = mending or last.code in PASSING
-        # Sent to a busy host at the last moment, a write would end unknown and cost the object.
+        # Sent to a busy host at the last moment, a write would end unknown.
         busy = not unsure and last.code == wire.OVERLOADED and request.HasField("write")
         latest = deadline - (min(ATTEMPT_SECONDS, seconds / 3) if busy else 0)
-        if not passing or time.monotonic() + delay > latest or not needed():
+        if not may_pass(last, unsure) or time.monotonic() + delay > latest or not needed():
             # A refusal says nothing about an earlier attempt that went unanswered.
-            raise TenureError(wire.UNKNOWN if unsure else last.code, last.message)
+            raise TenureError(wire.UNKNOWN if unsure else last.code, last.message, last)
         await asyncio.sleep(delay)
         backoff = min(2 * backoff, 0.5)
 
@@ -64,6 +74,7 @@ class Slot:
     wanted_epoch: int = 0
     revoked_epoch: int = 0
     letting_go: bool = False
+    unattended: bool = False  # The game has made no call since a write ended UNKNOWN.
     wanted: asyncio.Event = field(default_factory=asyncio.Event)
     vacated: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -93,8 +104,8 @@ class Session:
     def hold(self, name: Name, epoch: int) -> wire.Hold:
         return wire.Hold(class_name=name[0], id=name[1], session=self.id, epoch=epoch)
 
-    async def call(self, request: wire.Request, name: Name, wait: float = 0) -> wire.Response:
-        return await repeat(self.hosts, request, name, self.timeout + wait, self.valid)
+    async def call(self, request: wire.Request, name: Name) -> wire.Response:
+        return await repeat(self.hosts, request, name, self.timeout, self.valid)
 
     async def keep_alive(self) -> None:
         """Returns when the session has ended. A slow renewal is joined by another."""
@@ -122,10 +133,14 @@ class Session:
         await self._try(wire.Request(close_session=wire.SessionRef(session=self.id)), None)
 
     def release_if_stray(self, tenancy: wire.Tenancy) -> None:
-        """A grant that has no slot was made to an activation that we gave up."""
+        """A grant that has no slot was made to an activation that we gave up.
+
+        The game may take an unknown write for the end of its hold, so that one gives way too.
+        """
         name = tenancy.class_name, tenancy.id
         if name not in self.slots:
-            self.slots[name] = Slot(wire.Grant(epoch=tenancy.epoch))
+            self.slots[name] = Slot(wire.Grant(epoch=tenancy.epoch), unattended=True)
+        if self.slots[name].unattended:
             self.let_go(name, self.slots[name])
 
     def note_wanted(self, tenancy: wire.Tenancy) -> None:

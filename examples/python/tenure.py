@@ -8,7 +8,7 @@ from typing import Self
 import client_pb2 as wire
 
 from hosts import Hosts, Name
-from session import PASSING, Session, Slot, TenureError, repeat
+from session import PASSING, Session, Slot, TenureError, may_pass, repeat
 
 __all__ = ["Owned", "Tenure", "TenureError"]
 
@@ -22,20 +22,22 @@ class Owned:
         self._session, self._name, self._slot = session, name, slot
         self._hold = session.hold(name, grant.epoch)
         self._turn = asyncio.Lock()
+        self._unsettled: wire.Write | None = None
 
     def is_owned(self) -> bool:
         """Turns false, for good, before anyone else can be granted the object."""
         return self._session.owns(self._name, self._slot)
 
     async def write(self, state: bytes) -> None:
-        """After UNKNOWN the object is lost, and the next grant's state says what was saved."""
+        """After UNKNOWN the object is still owned, and the next write or read repeats this one."""
         async with self._turn:
-            write = wire.Write(hold=self._hold, version=self.version + 1, state=state)
-            await self._use(wire.Request(write=write))
-            self.version, self.state = write.version, state
+            if not self._unsettled or self._unsettled.state != state:
+                await self._settle()
+            await self._save(wire.Write(hold=self._hold, version=self.version + 1, state=state))
 
     async def read(self) -> bytes:
         async with self._turn:
+            await self._settle()
             return (await self._use(wire.Request(read=self._hold))).contents.state
 
     async def delete(self) -> None:
@@ -64,14 +66,35 @@ class Owned:
         if not self.is_owned():
             raise TenureError(wire.STALE_EPOCH, f"{self.id} was released or lost")
 
+    async def _settle(self) -> None:
+        """Repeats a write that ended UNKNOWN. If that fails, the call behind it was not made."""
+        try:
+            if self._unsettled:
+                await self._save(self._unsettled)
+        except TenureError as error:
+            self._slot.unattended = False
+            code = error.last.code or wire.UNAVAILABLE
+            raise TenureError(code, f"an earlier write is not settled ({error})") from error
+
+    async def _save(self, write: wire.Write) -> None:
+        await self._use(wire.Request(write=write, unsure=self._unsettled is not None))
+        self.version, self.state, self._unsettled = write.version, write.state, None
+
     async def _use(self, request: wire.Request) -> wire.Response:
         self._require_owned()
+        self._slot.unattended = False
         try:
             return await self._session.call(request, self._name)
-        except BaseException as error:  # A cancelled write is an unknown one.
+        except TenureError as error:
             harmless = (wire.UNAVAILABLE, wire.OVERLOADED, wire.RULES_UNMET, wire.TOO_LARGE)
-            if not (isinstance(error, TenureError) and error.code in harmless):
+            if error.code == wire.UNKNOWN and may_pass(error.last, unsure=True):
+                if request.HasField("write"):
+                    self._unsettled, self._slot.unattended = request.write, True
+            elif error.code not in harmless:
                 self._session.let_go(self._name, self._slot)
+            raise
+        except asyncio.CancelledError:  # Whoever cancelled it has left the object behind.
+            self._session.let_go(self._name, self._slot)
             raise
 
 
@@ -112,7 +135,7 @@ class Tenure:
         session, name = await self._live_session(), (class_name, id)
         # The cluster sees a session as one owner, so its own claimants must take turns here.
         while slot := session.slots.get(name):
-            if slot.grant and not session.owns(name, slot):
+            if slot.unattended or (slot.grant and not session.owns(name, slot)):
                 session.let_go(name, slot)
             if not slot.letting_go:
                 raise TenureError(wire.OWNED, f"this client holds or awaits {id}")
@@ -129,20 +152,20 @@ class Tenure:
             accept_loss=accept_loss,
             replace_own=True,
         )
-        return await self._claim(session, name, claim.request, wire.Request(activate=claim), wait)
+        return await self._claim(session, name, claim.request, wire.Request(activate=claim))
 
     async def mint(self, class_name: str) -> Owned:
         session = await self._live_session()
         mint = wire.Mint(class_name=class_name, session=session.id, request=next(session.requests))
         name = class_name, f"{session.mint_prefix}{mint.request}"
-        return await self._claim(session, name, mint.request, wire.Request(mint=mint), 0)
+        return await self._claim(session, name, mint.request, wire.Request(mint=mint))
 
     async def _claim(
-        self, session: Session, name: Name, number: int, request: wire.Request, wait: float
+        self, session: Session, name: Name, number: int, request: wire.Request
     ) -> Owned:
         slot = session.slots[name] = Slot()
         try:
-            grant = slot.grant = (await session.call(request, name, wait)).grant
+            grant = slot.grant = (await session.call(request, name)).grant
         except BaseException as error:
             refused = isinstance(error, TenureError) and error.code != wire.UNKNOWN
             undo = wire.Activate(class_name=name[0], id=name[1], session=session.id, request=number)

@@ -61,6 +61,20 @@ final class Activation extends Call {
   }
 
   @Override
+  long deadline() {
+    return claimant.deadline();
+  }
+
+  /** Only a wait for an owner keeps a live host from answering for so long. */
+  @Override
+  void attemptFailed(long sentAt, long heardAt) {
+    long timeoutNanos = session.context().options().timeout().toNanos();
+    if (heardAt - sentAt >= Math.min(ATTEMPT_TIMEOUT_NANOS, timeoutNanos)) {
+      claimant.waitedUntil(heardAt);
+    }
+  }
+
+  @Override
   Response vet(Response answer) {
     Grant grant = answer.getGrant();
     if (grant.getEpoch() <= revokedEpoch) {

@@ -11,10 +11,12 @@ import java.util.function.Consumer;
 abstract class Call {
   private static final long FIRST_BACKOFF_NANOS = 20_000_000L;
   private static final long MAX_BACKOFF_NANOS = 500_000_000L;
-  private static final long ATTEMPT_TIMEOUT_NANOS = 5_000_000_000L;
+  static final long ATTEMPT_TIMEOUT_NANOS = 5_000_000_000L;
   private static final int MAX_RULES_REPEATS = 3;
 
-  /** Whose repeat goes first. A write of unknown outcome that runs out of time costs its object. */
+  /**
+   * Whose repeat goes first. A write of unknown outcome holds up every later call on its object.
+   */
   enum Urgency {
     UNSURE_WRITE,
     OWNER,
@@ -49,6 +51,14 @@ abstract class Call {
     return session.valid();
   }
 
+  /** When the call is given up. */
+  long deadline() {
+    return deadline;
+  }
+
+  /** An attempt has failed, and its host was known to be alive until {@code heardAt}. */
+  void attemptFailed(long sentAt, long heardAt) {}
+
   /** May turn an answer that cannot be used into a failure. */
   Response vet(Response answer) {
     return answer;
@@ -57,6 +67,17 @@ abstract class Call {
   /** The latest attempt's failure, which the verdict hides if an earlier one was unknown. */
   final Failure lastFailure() {
     return last;
+  }
+
+  /** Whether the call ended only for want of time, and so the same request may yet succeed. */
+  final boolean mayYetSucceed() {
+    return Failures.passing(last) || Failures.mending(last);
+  }
+
+  /** Starts a call that repeats an earlier one, whose verdict was {@code UNKNOWN}. */
+  final void startAgain() {
+    unsure = true;
+    start();
   }
 
   /** Starts a call that the application asked for. */
@@ -79,18 +100,25 @@ abstract class Call {
     request.setUnsure(urgency() == Urgency.UNSURE_WRITE);
     // Every third try goes round by another host, in case only the path to the primary is broken.
     Link link = ++attempts % 3 == 0 ? context.router().another() : context.router().primary(name);
-    long allowed =
-        ATTEMPT_TIMEOUT_NANOS + TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs());
-    link.send(request, Math.min(allowed, deadline - context.now()), this::answered);
+    long sentAt = context.now();
+    link.send(
+        request,
+        Math.min(ATTEMPT_TIMEOUT_NANOS, deadline() - sentAt),
+        response -> {
+          if (response.hasFailure()) {
+            attemptFailed(sentAt, link.heardAt());
+          }
+          answered(response);
+        });
   }
 
   final boolean worthRepeating(long delayNanos) {
-    return deadline - context.now() > delayNanos + timeToAnswerNanos() && needed();
+    return deadline() - context.now() > delayNanos + timeToAnswerNanos() && needed();
   }
 
   /**
    * A write that has only been refused costs nothing if it stops. Sent to a busy host at the last
-   * moment, it would end unknown and cost the object.
+   * moment, it would end unknown.
    */
   private long timeToAnswerNanos() {
     return kind == Request.CallCase.WRITE && !unsure && last.getCode() == ErrorCode.OVERLOADED
@@ -139,12 +167,10 @@ abstract class Call {
 
   /**
    * A replica that stalls is soon back, but a full disk is better reported than waited for. Not so
-   * after an unknown attempt, when the report would cost the owner its object.
+   * after an unknown attempt, which only a successful repeat can settle.
    */
   private boolean rulesMayMend() {
-    return last.getCode() == ErrorCode.RULES_UNMET
-        && last.getRetryAfterMs() > 0
-        && (unsure || ++rulesRefusals <= MAX_RULES_REPEATS);
+    return Failures.mending(last) && (unsure || ++rulesRefusals <= MAX_RULES_REPEATS);
   }
 
   private void backOff() {

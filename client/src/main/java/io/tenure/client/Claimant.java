@@ -18,6 +18,7 @@ final class Claimant implements Callback<Session> {
   private final Claim claim;
   private final Callback<Holding> callback;
   private final long waitEnd;
+  private long timedFrom;
   private boolean unsure;
   private boolean queued;
   private int renumberings;
@@ -36,7 +37,8 @@ final class Claimant implements Callback<Session> {
     this.id = id;
     this.claim = claim;
     this.callback = callback;
-    waitEnd = context.now() + (waits() ? claim.patience().toNanos() : 0);
+    timedFrom = context.now();
+    waitEnd = timedFrom + (waits() ? claim.patience().toNanos() : 0);
   }
 
   Claim claim() {
@@ -60,8 +62,14 @@ final class Claimant implements Callback<Session> {
     return waits() ? (int) Math.max(1, TimeUnit.NANOSECONDS.toMillis(waitEnd - context.now())) : 0;
   }
 
+  /** The claim's patience is for an owner alone, and adds nothing while hosts fail. */
   long deadline() {
-    return waitEnd + context.options().timeout().toNanos();
+    return timedFrom + context.options().timeout().toNanos();
+  }
+
+  /** An owner was in the way until then, so the timeout counts from there. */
+  void waitedUntil(long nanos) {
+    timedFrom = nanos - waitEnd < 0 ? nanos : waitEnd;
   }
 
   void noteQueued() {

@@ -49,6 +49,19 @@ final class Failures {
         || code == ErrorCode.OVERLOADED;
   }
 
+  /** Whether the host expects the class's rules to be met again. */
+  static boolean mending(Failure failure) {
+    return failure.getCode() == ErrorCode.RULES_UNMET && failure.getRetryAfterMs() > 0;
+  }
+
+  /** What a call is told that was not sent, because the repeat of an earlier write failed so. */
+  static Failure behindUnknownWrite(Failure last) {
+    return last.toBuilder()
+        .setCode(last.getCode() == ErrorCode.UNKNOWN ? ErrorCode.UNAVAILABLE : last.getCode())
+        .setMessage("an earlier write is still of unknown outcome: " + last.getMessage())
+        .build();
+  }
+
   /** Whether a refusal of a call on a held object shows that the grant is void. */
   static boolean endsGrant(Failure failure) {
     ErrorCode code = failure.getCode();

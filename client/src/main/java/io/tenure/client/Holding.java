@@ -15,6 +15,7 @@ import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Holding {
   private static final int MAX_QUEUED_CALLS = 1024;
+  private static final long TIME_TO_ATTEND_NANOS = 1_000_000_000L;
 
   private final Slot slot;
   private final Session session;
@@ -34,6 +36,13 @@ public final class Holding {
   private volatile @Nullable Loss loss;
   private @Nullable Runnable onWanted;
   private @Nullable Consumer<Loss> onLost;
+
+  /** A write that ended unknown. Only a successful repeat settles it, so that comes first. */
+  private @Nullable Write unsettled;
+
+  /** The application has made no call since it was told that a write's outcome is unknown. */
+  private boolean unattended;
+
   private boolean wanted;
   private boolean busy;
   private boolean advancing;
@@ -93,7 +102,7 @@ public final class Holding {
     }
   }
 
-  /** If the outcome is {@code UNKNOWN} the object is lost: the next grant's state settles it. */
+  /** If the outcome is {@code UNKNOWN}, the next write or read repeats this one first. */
   public void write(ByteString state, Callback<Written> callback) {
     if (state.size() > Limits.STATE_BYTES) {
       callback.failed(
@@ -104,16 +113,13 @@ public final class Holding {
     enqueue(
         callback,
         () -> {
-          long version = contents.getVersion() + 1;
-          var write = Write.newBuilder().setHold(proof).setVersion(version).setState(state);
-          new Use(
-                  Request.newBuilder().setWrite(write),
-                  callback,
-                  answer -> {
-                    contents = contents(version, state);
-                    callback.done(answer.getWritten());
-                  })
-              .start();
+          Callback<Response> told =
+              Callback.of(answer -> callback.done(answer.getWritten()), callback::failed);
+          if (unsettled != null && unsettled.getState().equals(state)) {
+            new Use(Request.newBuilder().setWrite(unsettled), told).startAgain();
+          } else {
+            use(() -> Request.newBuilder().setWrite(nextWrite(state)), told);
+          }
         });
   }
 
@@ -122,11 +128,9 @@ public final class Holding {
     enqueue(
         callback,
         () ->
-            new Use(
-                    Request.newBuilder().setRead(proof),
-                    callback,
-                    answer -> callback.done(answer.getContents()))
-                .start());
+            use(
+                () -> Request.newBuilder().setRead(proof),
+                Callback.of(answer -> callback.done(answer.getContents()), callback::failed)));
   }
 
   /** Succeeds if the object is already lost. After a failure the client goes on trying. */
@@ -157,7 +161,20 @@ public final class Holding {
     return session.needsStanding(className(), grant);
   }
 
+  /**
+   * An application may take an unknown write for the end of its hold, and never release. So the
+   * object is kept from others only while there is a sign that the application still uses it.
+   */
+  void giveWayIfUnattended() {
+    if (unattended) {
+      lose(Loss.WRITE_UNKNOWN);
+    }
+  }
+
   void wanted() {
+    if (wanted || onWanted == null) {
+      giveWayIfUnattended();
+    }
     if (!wanted) {
       wanted = true;
       if (onWanted != null && isOwned()) {
@@ -202,7 +219,21 @@ public final class Holding {
     return loss == null;
   }
 
+  private Write.Builder nextWrite(ByteString state) {
+    return Write.newBuilder().setHold(proof).setVersion(contents.getVersion() + 1).setState(state);
+  }
+
+  /** Makes a write or read, after settling an earlier write if need be. */
+  private void use(Supplier<Request.Builder> request, Callback<Response> callback) {
+    if (unsettled == null) {
+      new Use(request.get(), callback).start();
+    } else {
+      new Settling(unsettled, request, callback).startAgain();
+    }
+  }
+
   private void enqueue(Callback<?> callback, Runnable call) {
+    unattended = false;
     if (queued.size() >= MAX_QUEUED_CALLS) {
       callback.failed(Failures.of(ErrorCode.OVERLOADED, "too many calls wait on " + slot.name()));
       return;
@@ -240,21 +271,24 @@ public final class Holding {
     }
   }
 
+  private void callEnded() {
+    busy = false;
+    advance();
+  }
+
   private static Contents contents(long version, ByteString state) {
     return Contents.newBuilder().setVersion(version).setState(state).build();
   }
 
   /** A write or read. */
-  private final class Use extends Call {
+  private class Use extends Call {
+    final Callback<Response> callback;
     private final Request.Builder request;
-    private final Callback<?> callback;
-    private final Consumer<Response> onAnswer;
 
-    Use(Request.Builder request, Callback<?> callback, Consumer<Response> onAnswer) {
+    Use(Request.Builder request, Callback<Response> callback) {
       super(session, slot.name(), session.context().deadline());
       this.request = request;
       this.callback = callback;
-      this.onAnswer = onAnswer;
     }
 
     @Override
@@ -268,21 +302,59 @@ public final class Holding {
     }
 
     @Override
-    void finish(Response verdict) {
-      if (verdict.hasFailure()) {
-        Failure failure = verdict.getFailure();
-        if (Failures.endsGrant(lastFailure())) {
-          lose(Loss.TAKEN);
-        } else if (failure.getCode() == ErrorCode.UNKNOWN
-            || failure.getCode() == ErrorCode.WRONG_VERSION) {
-          lose(Loss.WRITE_UNKNOWN);
+    final void finish(Response verdict) {
+      if (!verdict.hasFailure()) {
+        if (request.hasWrite()) {
+          contents = contents(request.getWrite().getVersion(), request.getWrite().getState());
+          unsettled = null;
+          unattended = false;
         }
-        callback.failed(failure);
-      } else {
-        onAnswer.accept(verdict);
+        succeeded(verdict);
+        return;
       }
-      busy = false;
-      advance();
+      boolean unknown = Failures.is(verdict, ErrorCode.UNKNOWN);
+      if (Failures.endsGrant(lastFailure())) {
+        lose(Loss.TAKEN);
+      } else if (unknown && mayYetSucceed()) {
+        unsettled = request.getWrite();
+      } else if (unknown || Failures.is(verdict, ErrorCode.WRONG_VERSION)) {
+        lose(Loss.WRITE_UNKNOWN);
+      }
+      failed(verdict.getFailure());
+      callEnded();
+    }
+
+    void succeeded(Response answer) {
+      callback.done(answer);
+      callEnded();
+    }
+
+    void failed(Failure failure) {
+      unattended = failure.getCode() == ErrorCode.UNKNOWN;
+      if (unattended && wanted) {
+        session.context().ports().after(TIME_TO_ATTEND_NANOS, Holding.this::giveWayIfUnattended);
+      }
+      callback.failed(failure);
+    }
+  }
+
+  /** The repeat of an unsettled write, which goes before the call that the application made. */
+  private final class Settling extends Use {
+    private final Supplier<Request.Builder> next;
+
+    Settling(Write write, Supplier<Request.Builder> next, Callback<Response> callback) {
+      super(Request.newBuilder().setWrite(write), callback);
+      this.next = next;
+    }
+
+    @Override
+    void succeeded(Response answer) {
+      use(next, callback);
+    }
+
+    @Override
+    void failed(Failure failure) {
+      callback.failed(Failures.behindUnknownWrite(lastFailure()));
     }
   }
 
@@ -319,8 +391,7 @@ public final class Holding {
       } else {
         callback.failed(verdict.getFailure());
       }
-      busy = false;
-      advance();
+      callEnded();
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,9 @@ final class Link implements Connection.Listener {
   private record Held(
       Request.Builder call, long expiry, long timeoutNanos, Consumer<Response> answer) {}
 
-  private record Attempt(long expiry, int bytes, Consumer<Response> answer) {}
+  /** {@code waitNanos} is how long the request lets the host wait for an owner. */
+  private record Attempt(
+      long sentAt, long expiry, long waitNanos, int bytes, Consumer<Response> answer) {}
 
   private final ClientPorts ports;
   private final String address;
@@ -76,11 +79,18 @@ final class Link implements Connection.Listener {
     return heardAt - nanos >= 0;
   }
 
+  long heardAt() {
+    return heardAt;
+  }
+
   boolean idle() {
     return attempts.isEmpty() && held.isEmpty();
   }
 
-  /** The answer comes exactly once; it is {@code UNKNOWN} if the host gives none. */
+  /**
+   * The answer comes exactly once; it is {@code UNKNOWN} if the host gives none. A host that shows
+   * itself alive is allowed an activation's wait on top of the timeout.
+   */
   void send(Request.Builder call, long timeoutNanos, Consumer<Response> answer) {
     long expiry = ports.nowNanos() + timeoutNanos;
     if (call.getWrite().getState().size() < LARGE_BYTES) {
@@ -126,7 +136,8 @@ final class Link implements Connection.Listener {
       return;
     }
     int bytes = request.getWrite().getState().size();
-    attempts.put(request.getId(), new Attempt(expiry, bytes, answer));
+    long waitNanos = TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs());
+    attempts.put(request.getId(), new Attempt(ports.nowNanos(), expiry, waitNanos, bytes, answer));
     keepTicking();
   }
 
@@ -213,7 +224,8 @@ final class Link implements Connection.Listener {
     for (var open = attempts.values().iterator(); open.hasNext(); ) {
       Attempt attempt = open.next();
       largestUpload = Math.max(largestUpload, attempt.bytes());
-      if (now - attempt.expiry() >= 0) {
+      boolean mayBeWaiting = silentTicks < SILENT_TICKS - 1 || heardSince(attempt.sentAt());
+      if (now - attempt.expiry() >= (mayBeWaiting ? attempt.waitNanos() : 0)) {
         open.remove();
         expired.add(attempt);
       }

@@ -10,7 +10,7 @@ public enum Loss {
   STANDING_ENDED(ErrorCode.STALE_EPOCH, "its cluster was cut off or retired"),
   TAKEN(ErrorCode.STALE_EPOCH, "another claimant took it"),
   TAKEN_HERE(ErrorCode.STALE_EPOCH, "another claimant on this same client took it"),
-  WRITE_UNKNOWN(ErrorCode.STALE_EPOCH, "the outcome of a write is unknown");
+  WRITE_UNKNOWN(ErrorCode.STALE_EPOCH, "it was given up while the outcome of a write was unknown");
 
   private final ErrorCode code;
   private final String cause;

@@ -66,8 +66,8 @@ public final class Owned implements AutoCloseable {
   /**
    * Saves a new state, and returns once every replica has synced it.
    *
-   * @throws TenureException with {@code UNKNOWN} if it may have been saved. The object is then
-   *     lost; activate it again and its state settles the matter
+   * @throws TenureException with {@code UNKNOWN} if it may have been saved. The object is still
+   *     owned, and the next write or read settles this one first
    */
   public Written write(byte[] state) {
     return bridge.await(() -> writeAsync(state));

@@ -46,6 +46,9 @@ final class Slot {
   }
 
   void admit(Claimant claimant) {
+    if (holding != null) {
+      holding.giveWayIfUnattended();
+    }
     if (vacant()) {
       begin(claimant, session.nextRequest());
     } else if (!claimant.waits() && inUse()) {
@@ -55,8 +58,7 @@ final class Slot {
     } else {
       queue.add(claimant);
       claimant.noteQueued();
-      // An object that is only being let go is not owned, so even one that does not wait waits.
-      expire(claimant, inUse() ? claimant.waitEnd() : claimant.deadline());
+      expire(claimant);
       if (holding != null && claimant.waits()) {
         press(holding, claimant);
       }
@@ -96,6 +98,8 @@ final class Slot {
   void releaseIfStray(long epoch) {
     if (vacant()) {
       release(epoch);
+    } else if (holding != null && holding.epoch() == epoch) {
+      holding.giveWayIfUnattended();
     }
   }
 
@@ -127,17 +131,16 @@ final class Slot {
   }
 
   void leave(Tidying call) {
-    activation = null;
-    holding = null;
+    clear();
     leaving = true;
+    queue.forEach(this::expire);
     if (session.valid()) {
       call.startUnobserved();
     }
   }
 
   void vacate() {
-    activation = null;
-    holding = null;
+    clear();
     leaving = false;
     if (queue.isEmpty()) {
       session.forget(name);
@@ -146,6 +149,14 @@ final class Slot {
     } else {
       resubmit();
     }
+  }
+
+  private void clear() {
+    if (holding != null) {
+      queue.forEach(claimant -> claimant.waitedUntil(session.context().now()));
+    }
+    activation = null;
+    holding = null;
   }
 
   private void resubmit() {
@@ -175,11 +186,18 @@ final class Slot {
     owner.wanted();
   }
 
-  private void expire(Claimant claimant, long at) {
+  /** An object that is only being let go is not owned, so even one that does not wait waits. */
+  private long timeLeft(Claimant claimant) {
+    return (inUse() ? claimant.waitEnd() : claimant.deadline()) - session.context().now();
+  }
+
+  private void expire(Claimant claimant) {
     after(
-        Math.max(0, at - session.context().now()),
+        Math.max(0, timeLeft(claimant)),
         () -> {
-          if (queue.remove(claimant)) {
+          if (timeLeft(claimant) > 0 && queue.contains(claimant)) {
+            expire(claimant);
+          } else if (queue.remove(claimant)) {
             claimant.failed(
                 inUse()
                     ? owned()

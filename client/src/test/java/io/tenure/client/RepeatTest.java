@@ -13,7 +13,9 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -109,6 +111,68 @@ class RepeatTest {
     rig.next(WRITE).answer(Response.newBuilder().setWritten(Written.newBuilder().setVersion(1)));
     assertThat(result.code).isNull();
     assertThat(holding.isOwned()).isTrue();
+  }
+
+  @Test
+  void anOwnerKeepsItsObjectUntilAnUnknownWriteIsSettled() {
+    Holding holding = rig.hold("p", 1);
+    Write unknown = writeUntilUnknown(holding);
+    assertThat(holding.isOwned()).isTrue();
+    assertThat(holding.contents().getVersion()).isZero();
+
+    var behind = rig.write(holding, "y");
+    refuseUntilItEnds(behind);
+    assertThat(behind.code).isEqualTo(ErrorCode.RULES_UNMET);
+
+    var next = rig.write(holding, "z");
+    Rig.Sent repeat = rig.next(WRITE);
+    assertThat(repeat.request().getWrite()).isEqualTo(unknown);
+    repeat.succeed();
+    rig.next(WRITE).succeed();
+    assertThat(next.value.getVersion()).isEqualTo(2);
+    assertThat(holding.isOwned()).isTrue();
+  }
+
+  @Test
+  void savingTheSameStateAgainRepeatsAnUnknownWrite() {
+    Holding holding = rig.hold("p", 1);
+    writeUntilUnknown(holding);
+    var again = rig.write(holding, "x");
+    rig.next(WRITE).succeed();
+    assertThat(again.value.getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void aHoldThatIsLeftAloneAfterAnUnknownWriteGivesWayToAnyClaim() {
+    writeUntilUnknown(rig.hold("p", 1));
+    var again = rig.activate("p", Claim.FAIL);
+    rig.next(RELEASE).succeed();
+    rig.next(ACTIVATE).grant(2);
+
+    writeUntilUnknown(again.value);
+    rig.lease.addDoubted(rig.tenancy("p", 2));
+    assertThat(rig.next(RELEASE).request().getRelease().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void aClaimWaitsNoLongerThanTheTimeoutForHostsThatAreGone() {
+    var hasty = new Rig(Duration.ofSeconds(3));
+    hasty.silent.addAll(List.of("a:1", "b:1"));
+    var result = hasty.activate("p", Claim.TAKE);
+    var behind = hasty.activate("p", Claim.TAKE);
+    hasty.pass(3_500);
+    assertThat(result.code).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(behind.code).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void theTimeoutCountsFromTheEndOfAWaitForAnOwner() {
+    var result = rig.activate("p", Claim.WAIT);
+    Rig.Sent waiting = rig.next(ACTIVATE);
+    rig.pass(20_000);
+    waiting.refuse(ErrorCode.UNAVAILABLE);
+    rig.next(ACTIVATE).grant(1);
+    assertThat(result.value.isOwned()).isTrue();
   }
 
   @Test
@@ -241,5 +305,21 @@ class RepeatTest {
     rig.next(RELEASE).refuse(ErrorCode.UNKNOWN);
     rig.next(RELEASE).refuse(ErrorCode.STALE_EPOCH);
     assertThat(result.value).isNotNull();
+  }
+
+  private Write writeUntilUnknown(Holding holding) {
+    var result = rig.write(holding, "x");
+    Rig.Sent first = rig.next(WRITE);
+    first.refuse(ErrorCode.UNKNOWN);
+    refuseUntilItEnds(result);
+    assertThat(result.code).isEqualTo(ErrorCode.UNKNOWN);
+    return first.request().getWrite();
+  }
+
+  private void refuseUntilItEnds(Rig.Result<Written> result) {
+    var unmet = Failure.newBuilder().setCode(ErrorCode.RULES_UNMET).setRetryAfterMs(1_000);
+    while (result.code == null) {
+      rig.next(WRITE).answer(Response.newBuilder().setFailure(unmet));
+    }
   }
 }

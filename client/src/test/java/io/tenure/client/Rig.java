@@ -14,6 +14,7 @@ import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Routes;
 import io.tenure.protocol.wire.Tenancy;
 import io.tenure.protocol.wire.Written;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -90,8 +91,12 @@ final class Rig implements ClientPorts {
   private long order;
 
   Rig() {
+    this(Duration.ofSeconds(15));
+  }
+
+  Rig(Duration timeout) {
     routes.addClasses(Routes.ClassRoutes.newBuilder().setClassName("c").addPrimaries(1));
-    client = new ClientCore(this, Options.of(List.of("a:1")));
+    client = new ClientCore(this, Options.of(List.of("a:1")).withTimeout(timeout));
     pass(1);
   }
 

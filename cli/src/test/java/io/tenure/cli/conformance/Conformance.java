@@ -141,6 +141,27 @@ abstract class Conformance {
   }
 
   @Test
+  void keepsItsObjectUntilAnUnknownWriteIsSettled() {
+    create();
+    var attempts = new AtomicInteger();
+    tap.filter(
+        call -> {
+          var unmet = Failure.newBuilder().setCode(ErrorCode.RULES_UNMET).setRetryAfterMs(60_000);
+          if (!call.request().hasWrite()) {
+            return call.response();
+          }
+          return attempts.incrementAndGet() == 1
+              ? refuse(call, ErrorCode.UNKNOWN)
+              : call.response().toBuilder().setFailure(unmet).build();
+        });
+    assertThat(client.ask("write", id, "sword")).isEqualTo("error UNKNOWN");
+    assertThat(client.ask("write", id, "shield")).isEqualTo("error RULES_UNMET");
+    assertThat(status()).isEqualTo("ok owned");
+    tap.filter(Tap.Exchange::response);
+    assertThat(client.ask("write", id, "shield")).isEqualTo("ok 2");
+  }
+
+  @Test
   void releasesAGrantThatItNeverLearnedOf() {
     tap.filter(
         call -> call.response().hasGrant() ? refuse(call, ErrorCode.NOT_FOUND) : call.response());
