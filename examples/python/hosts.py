@@ -40,7 +40,8 @@ class Link:
         except OSError as error:
             return failure(wire.UNAVAILABLE, f"cannot reach {self._address}: {error!r}")
         number = request.id = next(self._ids)
-        answer = self._waiting[number] = asyncio.get_running_loop().create_future()
+        self._waiting[number] = asyncio.get_running_loop().create_future()
+        answer = self._waiting[number]
         body = request.SerializeToString()
         writer.write(len(body).to_bytes(4, "big") + body)
         wait_end = time.monotonic() + seconds + request.activate.wait_ms / 1000
@@ -58,7 +59,7 @@ class Link:
         return failure(wire.UNKNOWN, f"{self._address} did not answer")
 
     async def _answers_ping(self) -> bool:
-        return (await self.call(wire.Request(), PING_SECONDS)).HasField("done")
+        return bool((await self.call(wire.Request(), PING_SECONDS)).HasField("done"))
 
     def close(self) -> None:
         if self._reading:

@@ -56,6 +56,7 @@ record ObjectCalls(
     if (call.getWithdraw()) {
       return grants.withdraw(desk, call);
     }
+    grants.requireOpen(desk, call);
     int waitMs = Target.waitMs(call);
     return activations.activate(
         desk, waitMs == call.getWaitMs() ? call : call.toBuilder().setWaitMs(waitMs).build());

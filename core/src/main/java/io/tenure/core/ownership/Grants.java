@@ -60,11 +60,8 @@ public final class Grants {
   }
 
   /** Refuses a late copy of an activation that is known to be over. */
-  public void requireOpen(SeatRecord record, Activate claim) {
-    Head head = record.head();
-    if (!isRepeat(head, claim)
-        && (endedActivations.contains(record, claim.getSession(), claim.getRequest())
-            || (mayReplace(head, claim) && !follows(head, claim)))) {
+  public void requireOpen(Desk desk, Activate claim) {
+    if (endedActivations.contains(desk, claim.getId(), claim.getSession(), claim.getRequest())) {
       throw ended();
     }
   }
@@ -73,7 +70,7 @@ public final class Grants {
   public void rememberLast(SeatRecord record) {
     Head head = record.head();
     if (head.getSession() != 0) {
-      endedActivations.add(record, head.getSession(), head.getRequest());
+      endedActivations.add(record.desk(), record.id(), head.getSession(), head.getRequest());
     }
   }
 
@@ -85,7 +82,7 @@ public final class Grants {
         claim.getId(),
         IfOwned.FAIL,
         record -> {
-          endedActivations.add(record, claim.getSession(), claim.getRequest());
+          endedActivations.add(desk, claim.getId(), claim.getSession(), claim.getRequest());
           return isRepeat(record.head(), claim) ? repeat(record) : desk.refuse(ended());
         });
   }
@@ -95,8 +92,9 @@ public final class Grants {
     if (isRepeat(record.head(), claim)) {
       return repeat(record);
     }
-    if (mayReplace(record.head(), claim) && follows(record.head(), claim)) {
-      return grantFree(record, claim);
+    requireOpen(record.desk(), claim);
+    if (mayReplace(record.head(), claim)) {
+      return follows(record.head(), claim) ? grantFree(record, claim) : Async.refused(ended());
     }
     return owners.ifFree(record, ifOwned, () -> grantFree(record, claim));
   }
@@ -123,6 +121,7 @@ public final class Grants {
   /** Installs an object that has just arrived and grants it, in one commit. */
   public Async<Grant.Builder> install(
       SeatRecord record, Head arrived, ByteString state, Activate claim) {
+    requireOpen(record.desk(), claim);
     rememberLast(record);
     return record
         .change(ownedBy(arrived.toBuilder(), claim), state)
@@ -151,7 +150,6 @@ public final class Grants {
           if (head.getKind() != Head.Kind.NONE) {
             return isRepeat(head, claim) ? repeat(record) : desk.refuse(ended());
           }
-          requireOpen(record, claim);
           ShardMark mark = desk.mark(Desk.sessionMark(claim.getSession()));
           if (mark.hasForgottenRequest()
               && Long.compareUnsigned(claim.getRequest(), mark.getForgottenRequest()) <= 0) {
