@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -60,7 +62,8 @@ public final class ClassCommand implements Subcommand {
                     effect.replicasToMove(),
                     effect.relaxedShards(),
                     effect.feasible()
-                        ? "can be met"
+                        ? Stream.concat(Stream.of("can be met"), effect.reasons().stream())
+                            .collect(Collectors.joining("; "))
                         : "CANNOT BE MET: " + String.join("; ", effect.reasons()))
                 : List.of(effect.cluster(), effect.className(), "?", "?", "no answer"));
       }
