@@ -87,8 +87,10 @@ directory was not in 42 s.
 Each retry asked all five directory copies again, and each `STRANDED` claim asked every seat, which confirmed its
 answer with its backups. Now a retry asks only the seat that blocked it, and a survey needs no confirming. Surveys also
 have an allowance like the scouts', and `DeadEndTest`'s rush of 600 claims sends under a third of its 1,800 errands.
-The price is that a move which the directory missed may be called `STRANDED` during a rush. Saying `UNAVAILABLE`
-would be exact, but clients repeat that, which is the load to be avoided.
+At first a survey past the allowance was dropped, so a move that the directory had missed was called `STRANDED` in a
+rush, and always once a survey cost more than the allowance could hold. That saved load by giving a wrong answer. Now
+the survey waits in line (`move.Detours`) and the claim is `UNAVAILABLE` meanwhile. Each name still costs one survey, at
+the same rate. The line runs by itself, since handing out turns only to claims that come back favours the impatient.
 
 ## Cold code
 

@@ -80,7 +80,7 @@ public final class Inspector {
   private void checkAnswered(int table, int seat, Survey.Sightings sightings) {
     for (Survey.Sighting sighting : sightings.all()) {
       if (sighting.seat() == seat && sighting.refusal() != null) {
-        throw sighting.refusal();
+        throw Survey.unlessInDoubt(sighting.refusal(), sightings.doubt());
       }
     }
     ListChain chain = atlas.findChain(table, seat);

@@ -3,6 +3,7 @@ package io.tenure.core.catalog;
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.directory.Directory;
+import io.tenure.core.move.Survey;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Courier;
 import io.tenure.core.record.Refusals;
@@ -13,6 +14,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.Contents;
@@ -24,8 +26,11 @@ public final class Restorer {
   private final Atlas atlas;
   private final Courier courier;
   private final Directory directory;
+  private final Survey survey;
 
-  public Restorer(Atlas atlas, Courier courier, SeatRecords records, Directory directory) {
+  public Restorer(
+      Atlas atlas, Courier courier, SeatRecords records, Directory directory, Survey survey) {
+    this.survey = survey;
     this.atlas = atlas;
     this.courier = courier;
     this.directory = directory;
@@ -58,7 +63,25 @@ public final class Restorer {
             entry ->
                 courier.askHolder(
                     Courier.errand(table, entry.getFirstHome(), id).setRestore(contents)))
-        .map(ErrandAnswer::getRestored);
+        .map(ErrandAnswer::getRestored)
+        .recover(
+            refusal ->
+                refusal.code() == ErrorCode.STRANDED
+                    ? keptIfItLeft(table, id, refusal)
+                    : Async.refused(refusal));
+  }
+
+  /**
+   * The name's first home is stranded, but a record of it anywhere else shows that it is in use.
+   */
+  private Async<RestoreOutcome> keptIfItLeft(int table, String id, Refusal stranded) {
+    return survey
+        .ask(table, id, Peek.getDefaultInstance())
+        .then(
+            sightings ->
+                sightings.latest().isPresent()
+                    ? Async.of(RestoreOutcome.RESTORE_KEPT)
+                    : Async.refused(Survey.unlessInDoubt(stranded, sightings.doubt())));
   }
 
   private int seatOf(String cluster) {

@@ -23,6 +23,7 @@ import io.tenure.core.layout.Layout;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.move.Departures;
+import io.tenure.core.move.Detours;
 import io.tenure.core.move.Salvage;
 import io.tenure.core.move.Scouts;
 import io.tenure.core.move.Survey;
@@ -86,9 +87,10 @@ public final class ObjectService {
     var salvage = new Salvage(ports.probe(), atlas, records, directory, survey);
     new Departures(atlas, records, grants, owners, waiters, arrivals, salvage).serve(courier);
     var scouts = new Scouts(ports.probe(), atlas, courier);
+    var detours = new Detours(ports, survey);
     var activations =
         new Activations(
-            ports, atlas, courier, records, waiters, grants, directory, arrivals, survey, scouts);
+            ports, atlas, courier, records, waiters, grants, directory, arrivals, detours, scouts);
 
     new Predecessor(atlas, records, owners).serve(courier);
     var looseEnds = new LooseEnds(ports, atlas, courier, sessions, records, arrivals);
@@ -102,7 +104,7 @@ public final class ObjectService {
 
     inspector = new Inspector(atlas, directory, survey);
     pages = new Pages(ports, atlas, desks, courier);
-    restorer = new Restorer(atlas, courier, records, directory);
+    restorer = new Restorer(atlas, courier, records, directory, survey);
 
     dispatcher =
         new Dispatcher(

@@ -22,12 +22,12 @@ public record Activations(
     Grants grants,
     Directory directory,
     Arrivals arrivals,
-    Survey survey,
+    Detours detours,
     Scouts scouts) {
 
   public Async<Grant.Builder> activate(Desk desk, Activate claim) {
     scouts.earn();
-    survey.earn();
+    detours.earn();
     return new Search(this, desk, claim, grants.admit(claim.getSession())).start();
   }
 }

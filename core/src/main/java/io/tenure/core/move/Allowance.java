@@ -18,4 +18,13 @@ final class Allowance {
     left -= errands;
     return true;
   }
+
+  /** For errands that must go in the end, however many they are. Later ones wait out the debt. */
+  boolean tryOverspend(int errands) {
+    if (left <= 0) {
+      return false;
+    }
+    left -= errands;
+    return true;
+  }
 }

@@ -53,7 +53,10 @@ public final class Salvage {
             sightings -> {
               for (Survey.Sighting sighting : sightings.all()) {
                 if (sighting.refusal() != null) {
-                  throw sighting.refusal();
+                  // Not that seat's own code: nothing says that the object is stranded there.
+                  throw Refusals.unavailable(
+                      "the object may be lost, which is known only once every cluster has answered: "
+                          + sighting.refusal().reason());
                 }
                 if (sighting.answer().getVersion() != version) {
                   throw Refusals.superseded();

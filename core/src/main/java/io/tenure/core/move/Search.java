@@ -10,7 +10,6 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
@@ -44,8 +43,7 @@ final class Search {
   private @Nullable Async<Scouts.Find> scouted;
   private long furthest;
   private int hops;
-  private boolean heardDirectory;
-  private boolean surveyed;
+
   private boolean contended;
 
   /** What the own seat had: the object, now granted, or only this record. */
@@ -76,9 +74,9 @@ final class Search {
     var minted = parts.atlas().minted(claim.getId());
     Lead known = own.getKind() == Head.Kind.MOVED ? Lead.from(seat, own) : inherited();
     // Clients repeat a refused claim every half second, and only the blocked seat can have news.
-    Lead deadEnd = parts.survey().deadEnd(desk.table(), claim.getId(), nowNanos());
-    if (deadEnd != null && deadEnd.seat() != 0) {
-      return follow(deadEnd.orLater(known));
+    Lead resumed = parts.detours().resumeAt(desk.table(), claim.getId());
+    if (resumed != null && resumed.seat() != 0) {
+      return follow(resumed.orLater(known));
     }
     if (minted.isPresent()) {
       int first = Ids.seatOf(minted.get().session());
@@ -92,20 +90,17 @@ final class Search {
       sendScouts();
     }
     if (known.seat() != 0) {
-      hinted = parts.directory().hint(name).map(entry -> hint = heard(entry));
+      hinted = parts.directory().hint(name).map(entry -> hint = Lead.from(entry));
       return follow(known);
     }
     return await(
         parts.directory().resolve(name, claim.getCreate() ? seat : 0),
         0,
         entry ->
-            entry.getFirstHome() == 0 ? Async.refused(Refusals.notFound()) : follow(heard(entry)),
+            entry.getFirstHome() == 0
+                ? Async.refused(Refusals.notFound())
+                : follow(Lead.from(entry)),
         refusal -> detour(hint, refusal));
-  }
-
-  private Lead heard(DirectoryEntry entry) {
-    heardDirectory = true;
-    return Lead.from(entry);
   }
 
   /** The latest that the seats inherited by this cluster have on the name; saves the directory. */
@@ -227,39 +222,19 @@ final class Search {
   private Async<Grant.Builder> detour(Lead blocked, Refusal refusal) {
     boolean unreachable =
         refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.STRANDED;
-    if (!unreachable || surveyed) {
+    if (!unreachable) {
       throw refusal;
     }
     if (hint.generation() > blocked.generation()) {
       return follow(hint);
     }
-    Survey survey = parts.survey();
-    Lead deadEnd = survey.deadEnd(desk.table(), claim.getId(), nowNanos());
-    if (deadEnd != null && deadEnd.generation() >= blocked.generation()) {
-      throw refusal;
-    }
-    // The seats know more than the directory only if it has missed a move, which is rare.
-    if (heardDirectory && !survey.canAfford(desk.table())) {
-      parts.ports().probe().count("survey_withheld");
-      throw giveUp(blocked, refusal);
-    }
-    surveyed = true;
-    parts.ports().probe().count("search_surveyed_seats");
-    return survey
-        .findWayRound(desk.table(), claim.getId(), blocked.seat())
-        .then(
-            found -> {
-              Lead best = found.orLater(hint);
-              if (best.generation() <= blocked.generation()) {
-                throw giveUp(blocked, refusal);
-              }
-              return follow(best);
-            });
-  }
-
-  private Refusal giveUp(Lead blocked, Refusal refusal) {
-    parts.survey().noteDeadEnd(desk.table(), claim.getId(), blocked, nowNanos());
-    return refusal;
+    return parts
+        .detours()
+        .around(desk.table(), claim.getId(), blocked, refusal)
+        .handle(
+            found -> follow(found.orLater(hint)),
+            reason ->
+                hint.generation() > blocked.generation() ? follow(hint) : Async.refused(reason));
   }
 
   private Async<Visit> visitHome(boolean firstHome, @Nullable Parcel parcel) {

@@ -1,9 +1,9 @@
 package io.tenure.core.move;
 
-import io.tenure.core.directory.Directory;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.Atlas;
 import io.tenure.core.record.Courier;
+import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.rpc.Async;
@@ -15,9 +15,8 @@ import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.HostNote;
 import io.tenure.core.wire.Peek;
-import java.time.Duration;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -30,20 +29,10 @@ public final class Survey {
       Comparator.comparingLong(Head::getGeneration)
           .thenComparing(head -> head.getKind() != Head.Kind.MOVED);
 
-  private static final long FRESH_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final int MAX_REMEMBERED = 50_000;
-
   private final Atlas atlas;
   private final Courier courier;
   private final Owners owners;
   private final Function<ShardId, Async<List<HostNote>>> placement;
-
-  private final Allowance allowance = new Allowance();
-
-  /** The names whose searches have just failed, the earliest first. */
-  private final LinkedHashMap<String, DeadEnd> deadEnds = new LinkedHashMap<>();
-
-  private record DeadEnd(Lead lead, long atNanos) {}
 
   /** One seat's answer, or why there is none. */
   public record Sighting(int seat, ErrandAnswer answer, @Nullable Refusal refusal) {
@@ -59,6 +48,19 @@ public final class Survey {
       return all.stream()
           .filter(sighting -> sighting.head().getKind() != Head.Kind.NONE)
           .max(Comparator.comparing(Sighting::head, LATEST));
+    }
+
+    /**
+     * Why some seat that might have the object did not answer; null if all did. A stranded seat
+     * leaves no doubt: whatever it has is stranded too.
+     */
+    public @Nullable Refusal doubt() {
+      for (Sighting sighting : all) {
+        if (sighting.refusal() != null && sighting.refusal().code() != ErrorCode.STRANDED) {
+          return sighting.refusal();
+        }
+      }
+      return null;
     }
 
     Lead lead() {
@@ -93,33 +95,31 @@ public final class Survey {
     return ask(table, id, Peek.getDefaultInstance());
   }
 
-  /** The best lead that any seat has, but for the one that is known not to answer. */
-  Async<Lead> findWayRound(int table, String id, int blocked) {
-    Peek glance = Peek.newBuilder().setGlance(true).build();
-    return ask(table, id, glance, seat -> seat != blocked).map(Sightings::lead);
+  /**
+   * Asks every seat but one, which is known not to answer.
+   *
+   * @param certain whether a seat's having nothing later must be beyond doubt, which costs its
+   *     shard a round
+   */
+  Async<Sightings> askOthers(int table, String id, int blocked, boolean certain) {
+    return ask(table, id, Peek.newBuilder().setGlance(!certain).build(), seat -> seat != blocked);
   }
 
-  void earn() {
-    allowance.earn();
+  /** What a survey of the class costs. */
+  int errands(int table) {
+    return atlas.chains(table).size();
   }
 
-  /** Whether to ask the seats although the directory has been heard. Not in a rush. */
-  boolean canAfford(int table) {
-    return allowance.trySpend(atlas.chains(table).size());
-  }
-
-  void noteDeadEnd(int table, String id, Lead lead, long nowNanos) {
-    deadEnds.putLast(Directory.name(table, id), new DeadEnd(lead, nowNanos));
-    while (deadEnds.size() > MAX_REMEMBERED
-        || nowNanos - deadEnds.firstEntry().getValue().atNanos() > FRESH_NANOS) {
-      deadEnds.pollFirstEntry();
-    }
-  }
-
-  /** Where a search for the name has just failed, with no way round; null if none has. */
-  @Nullable Lead deadEnd(int table, String id, long nowNanos) {
-    DeadEnd last = deadEnds.get(Directory.name(table, id));
-    return last != null && nowNanos - last.atNanos() <= FRESH_NANOS ? last.lead() : null;
+  /**
+   * A seat's refusal as it may be passed on: an object that may be elsewhere is not {@code
+   * STRANDED}.
+   */
+  public static Refusal unlessInDoubt(Refusal refusal, @Nullable Refusal doubt) {
+    return refusal.code() != ErrorCode.STRANDED || doubt == null
+        ? refusal
+        : Refusals.unavailable(
+            "the object's last known home was retired while dark, and it may have left in time for a cluster that does not answer: "
+                + doubt.reason());
   }
 
   private Async<Sightings> ask(int table, String id, Peek peek, IntPredicate seats) {

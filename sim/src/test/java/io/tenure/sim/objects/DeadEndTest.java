@@ -2,9 +2,17 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.gateway.ObjectService;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.world.SimNetwork;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,35 +41,61 @@ class DeadEndTest {
   }
 
   @Test
-  void aRushForStrandedObjectsAsksTheSeatsOnceForEachClaimAtMost() {
-    List<String> ids = IntStream.range(0, 600).mapToObj(i -> "p" + i).toList();
-    ids.stream()
-        .map(id -> stage.client("a").activate("inventory", id, Claim.FAIL.orCreate()))
-        .toList()
-        .forEach(claim -> stage.await(stage.client("a").release(stage.await(claim))));
+  void aRushForStrandedObjectsAsksTheSeatsOnceForEachName() {
+    List<String> ids = createAtA(600);
     stage.darken("a");
     stage.retire("b", "a", "b");
-
     List<Errand> errands = watchErrandsBetweenClusters();
-    ids.stream()
-        .map(id -> stage.client("b").activate("inventory", id, Claim.FAIL))
-        .toList()
+
+    List<Async<Holding>> claims = claimAtB(ids);
+    stage.world.runFor(Duration.ofMillis(200));
+
+    assertThat(errands.stream().filter(Errand::hasPeek).count())
+        .as("one for each claim or repeat")
+        .isBetween(1L, 600 + stage.world.probe("survey_put_off"));
+    claims.forEach(claim -> assertThat(stage.refusal(claim)).isEqualTo(ErrorCode.STRANDED));
+    assertThat(stage.world.probe("survey_put_off")).isPositive();
+    assertThat(stage.world.probe("search_surveyed_seats")).isEqualTo(600);
+  }
+
+  @Test
+  void inARushNoObjectThatLeftInTimeIsCalledStranded() {
+    List<String> ids = createAtA(600);
+    List<String> left = ids.subList(500, 600);
+    strandAOnceTheyHaveLeftForC(left);
+
+    List<Async<Holding>> claims = claimAtB(ids);
+
+    claims.subList(500, 600).forEach(claim -> stage.await(claim));
+    claims
+        .subList(0, 500)
         .forEach(claim -> assertThat(stage.refusal(claim)).isEqualTo(ErrorCode.STRANDED));
-    assertThat(errands.stream().filter(Errand::hasPeek).count()).isBetween(1L, 600L);
+    assertThat(stage.world.probe("survey_put_off")).isPositive();
+  }
+
+  @Test
+  void anObjectThatMayBeInASilentClusterIsNotCalledStranded() {
+    strandAOnceTheyHaveLeftForC(createAtA(1));
+    var silence = stage.darken("c");
+
+    assertThat(stage.refusal(claimAtB(List.of("p0")).getFirst())).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(stage.refusal(objectsAtB().inspector().show("inventory", "p0", false, false)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+
+    silence.heal();
+    stage.run(8);
+    assertThat(
+            stage.await(
+                objectsAtB().restorer().restore("inventory", null, "p0", 1, ByteString.EMPTY)))
+        .isEqualTo(RestoreOutcome.RESTORE_KEPT);
+    stage.get("b", "inventory", "p0");
   }
 
   @Test
   void anObjectThatLeftUnknownToTheDirectoryIsNotStranded() {
     stage.put("a", "inventory", "p", "sword");
     stage.run(1);
-    var lostHints =
-        stage
-            .world
-            .network()
-            .drop(
-                flight ->
-                    flight.body() instanceof Errand errand
-                        && errand.getDirectory().getEntry().getHintSeat() != 0);
+    var lostHints = loseHints();
     stage.hold("c", "inventory", "p");
     stage.darken("a");
     stage.retire("b", "a", "b");
@@ -70,6 +104,47 @@ class DeadEndTest {
     assertThat(stage.refusal(stage.client("d").activate("inventory", "p", Claim.FAIL)))
         .isEqualTo(ErrorCode.OWNED);
     assertThat(stage.world.probe("search_surveyed_seats")).isPositive();
+  }
+
+  private List<String> createAtA(int count) {
+    List<String> ids = IntStream.range(0, count).mapToObj(i -> "p" + i).toList();
+    touch("a", ids);
+    return ids;
+  }
+
+  private void touch(String cluster, List<String> ids) {
+    SimClient client = stage.client(cluster);
+    ids.stream()
+        .map(id -> client.activate("inventory", id, Claim.FAIL.orCreate()))
+        .toList()
+        .forEach(claim -> stage.await(client.release(stage.await(claim))));
+  }
+
+  private void strandAOnceTheyHaveLeftForC(List<String> ids) {
+    stage.run(1);
+    var lostHints = loseHints();
+    touch("c", ids);
+    stage.darken("a");
+    stage.retire("b", "a", "b");
+    lostHints.heal();
+  }
+
+  private SimNetwork.Fault loseHints() {
+    return stage
+        .world
+        .network()
+        .drop(
+            flight ->
+                flight.body() instanceof Errand errand
+                    && errand.getDirectory().getEntry().getHintSeat() != 0);
+  }
+
+  private List<Async<Holding>> claimAtB(List<String> ids) {
+    return ids.stream().map(id -> stage.client("b").activate("inventory", id, Claim.FAIL)).toList();
+  }
+
+  private ObjectService objectsAtB() {
+    return stage.group.node("b").objects();
   }
 
   private List<Errand> watchErrandsBetweenClusters() {
