@@ -5,16 +5,16 @@ import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.layout.ClassEffect;
-import io.tenure.host.api.config.ChangeBodies;
 import io.tenure.host.api.config.ClassEntry;
+import io.tenure.host.api.config.ClassReview;
 import io.tenure.host.api.config.ClassRoutes;
 import io.tenure.host.json.Json;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,6 +36,11 @@ public final class ClassCommand implements Subcommand {
     @Parameters(paramLabel = "FILE", description = "YAML or JSON, as `class list --yaml` prints.")
     Path file;
 
+    @Option(
+        names = "--force",
+        description = "Apply it even if it stops saves that work now, or lowers replicas.")
+    @Nullable Boolean force;
+
     @Mixin Precondition only;
     @Mixin ChangeOptions change;
     @Mixin HostOption host;
@@ -44,10 +49,30 @@ public final class ClassCommand implements Subcommand {
     @Override
     public void run() {
       var body =
-          new ChangeBodies.Classes(ClassFile.read(file), only.after, change.comment, change.dryRun);
+          new ClassRoutes.Apply(
+              ClassFile.read(file), force, only.after, change.comment, change.dryRun);
       var applied = host.client().post("/v1/classes", body, ClassRoutes.Applied.class);
-      change.report(
-          host.client(), applied.configuration(), out, applied, describe(applied.placement()));
+      change.report(host.client(), applied.configuration(), out, applied, describe(applied));
+    }
+
+    private String describe(ClassRoutes.Applied applied) {
+      ClassReview review =
+          Objects.requireNonNullElse(
+              applied.review(), new ClassReview(List.of(), List.of(), List.of()));
+      var text = new StringBuilder();
+      review.changes().forEach(line -> text.append(line).append('\n'));
+      text.append(describe(applied.placement()));
+      review.remarks().forEach(line -> text.append("note: ").append(line).append('\n'));
+      String warning = change.dryRun ? "needs --force: " : "forced: ";
+      review.harms().forEach(line -> text.append(warning).append(line).append('\n'));
+      return text.toString();
+    }
+
+    private static String verdict(ClassEffect effect) {
+      String verdict = effect.feasible() ? "can be met" : "CANNOT BE MET";
+      return effect.reasons().isEmpty()
+          ? verdict
+          : verdict + (effect.feasible() ? "; " : ": ") + String.join("; ", effect.reasons());
     }
 
     private static String describe(List<ClassEffect> placement) {
@@ -61,10 +86,7 @@ public final class ClassCommand implements Subcommand {
                     effect.className(),
                     effect.replicasToMove(),
                     effect.relaxedShards(),
-                    effect.feasible()
-                        ? Stream.concat(Stream.of("can be met"), effect.reasons().stream())
-                            .collect(Collectors.joining("; "))
-                        : "CANNOT BE MET: " + String.join("; ", effect.reasons()))
+                    verdict(effect))
                 : List.of(effect.cluster(), effect.className(), "?", "?", "no answer"));
       }
       return placement.isEmpty() ? "" : Output.table(rows);

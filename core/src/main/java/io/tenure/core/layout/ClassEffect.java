@@ -17,4 +17,5 @@ public record ClassEffect(
     int shards,
     int replicasToMove,
     int relaxedShards,
+    int unmetShards,
     List<String> reasons) {}

@@ -107,9 +107,12 @@ public final class Layout {
     return Async.attempt(() -> previews.effects(classes));
   }
 
-  /** Refuses a rule whose tag no host has, in any joined cluster that answers. */
-  public Async<Done> requireKnownTags(List<ObjectClass> classes) {
-    return Async.attempt(() -> previews.requireKnownTags(classes));
+  /**
+   * Refuses a rule whose tag no host has, in any joined cluster that answers, and remarks on each
+   * value that none has.
+   */
+  public Async<List<String>> checkRules(List<ObjectClass> classes) {
+    return Async.attempt(() -> previews.checkRules(classes));
   }
 
   /** Starts to empty a host or a rack, and keeps it empty. */

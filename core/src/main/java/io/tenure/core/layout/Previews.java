@@ -7,7 +7,6 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClassPreview;
@@ -17,7 +16,9 @@ import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.StrayValue;
 import io.tenure.placement.Rule;
+import io.tenure.placement.Stray;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -70,18 +71,19 @@ final class Previews {
             });
   }
 
-  Async<Done> requireKnownTags(List<ObjectClass> classes) {
+  Async<List<String>> checkRules(List<ObjectClass> classes) {
     return askAll(classes)
         .map(
             answers -> {
+              var remarks = new ArrayList<String>();
               for (int i = 0; i < classes.size(); i++) {
-                requireKnownTags(answers, i, classes.get(i));
+                remarks.addAll(checkRules(answers, i, classes.get(i)));
               }
-              return Done.DONE;
+              return remarks;
             });
   }
 
-  private static void requireKnownTags(List<Answer> answers, int at, ObjectClass objects) {
+  private static List<String> checkRules(List<Answer> answers, int at, ObjectClass objects) {
     List<Answer> heard = answers.stream().filter(answer -> answer.silence().isEmpty()).toList();
     if (heard.isEmpty()) {
       throw new Refusal(
@@ -103,12 +105,30 @@ final class Previews {
                     rule.tag()));
       }
     }
+    return Stray.everywhere(heard.stream().map(a -> strays(a.classes().get(at))).toList()).stream()
+        .map(stray -> "class " + objects.getName() + ", rule " + stray)
+        .toList();
+  }
+
+  private static List<Stray> strays(ClassPreview preview) {
+    return preview.getStraysList().stream()
+        .map(s -> new Stray(s.getRule(), s.getTag(), s.getWanted(), s.getNearest()))
+        .toList();
+  }
+
+  private static StrayValue toWire(Stray stray) {
+    return StrayValue.newBuilder()
+        .setRule(stray.rule())
+        .setTag(stray.tag())
+        .setWanted(stray.wanted())
+        .setNearest(stray.nearest())
+        .build();
   }
 
   private static ClassEffect effect(Answer answer, int at, String name) {
     if (!answer.silence().isEmpty()) {
       return new ClassEffect(
-          answer.cluster(), name, false, false, 0, 0, 0, List.of(answer.silence()));
+          answer.cluster(), name, false, false, 0, 0, 0, 0, List.of(answer.silence()));
     }
     ClassPreview preview = answer.classes().get(at);
     return new ClassEffect(
@@ -119,6 +139,7 @@ final class Previews {
         preview.getShards(),
         preview.getReplicasToMove(),
         preview.getRelaxedShards(),
+        preview.getUnmetShards(),
         List.copyOf(preview.getReasonsList()));
   }
 
@@ -201,8 +222,13 @@ final class Previews {
     var exposure = new Exposure(now, table);
     outcome.forEach(placement -> exposure.count(placement.getHostsList()));
     reasons.addAll(exposure.remarks());
+    reasons.addAll(Stray.unjudged(table.policy(), now.sites()));
+    int unmet = (int) outcome.stream().filter(placement -> !placement.getUnmet().isEmpty()).count();
     return ClassPreview.newBuilder()
-        .setFeasible(outcome.stream().allMatch(placement -> placement.getUnmet().isEmpty()))
+        .setFeasible(unmet == 0)
+        .setUnmetShards(unmet)
+        .addAllStrays(
+            Stray.among(table.policy(), now.sites()).stream().map(Previews::toWire).toList())
         .setShards(outcome.size())
         .setReplicasToMove(moves)
         .setRelaxedShards((int) outcome.stream().filter(ShardPlacement::getRelaxed).count())

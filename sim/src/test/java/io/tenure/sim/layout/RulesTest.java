@@ -137,8 +137,12 @@ class RulesTest {
     assertThat(effects)
         .extracting(effect -> effect.cluster() + " " + effect.answered() + " " + effect.feasible())
         .containsExactlyInAnyOrder("use true false", "deu true true", "jpn false false");
-    rig.ask(layout -> layout.requireKnownTags(ssd));
-    assertThatThrownBy(() -> rig.ask(layout -> layout.requireKnownTags(inventory("dsik != hdd"))))
+    List<String> remarks =
+        rig.ask(layout -> layout.checkRules(inventory("disk not in (SSD, sdd)", "host != h3")));
+    assertThat(remarks)
+        .containsExactly(
+            "class inventory, rule 'disk not in (SSD, sdd)': no host has disk = sdd; the nearest is ssd");
+    assertThatThrownBy(() -> rig.ask(layout -> layout.checkRules(inventory("dsik != hdd"))))
         .hasMessageContaining("has the tag 'dsik'");
   }
 

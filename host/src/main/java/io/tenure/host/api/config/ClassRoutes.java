@@ -6,7 +6,6 @@ import io.tenure.core.config.change.Change;
 import io.tenure.core.layout.ClassEffect;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Configuration;
-import io.tenure.core.wire.ObjectClass;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
@@ -14,6 +13,7 @@ import io.tenure.host.http.Router;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** {@code /v1/classes}. */
 public final class ClassRoutes implements RouteSet {
@@ -21,9 +21,31 @@ public final class ClassRoutes implements RouteSet {
   public record Listing(long version, Map<String, ClassEntry> classes) {}
 
   /**
-   * The new configuration, and what its new or changed classes mean for each cluster's replicas.
+   * The new configuration, and what its new or changed classes mean.
+   *
+   * @param placement for each cluster's replicas
+   * @param review null from a host of release 0.2
    */
-  public record Applied(ConfigView configuration, List<ClassEffect> placement) {}
+  public record Applied(
+      ConfigView configuration, List<ClassEffect> placement, @Nullable ClassReview review) {}
+
+  /**
+   * {@code POST /v1/classes}.
+   *
+   * @param force true to apply a change that stops saves or lowers replicas
+   */
+  public record Apply(
+      Map<String, ClassEntry> classes,
+      @Nullable Boolean force,
+      @Nullable Long after,
+      @Nullable String comment,
+      boolean dryRun)
+      implements ChangeBodies.Body {
+    /** Keeps a version that the operator named. */
+    Apply withAfter(long version) {
+      return new Apply(classes, force, after == null ? version : after, comment, dryRun);
+    }
+  }
 
   @Override
   public void addTo(Router router, Node node) {
@@ -31,11 +53,7 @@ public final class ClassRoutes implements RouteSet {
         "/v1/classes",
         Role.OPERATOR,
         call -> node.group().operator().current().map(ClassRoutes::listing));
-    router.post(
-        "/v1/classes",
-        Role.OPERATOR,
-        ChangeBodies.Classes.class,
-        (call, body) -> apply(node, call, body));
+    router.post("/v1/classes", Role.OPERATOR, Apply.class, (call, body) -> apply(node, call, body));
   }
 
   private static Listing listing(Configuration configuration) {
@@ -47,30 +65,29 @@ public final class ClassRoutes implements RouteSet {
   }
 
   /** A dry run comes first either way, since it numbers the classes that the planner is shown. */
-  private static Async<Applied> apply(Node node, Call call, ChangeBodies.Classes body) {
+  private static Async<Applied> apply(Node node, Call call, Apply body) {
     var change = new Change.ApplyClasses(ClassEntry.specs(body.classes()));
     var operator = node.group().operator();
     return operator
         .change(ConfigRoutes.request(call, body, change, true))
         .then(
-            planned ->
-                preview(node, planned)
-                    .then(
-                        placement ->
-                            (body.dryRun()
-                                    ? Async.of(planned)
-                                    : operator.change(
-                                        ConfigRoutes.request(call, body, change, false)))
-                                .map(made -> ConfigRoutes.view(node.group(), made, body.dryRun()))
-                                .map(view -> new Applied(view, placement))));
-  }
-
-  private static Async<List<ClassEffect>> preview(Node node, ChangeOutcome planned) {
-    List<ObjectClass> present = node.group().configuration().getClassesList();
-    List<ObjectClass> changed =
-        planned.configuration().getClassesList().stream()
-            .filter(type -> !present.contains(type))
-            .toList();
-    return node.layout().requireKnownTags(changed).then(known -> node.layout().preview(changed));
+            planned -> {
+              Configuration present = node.group().configuration();
+              return ClassReviewer.review(node.layout(), present, planned.configuration())
+                  .then(
+                      found -> {
+                        Async<ChangeOutcome> outcome = Async.of(planned);
+                        if (!body.dryRun()) {
+                          found.review().requireHarmless(Boolean.TRUE.equals(body.force()));
+                          // The review holds only for the version that it was made against.
+                          var reviewed = body.withAfter(present.getVersion());
+                          outcome =
+                              operator.change(ConfigRoutes.request(call, reviewed, change, false));
+                        }
+                        return outcome
+                            .map(made -> ConfigRoutes.view(node.group(), made, body.dryRun()))
+                            .map(view -> new Applied(view, found.placement(), found.review()));
+                      });
+            });
   }
 }

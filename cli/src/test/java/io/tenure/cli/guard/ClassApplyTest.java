@@ -1,0 +1,59 @@
+package io.tenure.cli.guard;
+
+import static io.tenure.cli.guard.LocalGroup.tenure;
+import static io.tenure.cli.guard.LocalGroup.until;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.cli.guard.LocalGroup.Ran;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ClassApplyTest {
+  @TempDir Path folder;
+
+  @Test
+  void aHarmfulChangeIsShownAndNeedsForce() throws IOException {
+    try (var group = new LocalGroup(folder, null, null)) {
+      Path tooMuch = file("much", "rules: [freedisk > 900PiB]");
+      until(
+          () ->
+              assertThat(apply(group, tooMuch, "--dry-run").output())
+                  .contains("inventory: rules [] -> [freedisk > 900PiB]")
+                  .contains("needs --force: class inventory would stop saving in use"));
+      Ran refused = apply(group, tooMuch);
+      assertThat(refused.status()).isEqualTo(1);
+      assertThat(refused.output())
+          .contains("would stop saving in use", "[] -> [freedisk", "--force");
+      var fewer = Map.of("classes", Map.of("inventory", Map.of("survive", "rack", "replicas", 1)));
+      assertThatThrownBy(() -> group.client(0).post("/v1/classes", fewer, Map.class))
+          .hasMessageContaining("would go from 3 replicas to 1");
+      assertThat(group.client(0).get("/v1/config", Map.class).get("version")).isEqualTo(1);
+
+      assertThat(apply(group, tooMuch, "--force", "--wait").status()).isZero();
+
+      Ran noWorse = apply(group, file("less", "rules: [freedisk > 800PiB, host != h11]"));
+      assertThat(noWorse.status()).isZero();
+      assertThat(noWorse.output()).contains("no host has host = h11; the nearest is h1");
+      assertThat(group.bugs).isEmpty();
+    }
+  }
+
+  private Path file(String name, String keys) throws IOException {
+    return Files.writeString(
+        folder.resolve(name + ".yaml"), "inventory: {survive: rack, " + keys + "}");
+  }
+
+  private static Ran apply(LocalGroup group, Path file, String... options) {
+    Stream<Object> command =
+        Stream.of("class", "apply", file, "--host", group.hosts.get(0).httpUrl());
+    return tenure(Stream.concat(command, Stream.of(options)).toArray());
+  }
+}
