@@ -16,6 +16,8 @@
     <module>common</module>
     <module>etcd</module>
     <module>jraft</module>
+    <module>aeron</module>
+    <module>ratis</module>
     <module>floor</module>
     <module>bare</module>
   </modules>

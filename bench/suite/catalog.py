@@ -9,6 +9,7 @@ from suite.sections import (
     interfaces,
     latency,
     memory,
+    quorum,
     regions,
     repair,
     scale,
@@ -22,6 +23,8 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "one-thread": cycles.one_thread,
     "etcd": cycles.etcd,
     "jraft": cycles.jraft,
+    "aeron": cycles.aeron,
+    "ratis": cycles.ratis,
     "batched-peers": cycles.batched_peers,
     "latency": latency.half_load,
     "bare": latency.bare,
@@ -51,6 +54,7 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "sick-leaders-rack": sick.leaders_rack,
     "sick-disk-returns": sick.disk_returns,
     "sick-half-speed": sick.half_speed,
+    "quorum": quorum.race,
     "clients": interfaces.clients,
     "commands": interfaces.commands,
     "states": sizes.states,
@@ -65,10 +69,10 @@ QUICK = ["cycles", "etcd", "latency", "regions", "ask-all", "change"]
 def headlines(figures: Json) -> Json:
     """Those that the measured sections allow."""
     found = {}
-    for peer, name in [("etcd", "cyclesPerCoreVsEtcd"), ("jraft", "cyclesPerCoreVsJraft")]:
+    for peer in ("etcd", "jraft", "aeron", "ratis"):
         if {"cycles", peer} <= figures.keys():
             ours, theirs = (figures[each]["cyclesPerCoreSecond"] for each in ("cycles", peer))
-            found[name] = ours / theirs
+            found[f"cyclesPerCoreVs{peer.title()}"] = ours / theirs
     if {"regions", "ask-all"} <= figures.keys():
         ours, theirs = (figures[each]["p99Ms"]["free"] for each in ("regions", "ask-all"))
         found["p99VsAskAll"] = ours / theirs

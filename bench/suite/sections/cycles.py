@@ -53,14 +53,33 @@ def etcd(bench: Bench) -> Json:
 
 def jraft(bench: Bench) -> Json:
     """The same cycles on a bare state machine over SOFAJRaft."""
-    heap = bench.machine.heap_mib(SERVERS, most=6144)
-    return peers.cycles(bench, "jraft", WARM_UP, "--heap", f"{heap}m")
+    return _shipped_and_tuned(bench, "jraft") | {
+        "segmentLog": _java_peer(bench, "jraft", "--tuned", "--segment-log")
+    }
+
+
+def aeron(bench: Bench) -> Json:
+    """The same machine over Aeron Cluster, with syncing on."""
+    return _shipped_and_tuned(bench, "aeron")
+
+
+def ratis(bench: Bench) -> Json:
+    """The same machine over Apache Ratis."""
+    return _shipped_and_tuned(bench, "ratis")
 
 
 def batched_peers(bench: Bench) -> Json:
-    """Both peers, when their callers put many objects in each call."""
-    heap = bench.machine.heap_mib(SERVERS, most=6144)
-    return {
-        "etcd": peers.cycles(bench, "etcd", 3, "--batched"),
-        "jraft": peers.cycles(bench, "jraft", 10, "--batched", "--heap", f"{heap}m"),
+    """The peers, when their callers put many objects in each call."""
+    return {"etcd": peers.cycles(bench, "etcd", 3, "--batched")} | {
+        peer: _java_peer(bench, peer, "--tuned", "--batched")
+        for peer in ("jraft", "aeron", "ratis")
     }
+
+
+def _shipped_and_tuned(bench: Bench, peer: str) -> Json:
+    return _java_peer(bench, peer) | {"tuned": _java_peer(bench, peer, "--tuned")}
+
+
+def _java_peer(bench: Bench, peer: str, *options: str) -> Json:
+    heap = bench.machine.heap_mib(SERVERS, most=6144)
+    return peers.cycles(bench, peer, WARM_UP, "--heap", f"{heap}m", *options)

@@ -1,7 +1,6 @@
 package io.tenure.peers.bare;
 
 import io.tenure.peers.common.Scratch;
-import io.tenure.peers.common.Servers;
 import io.tenure.peers.common.Tool;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +15,8 @@ import picocli.CommandLine.Option;
     name = "run bare",
     description = "Measures the protocol's hops and syncs alone, under the standard workload.")
 final class Main extends Tool {
+  private static final int REPLICAS = 3;
+
   record Result(int rate, long samples, double p50Ms, double p99Ms, double p999Ms) {}
 
   @Option(names = "--rate", description = "Activations a second, each with its writes and release.")
@@ -56,7 +57,7 @@ final class Main extends Tool {
 
   private static List<Server> cluster(Path folder) throws IOException {
     var servers = new ArrayList<Server>();
-    for (int i = 0; i < Servers.COUNT; i++) {
+    for (int i = 0; i < REPLICAS; i++) {
       var server = new Server(folder.resolve("log-" + i));
       for (Server earlier : servers) {
         server.replicateTo(earlier);

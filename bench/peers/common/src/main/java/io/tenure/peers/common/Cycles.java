@@ -12,7 +12,7 @@ final class Cycles {
   /** Incompressible and distinct, since a peer's log may compress. */
   private static final int NOISE_BYTES = 16 << 20;
 
-  private final Peer peer;
+  private volatile Peer peer;
   private final int stateBytes;
   private final byte[] noise;
   private final int[] versions;
@@ -27,7 +27,13 @@ final class Cycles {
     epochs = new long[keys];
   }
 
+  /** Later cycles go to a new leader. */
+  void redirect(Peer leader) {
+    peer = leader;
+  }
+
   CompletableFuture<?> run(int[] keys, LongConsumer activationNanos) {
+    Peer peer = this.peer;
     long began = System.nanoTime();
     return peer.activate(keys)
         .thenCompose(

@@ -1,5 +1,6 @@
 package io.tenure.peers.common;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.HdrHistogram.Histogram;
@@ -41,19 +42,24 @@ public abstract class Driver extends Tool {
 
   @Option(
       names = "--server-cores",
-      arity = "3",
+      arity = "3..5",
       description = "The cores of each server, as for taskset: 0-3 4-7 8-11.")
   List<String> serverCores = List.of();
 
   protected abstract Best best();
 
+  /** The servers of one run, not yet started. */
+  final Servers servers(int count) throws IOException {
+    return new Servers(dir, count, serverCores);
+  }
+
   protected abstract Started start(Servers servers, int keys) throws Exception;
 
   @Override
-  protected final Object measure(Duration warmUp, Duration span) throws Exception {
+  protected Object measure(Duration warmUp, Duration span) throws Exception {
     require(keys > 0 && keys % KEYS_MULTIPLE == 0, "--keys must be a multiple of 128");
     require(stateBytes > 0 && stateBytes <= 8192, "--state-bytes must be from 1 to 8192");
-    try (var servers = new Servers(dir, serverCores)) {
+    try (var servers = servers(3)) {
       Started started = start(servers, keys);
       var cycles = new Cycles(started.peer(), keys, stateBytes);
       new Load(cycles, keys, best().batch(), best().batchesInFlight()).runOnEveryKey();

@@ -9,6 +9,13 @@ public interface Peer {
   /** The epoch that fences the owner's calls, and each object's state; empty for a new one. */
   record Grant(long epoch, List<ByteBuffer> states) {}
 
+  /** The call's server died, or does not lead. Any other failure is a wrong answer. */
+  final class Unavailable extends RuntimeException {
+    public Unavailable(String why) {
+      super(why);
+    }
+  }
+
   /** Fails if any has an owner. */
   CompletableFuture<Grant> activate(int[] keys);
 

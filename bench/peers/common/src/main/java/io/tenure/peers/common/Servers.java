@@ -14,17 +14,18 @@ import java.util.concurrent.Callable;
 
 /** A peer's server processes, on loopback. They and their data go when the driver does. */
 public final class Servers implements AutoCloseable {
-  public static final int COUNT = 3;
   public static final String HOST = "127.0.0.1";
   public static final InetAddress ADDRESS = InetAddress.ofLiteral(HOST);
 
   private static final Duration START_LIMIT = Duration.ofSeconds(60);
 
+  private final int count;
   private final Scratch scratch;
   private final List<String> cores;
   private final List<Process> processes = new ArrayList<>();
 
-  Servers(Path parent, List<String> cores) throws IOException {
+  Servers(Path parent, int count, List<String> cores) throws IOException {
+    this.count = count;
     this.scratch = Scratch.under(parent);
     this.cores = cores;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
@@ -42,6 +43,15 @@ public final class Servers implements AutoCloseable {
     }
   }
 
+  public int count() {
+    return count;
+  }
+
+  synchronized void signal(int index, String name) throws IOException, InterruptedException {
+    String pid = Long.toString(processes.get(index).pid());
+    new ProcessBuilder("kill", "-" + name, pid).start().waitFor();
+  }
+
   public Path folder(int index) {
     return scratch.path().resolve("server-" + index);
   }
@@ -50,7 +60,7 @@ public final class Servers implements AutoCloseable {
       throws IOException {
     int index = processes.size();
     var line = new ArrayList<String>();
-    if (!cores.isEmpty()) {
+    if (index < cores.size()) {
       line.addAll(List.of("taskset", "-c", cores.get(index)));
     }
     line.addAll(command);

@@ -35,13 +35,13 @@ final class Main extends Driver {
 
   @Override
   protected Started start(Servers servers, int keys) throws IOException, InterruptedException {
-    List<Integer> ports = Servers.freePorts(2 * Servers.COUNT);
-    List<Integer> clientPorts = ports.subList(Servers.COUNT, ports.size());
+    List<Integer> ports = Servers.freePorts(2 * servers.count());
+    List<Integer> clientPorts = ports.subList(servers.count(), ports.size());
     String cluster =
-        IntStream.range(0, Servers.COUNT)
+        IntStream.range(0, servers.count())
             .mapToObj(i -> "n" + i + "=" + url(ports.get(i)))
             .collect(Collectors.joining(","));
-    for (int i = 0; i < Servers.COUNT; i++) {
+    for (int i = 0; i < servers.count(); i++) {
       servers.start(
           List.of(
               program,

@@ -1,20 +1,24 @@
 package io.tenure.peers.jraft;
 
-import io.tenure.peers.common.Driver;
+import io.tenure.peers.common.JavaDriver;
 import io.tenure.peers.common.Servers;
+import io.tenure.peers.common.Trouble;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "run jraft", description = "Measures cycles on three bare SOFAJRaft servers.")
-final class Main extends Driver {
-  @Option(names = "--heap", description = "Each server's heap.")
-  String heap = "6g";
+@Command(name = "run jraft", description = "Measures bare SOFAJRaft servers.")
+final class Main extends JavaDriver {
+  @Option(names = "--segment-log", description = "Use the library's other log.")
+  boolean segmentLog;
+
+  @ArgGroup(exclusive = false)
+  @Nullable Trouble trouble;
 
   static void main(String[] args) {
     new Main().runAndExit(args);
@@ -26,45 +30,27 @@ final class Main extends Driver {
   }
 
   @Override
-  protected Started start(Servers servers, int keys) throws IOException, InterruptedException {
-    List<Integer> ports = Servers.freePorts(2 * Servers.COUNT);
-    List<Integer> clientPorts = ports.subList(Servers.COUNT, ports.size());
-    List<String> members =
-        ports.stream().limit(Servers.COUNT).map(port -> Servers.HOST + ":" + port).toList();
-    for (int i = 0; i < Servers.COUNT; i++) {
-      Path folder = Files.createDirectories(servers.folder(i));
-      var command = new ArrayList<>(java(folder));
-      command.addAll(
-          List.of(
-              Server.class.getName(),
-              folder.toString(),
-              String.join(",", members),
-              members.get(i),
-              clientPorts.get(i).toString(),
-              Integer.toString(keys)));
-      servers.start(command, Map.of());
-    }
-    return new Started("SOFAJRaft 1.4.1", servers.await(() -> JraftPeer.findLeader(clientPorts)));
+  protected Object measure(Duration warmUp, Duration span) throws Exception {
+    return trouble == null
+        ? super.measure(warmUp, span)
+        : trouble.measure(this, this::startGroup, warmUp, span);
   }
 
-  private List<String> java(Path folder) {
-    var command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xms" + heap,
-                "-Xmx" + heap,
-                "-XX:+UseParallelGC",
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-Djava.net.preferIPv4Stack=true",
-                "-Dlogging.path=" + folder,
-                "-Djava.io.tmpdir=" + folder));
-    for (String opened :
-        List.of("java.lang", "java.nio", "java.util", "sun.nio.ch", "jdk.internal.misc")) {
-      command.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED");
+  @Override
+  protected Started start(Servers servers, int keys) throws IOException, InterruptedException {
+    return new Started("SOFAJRaft 1.4.1", servers.await(startGroup(servers, keys)).peer());
+  }
+
+  private Callable<Trouble.Leader> startGroup(Servers servers, int keys) throws IOException {
+    List<Integer> ports = Servers.freePorts(2 * servers.count());
+    List<Integer> clientPorts = ports.subList(servers.count(), ports.size());
+    List<String> members =
+        ports.stream().limit(servers.count()).map(port -> Servers.HOST + ":" + port).toList();
+    String all = String.join(",", members);
+    for (int i = 0; i < servers.count(); i++) {
+      startServer(
+          servers, i, Server.class, all, members.get(i), clientPorts.get(i), keys, segmentLog);
     }
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    return command;
+    return () -> JraftPeer.findLeader(clientPorts);
   }
 }

@@ -4,11 +4,15 @@ import com.alipay.remoting.rpc.RpcServer;
 import com.alipay.sofa.jraft.JRaftUtils;
 import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.RaftGroupService;
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RaftRpcServerFactory;
 import com.alipay.sofa.jraft.rpc.impl.BoltRpcServer;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.log.RocksDBSegmentLogStorage;
 import com.alipay.sofa.jraft.util.RpcFactoryHelper;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,9 +21,18 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 
 /**
- * One member. Arguments: its folder, all members, itself, its port for clients, how many objects.
+ * One member. Arguments: its folder, all members, itself, its port for clients, how many objects,
+ * and whether to use the segment log.
  */
 final class Server {
+  /** Keeps large entries out of RocksDB, which would write each of them again when it compacts. */
+  private static final class SegmentLog extends DefaultJRaftServiceFactory {
+    @Override
+    public LogStorage createLogStorage(String uri, RaftOptions options) {
+      return RocksDBSegmentLogStorage.builder(uri, options).setValueSizeThreshold(512).build();
+    }
+  }
+
   private Server() {}
 
   static void main(String[] args) throws IOException {
@@ -29,7 +42,9 @@ final class Server {
     options.setFsm(new Machine(Integer.parseInt(args[4])));
     options.setLogUri(folder.resolve("log").toString());
     options.setRaftMetaUri(folder.resolve("meta").toString());
-    options.setElectionTimeoutMs(3000);
+    if (Boolean.parseBoolean(args[5])) {
+      options.setServiceFactory(new SegmentLog());
+    }
     options.setInitialConf(JRaftUtils.getConfiguration(args[1]));
     options.getRaftOptions().setSync(true);
     options.getRaftOptions().setApplyBatch(256);
