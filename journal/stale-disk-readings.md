@@ -80,3 +80,22 @@ above the bound at eight different moments (`ShrinkingDiskTest`).
 
 Computing takes no time there, whereas a real sweep that hurries has a third of the thread, so the real gain is smaller. It
 was not tried on real machines. A sweep's own checkpoint and moves still need room, which hosts that share a disk each count as theirs.
+
+## A sweep's room is taken beforehand
+
+A checkpoint can be larger than the whole margin, and then no hurrying helps. `ShrinkingDiskTest` has one of 7 MiB, a margin of 3 MiB
+over a bound of 20, and clients that never rest. The worst of its six cases, as each change was added:
+
+| | Least free, against the bound |
+|---|---|
+| Spare files are held for the next sweep's checkpoint and moves | 19.6 MiB under |
+| And for the garbage that must gather before a sweep frees anything; a hurried sweep outruns the clients eight to one | 1.2 MiB under |
+| Records move in one pass and rows are written in another; eight sweeps in place of three | 0.1 MiB over |
+| A quarter of a checkpoint more is held, for what clients add during a sweep | 1.8 MiB over |
+
+The first row was a surprise. A store that has only been loaded has no checkpoint on disk, so its first one is all growth. And a sweep that
+"hurried" still only kept step with the clients. In the second row each sweep moved more than the last, since freeing the old checkpoint
+meant moving again whatever had been moved in among its rows.
+
+Two designs were not built. Subtracting the sweep's need from each reading would touch every report of a disk, and neighbours on one disk
+would still count the same room as theirs. Freeing one segment at a time needs a smaller reserve, but also a checkpoint that advances replica by replica.

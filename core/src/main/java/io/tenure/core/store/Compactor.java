@@ -34,6 +34,10 @@ final class Compactor {
   private long sweptThrough;
 
   private @Nullable Sweep sweep;
+
+  /** What the sweep under way was expected to write in all. */
+  private long sweepBytes;
+
   private boolean wanted;
   private long reserveBytes;
   private long usefulSpareBytes;
@@ -68,7 +72,7 @@ final class Compactor {
 
   /** A burst of writes leaves more spare files than will be needed. They go one at a time. */
   void trimSpare() {
-    segments.trimSpare(usefulSpareBytes);
+    segments.spares.trim(usefulSpareBytes);
   }
 
   void consider() {
@@ -79,6 +83,7 @@ final class Compactor {
     checkRoom();
     long room = segments.roomBytes();
     if (room < checkpoint + segmentBytes) {
+      segments.spares.hold(0);
       return;
     }
     long newest = Segment.numberOf(log.end());
@@ -86,35 +91,55 @@ final class Compactor {
     long garbage = garbageBytes(sealed) - checkpoint;
     long kept = wantedFreeBytes.applyAsLong(room + garbage);
     if (sweep != null) {
-      // It frees nothing until it ends, and what clients add meanwhile could pass the bound.
-      if (room < kept + checkpoint) {
-        sweep.hurry();
-      }
+      steer(sweep, room, kept);
       return;
     }
-    // As if the disk were that much smaller, but never so small that no sweep would be worth it.
-    long usable = Math.max(room - kept, Math.min(room, reserveBytes));
+    // A sweep that may move less than this could never be worth its checkpoint.
+    long leastMovable = Math.min(checkpoint / 2 + slack, (room - checkpoint) / 2);
+    long live = segments.liveBytes();
+    long least = Sweep.withClientsBytes(checkpoint + Math.min(leastMovable, live));
+    // No sweep frees anything until there is this much more garbage, so that needs room as well.
+    long unripe = Math.max(0, Math.min(slack + checkpoint / 4, live) - garbage);
+    long held = kept == 0 ? 0 : least + unripe;
+    segments.spares.hold(held);
+    segments.spares.fill(segments.targetBytes(), kept);
+    // What garbage may take: the disk above the bound, less the next sweep's own room.
+    long usable = Math.max(0, room - kept - held);
     // As much garbage as data, unless the disk is short. A small store may have what it writes
     // between checkpoints, since freeing that sooner would only add passes over the index.
-    long ample = Math.max(segments.liveBytes(), REPLAY_SEGMENTS * segmentBytes);
+    long ample = Math.max(live, REPLAY_SEGMENTS * segmentBytes);
     // Twice as much, where it will not be missed, leaves under half as much to move.
     long spareRoom = usable / SPARE_ROOM_PARTS;
-    long generous = Math.min(2 * segments.liveBytes(), spareRoom);
+    long generous = Math.min(2 * live, spareRoom);
     long allowed = Math.max(Math.max(slack, generous), Math.min(ample, usable / 2));
     long stride = Math.max(REPLAY_SEGMENTS * segmentBytes, REPLAY_CHECKPOINTS * checkpoint);
     usefulSpareBytes = allowed + slack;
     if (ports.disk().freeBytes() < reserveBytes + kept) {
-      segments.dropSpares();
+      segments.spares.drop();
     }
 
     boolean due = wanted || (newest - sweptThrough) * segmentBytes > stride;
     if (due || garbage > allowed) {
-      long movable = Math.min(stride, (usable - checkpoint) / 2);
+      long movable = Math.min(stride, leastMovable + usable / 2);
+      movable = Math.min(movable, (room - checkpoint) / 2);
       List<Segment> condemned = sparsest(sealed, garbage + checkpoint - allowed * 3 / 4, movable);
       if (due || garbageBytes(condemned) > wasteBytes(condemned, checkpoint)) {
-        sweep(
-            condemned, (double) Math.min(stride, spareRoom) / writtenBytes(condemned, checkpoint));
+        sweepBytes = writtenBytes(condemned, checkpoint);
+        long clientsBytes = Math.min(stride, spareRoom) - sweepBytes;
+        Sweep begun = begin(condemned, (double) clientsBytes / sweepBytes);
+        steer(begun, room, kept);
+        begun.step();
       }
+    }
+  }
+
+  /** A sweep frees nothing until it ends, and what clients add meanwhile could pass the bound. */
+  private void steer(Sweep running, long room, long kept) {
+    long left = Math.max(0, sweepBytes - running.writtenBytes());
+    segments.spares.hold(kept == 0 ? 0 : left);
+    // At its usual pace clients add as much as it has left to write, or more.
+    if (room < kept + 3 * left) {
+      running.hurry();
     }
   }
 
@@ -159,7 +184,7 @@ final class Compactor {
     return some.stream().mapToLong(Segment::garbageBytes).sum();
   }
 
-  private void sweep(List<Segment> condemned, double leisure) {
+  private Sweep begin(List<Segment> condemned, double leisure) {
     wanted = false;
     Runnable done =
         () -> {
@@ -172,7 +197,7 @@ final class Compactor {
         new Sweep(
             ports.scheduler(), log, segments, List.copyOf(replicas), condemned, leisure, done);
     sweep = begun;
-    begun.step();
+    return begun;
   }
 
   /** What a sweep writes even if it moves nothing. */

@@ -76,18 +76,20 @@ final class Index {
   }
 
   private void put(int found, Row row) {
-    if (found == RowTable.ABSENT) {
+    Row old = found == RowTable.ABSENT ? null : rows.get(found);
+    if (old == null) {
       rows.add(row);
       segments.chargeCheckpoint(Row.BYTES);
     } else {
-      count(rows.get(found), -1);
+      count(old, -1);
       rows.set(found, row);
     }
     count(row, 1);
     if (row.isTombstone()) {
       tombstoneFloor = Math.min(tombstoneFloor, row.position());
     }
-    if (row.isDamaged()) {
+    // Damage asks for a sweep, so a sweep that moves what is left of a record must not report it.
+    if (row.isDamaged() && (old == null || !row.lacksTheSameAs(old))) {
       onDamage.run();
     }
   }

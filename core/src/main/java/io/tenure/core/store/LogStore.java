@@ -112,6 +112,7 @@ public final class LogStore implements Store {
     log.resumeAfter(recovery.replay(segments, log.replayFrom(), marks.recover()));
     inDoubt = recovery.endsTorn() || segments.foundBadHeader();
     recovery.replicas().forEach(this::add);
+    segments.releaseEmptyBefore(log.replayFrom());
     for (long id : recovery.givenUp()) {
       LOG.warn(
           "Replica {} may have lost a change to damage; it is dropped, to be copied again", id);
@@ -162,7 +163,7 @@ public final class LogStore implements Store {
       compactor.checkRoom();
     }
     if (++ticksInSegment == SPARE_TICKS) {
-      segments.dropSpares();
+      segments.spares.drop();
     }
     compactor.trimSpare();
     scrub.step();

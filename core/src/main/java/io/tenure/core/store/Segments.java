@@ -2,30 +2,23 @@ package io.tenure.core.store;
 
 import io.tenure.core.port.Disk;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The log's files, and how much of each is still needed. An emptied file is kept for a while as a
- * spare, since a sync that overwrites blocks costs a third to a half of one that allocates them.
- */
+/** The log's files, and how much of each is still needed. */
 final class Segments {
-  private static final String PREFIX = "log-";
   private static final int LEAST_BYTES = 4 << 10;
   private static final int USUAL_BYTES = 8 << 20;
   private static final int MOST_BYTES = 32 << 20;
 
+  final Spares spares;
   private final Disk disk;
   private final long baseBytes;
   private final Long2ObjectLinkedOpenHashMap<Segment> byNumber =
       new Long2ObjectLinkedOpenHashMap<>(4);
-  private final Deque<String> spares = new ArrayDeque<>(0);
-  private long lastName;
   private long liveBytes;
   private long checkpointBytes;
   private boolean foundBadHeader;
@@ -33,10 +26,10 @@ final class Segments {
   Segments(Disk disk) {
     this.disk = disk;
     baseBytes = Math.clamp(disk.capacityBytes() / 1024, LEAST_BYTES, USUAL_BYTES);
+    spares = new Spares(disk);
     var found = new ArrayList<Segment>();
     for (String name : disk.list()) {
-      if (name.matches(PREFIX + "[0-9]{1,18}")) {
-        lastName = Math.max(lastName, Long.parseLong(name.substring(PREFIX.length())));
+      if (Spares.isLogFile(name)) {
         Disk.File file = disk.open(name);
         SegmentHeader header = SegmentHeader.read(name, file);
         if (header == null) {
@@ -79,7 +72,7 @@ final class Segments {
   }
 
   Segment begin(SegmentHeader header) {
-    String name = spares.isEmpty() ? PREFIX + ++lastName : spares.pop();
+    String name = spares.take();
     var segment = new Segment(name, disk.open(name), header);
     byNumber.put(header.number(), segment);
     return segment;
@@ -111,25 +104,16 @@ final class Segments {
       }
       byNumber.remove(segment.number());
       if (segment.file.size() <= 2L * targetBytes()) {
-        spares.push(segment.name);
+        spares.add(segment.name);
       } else {
         disk.delete(segment.name);
       }
     }
   }
 
-  /** Gives one spare back to the file system, unless they all fit in so many bytes. */
-  void trimSpare(long keepBytes) {
-    if (spareBytes() > keepBytes) {
-      disk.delete(spares.removeLast());
-    }
-  }
-
-  /** Gives them all back, which can hold up every sync on the disk for half a second. */
-  void dropSpares() {
-    while (!spares.isEmpty()) {
-      disk.delete(spares.removeLast());
-    }
+  /** After a restart: the files that the last sweep emptied still have their headers. */
+  void releaseEmptyBefore(long number) {
+    release(all().stream().filter(s -> s.number() < number && s.liveBytes == 0).toList());
   }
 
   long liveBytes() {
@@ -138,10 +122,6 @@ final class Segments {
 
   /** What the log could still write. */
   long roomBytes() {
-    return disk.freeBytes() + spareBytes();
-  }
-
-  private long spareBytes() {
-    return spares.stream().mapToLong(name -> disk.open(name).size()).sum();
+    return disk.freeBytes() + spares.bytes();
   }
 }

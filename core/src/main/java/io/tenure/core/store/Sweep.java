@@ -9,14 +9,18 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * One pass over every row, in short steps: checkpoint and compaction at once. It moves the records
- * that are in condemned segments, and writes each row into the log. A row states what is true at
- * its place in the log, so changes go on meanwhile, and replay from the pass's start rebuilds
+ * Compaction and a checkpoint, in short steps. One pass over the rows moves the records that are in
+ * condemned segments, and a second writes each row into the log. A row states what is true at its
+ * place in the log, so changes go on meanwhile, and replay from the sweep's start rebuilds
  * everything.
+ *
+ * <p>The passes are apart because the next sweep makes garbage of these rows. Records moved in
+ * among them would have to be moved again to free it.
  */
 final class Sweep {
   private static final int FRAME_ROWS = 1024;
   private static final int REPLICA_COST_BYTES = 512;
+  private static final int LOOK_COST_BYTES = 8;
   private static final int LEAST_STEP_BYTES = 16 << 10;
 
   /** A sweep that owes nothing queues no more than this, which matters on a slow disk. */
@@ -24,9 +28,15 @@ final class Sweep {
 
   private static final long PAUSE_NANOS = 1_000_000;
 
+  /** A sweep that hurries writes this many bytes for each of the clients'. */
+  private static final int HURRIED_RATIO = 8;
+
+  private static final int MOST_HURRIED_BYTES = 4 << 20;
+
   private final Scheduler scheduler;
   private final Log log;
   private final Segments segments;
+  private final Deque<LogReplica> unmoved;
   private final Deque<LogReplica> replicas;
   private final List<Segment> condemned;
   private final double leisure;
@@ -37,9 +47,10 @@ final class Sweep {
   private long ownBytes;
   private long ownBytesSynced;
   private long restingSince;
+  private long appendedAtRest;
   private boolean behind;
   private boolean hurried;
-  private boolean inSnapshot;
+  private boolean inReplica;
   private int rowsLeft;
 
   /**
@@ -58,30 +69,46 @@ final class Sweep {
     this.log = log;
     this.segments = segments;
     this.replicas = new ArrayDeque<>(replicas);
+    boolean moves = condemned.stream().anyMatch(segment -> segment.liveBytes > 0);
+    unmoved = new ArrayDeque<>(moves ? replicas : List.of());
     this.condemned = condemned;
     this.leisure = Math.max(1, leisure);
     this.done = done;
     firstSegment = Segment.numberOf(log.end());
     appendedBefore = log.appendedBytes();
+    appendedAtRest = appendedBefore;
     condemned.forEach(segment -> segment.condemned = true);
   }
 
-  /** From now on it goes as fast as one that has fallen behind the clients. */
+  /** The room that a hurried sweep of so many bytes takes, with what clients add meanwhile. */
+  static long withClientsBytes(long bytes) {
+    return bytes + bytes / HURRIED_RATIO;
+  }
+
+  /** From now on it outruns the clients, however long that makes its steps. */
   void hurry() {
     hurried = true;
+  }
+
+  long writtenBytes() {
+    return ownBytes;
   }
 
   void step() {
     long before = log.appendedBytes();
     var budget = new Budget(scheduler, stepBytes());
     while (!replicas.isEmpty() && budget.isLeft()) {
-      if (advance(replicas.getFirst(), budget)) {
-        replicas.removeFirst();
-        inSnapshot = false;
+      boolean moving = !unmoved.isEmpty();
+      Deque<LogReplica> pass = moving ? unmoved : replicas;
+      LogReplica replica = pass.getFirst();
+      if (!replica.isOnDisk() || (moving ? compact(replica, budget) : snapshot(replica, budget))) {
+        pass.removeFirst();
+        inReplica = false;
       }
     }
     ownBytes += log.appendedBytes() - before;
     restingSince = scheduler.nowNanos();
+    appendedAtRest = log.appendedBytes();
     behind = owedBytes() > 0;
     if (replicas.isEmpty()) {
       log.anchor(firstSegment, this::finish);
@@ -100,7 +127,9 @@ final class Sweep {
   private long stepBytes() {
     long othersNanos = behind ? scheduler.nowNanos() - restingSince : 0;
     long share = Math.min(owedBytes(), othersNanos / 2 / Budget.NANOS_PER_BYTE);
-    return Math.clamp(share, LEAST_STEP_BYTES, Budget.MOST_BYTES);
+    long lead = hurried ? HURRIED_RATIO * (log.appendedBytes() - appendedAtRest) : 0;
+    return Math.max(
+        Math.clamp(share, LEAST_STEP_BYTES, Budget.MOST_BYTES), Math.min(lead, MOST_HURRIED_BYTES));
   }
 
   /**
@@ -119,14 +148,23 @@ final class Sweep {
   }
 
   /** Whether the replica is finished. */
-  private boolean advance(LogReplica replica, Budget budget) {
-    if (!replica.isOnDisk()) {
-      return true;
+  private boolean compact(LogReplica replica, Budget budget) {
+    Index index = replica.state.index;
+    rowsLeft = inReplica ? Math.min(rowsLeft, index.size()) : index.size();
+    inReplica = true;
+    while (rowsLeft > 0 && budget.isLeft()) {
+      moveIfCondemned(replica, --rowsLeft, budget);
+      budget.spend(LOOK_COST_BYTES);
     }
+    return rowsLeft == 0;
+  }
+
+  /** Whether the replica is finished. Entries that committed since the first pass move here. */
+  private boolean snapshot(LogReplica replica, Budget budget) {
     Index index = replica.state.index;
     long before = log.appendedBytes();
-    if (!inSnapshot) {
-      inSnapshot = true;
+    if (!inReplica) {
+      inReplica = true;
       rowsLeft = index.size();
       replica.beginSnapshot();
       budget.spend(REPLICA_COST_BYTES + log.appendedBytes() - before);
@@ -134,12 +172,7 @@ final class Sweep {
     rowsLeft = Math.min(rowsLeft, index.size());
     rows.clear();
     while (rowsLeft > 0 && rows.hasRemaining() && budget.isLeft()) {
-      Row row = index.get(--rowsLeft);
-      if (isCondemned(row.bodyAt()) || isCondemned(row.headAt())) {
-        move(replica, row, budget);
-        row = index.get(rowsLeft);
-      }
-      row.writeTo(rows);
+      moveIfCondemned(replica, --rowsLeft, budget).writeTo(rows);
       budget.spend(Row.BYTES);
     }
     if (rows.position() > 0) {
@@ -149,6 +182,16 @@ final class Sweep {
       replica.endSnapshot();
     }
     return rowsLeft == 0;
+  }
+
+  /** Returns the row as it then is. */
+  private Row moveIfCondemned(LogReplica replica, int number, Budget budget) {
+    Row row = replica.state.index.get(number);
+    if (!isCondemned(row.bodyAt()) && !isCondemned(row.headAt())) {
+      return row;
+    }
+    move(replica, row, budget);
+    return replica.state.index.get(number);
   }
 
   /** A body stays where it is if only its head must go. */

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
@@ -86,8 +88,11 @@ final class Folder implements AutoCloseable {
   /** A crash leaves the old contents or the new. */
   static void replace(Path file, byte[] contents) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + DRAFT_SUFFIX);
-    Files.write(draft, contents);
-    sync(draft);
+    // Synced where it was written: a descriptor opened later may never hear of a failed write-back.
+    try (var out = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
+      Channels.newOutputStream(out).write(contents);
+      out.force(true);
+    }
     Files.move(draft, file, ATOMIC_MOVE);
     syncName(file);
   }

@@ -58,7 +58,12 @@ final class Room {
         }
         // Space may have been freed between the failure and the reading.
         mayHaveBeenFull = full;
-        if (full && !spendReserve()) {
+        if (!full) {
+          LOG.warn(
+              "A write in {} failed ({}), and is made once more in case the disk was briefly full",
+              reserve.getParent(),
+              failed.toString());
+        } else if (!spendReserve()) {
           if (!waited) {
             LOG.error(
                 "The disk of {} is full; writes wait until space is freed", reserve.getParent());

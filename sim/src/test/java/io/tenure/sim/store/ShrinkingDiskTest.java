@@ -2,7 +2,12 @@ package io.tenure.sim.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.LongSummaryStatistics;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Something else takes most of the disk, at various points between and within sweeps. */
@@ -27,6 +32,39 @@ class ShrinkingDiskTest {
       leastFree = Math.min(leastFree, rig.machine.disk().freeBytes());
     }
     assertThat(leastFree).isGreaterThan(BOUND_BYTES);
+  }
+
+  /** The margin is 3 MiB, and a checkpoint of these small records takes 7. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "30, true", "60, false", "90, true", "120, false", "150, true"})
+  void aCheckpointLargerThanTheMarginDoesNotPassTheBound(int roundsBefore, boolean restart) {
+    var small = new Rig(1, 256L << 20);
+    int records = 150_000;
+    long bound = 20L << 20;
+    Runnable bind = () -> small.store().keepFree(reachable -> bound * 110 / 100);
+    IntConsumer writeRound =
+        first -> {
+          IntStream.range(first, first + 1000).forEach(n -> small.put(n % 50, n % records, 8));
+          small.sync();
+        };
+    bind.run();
+    int next = 0;
+    for (; next < records + roundsBefore * 1000; next += 1000) {
+      writeRound.accept(next);
+    }
+    small.world.runFor(Duration.ofMinutes(1));
+    small.machine.disk().fillUntilFree(bound * 115 / 100);
+    if (restart) {
+      small.restart();
+      bind.run();
+    }
+    long sweeps = small.world.probe("store_swept");
+    var free = new LongSummaryStatistics();
+    small.machine.disk().watch(_ -> free.accept(small.machine.disk().freeBytes()));
+    for (; small.world.probe("store_swept") < sweeps + 8; next += 1000) {
+      writeRound.accept(next);
+    }
+    assertThat(free.getMin()).isGreaterThan(bound);
   }
 
   private void overwriteSome() {

@@ -149,6 +149,19 @@ class StoreDamageTest {
   }
 
   @Test
+  void anIdleStoreComesToRestThoughARecordStaysDamaged() {
+    ShardEntry record = rig.put(1, 7, 100);
+    rig.commit(1, ShardEntry.Kind.HEAD, 7, 0);
+    rig.rest();
+    rig.corrupt(record.getBody());
+    rig.world.runFor(Duration.ofMinutes(2));
+    assertThat(rig.replica(1).damaged()).hasSize(1);
+    rig.put(1, 8, 100);
+    rig.world.runFor(Duration.ofSeconds(10));
+    assertThat(rig.world.probe("store_swept")).isBetween(1L, 2L);
+  }
+
+  @Test
   void aCopyStopsBeforeADamagedRecord() {
     ShardEntry first = rig.put(1, 1, 100);
     ShardEntry second = rig.put(1, 2, 100);

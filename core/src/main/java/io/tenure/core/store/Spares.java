@@ -1,0 +1,108 @@
+package io.tenure.core.store;
+
+import io.tenure.core.port.Disk;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The log's files that hold nothing. They are kept because a sync that overwrites blocks costs a
+ * third to a half of one that allocates them.
+ *
+ * <p>Some may be <i>held</i> for the next sweep, which must write before it can free. That room is
+ * then missing from every reading of the disk, so no copy, neighbour or other program is promised
+ * it, and the sweep itself lowers the free space no further.
+ */
+final class Spares {
+  private static final String PREFIX = "log-";
+
+  /** Short enough not to hold up the syncs that clients wait for. */
+  private static final int FILL_BYTES = 256 << 10;
+
+  private final Disk disk;
+  private final Deque<String> names = new ArrayDeque<>(0);
+  private long lastName;
+  private long heldBytes;
+  private boolean filling;
+
+  Spares(Disk disk) {
+    this.disk = disk;
+    lastName =
+        disk.list().stream()
+            .filter(Spares::isLogFile)
+            .mapToLong(name -> Long.parseLong(name.substring(PREFIX.length())))
+            .max()
+            .orElse(0);
+  }
+
+  static boolean isLogFile(String name) {
+    return name.matches(PREFIX + "[0-9]{1,18}");
+  }
+
+  void add(String name) {
+    names.push(name);
+  }
+
+  /** A file for a new segment: a spare that is not held, or else a new one. */
+  String take() {
+    return hasUnheld() ? names.pop() : newName();
+  }
+
+  long bytes() {
+    return names.stream().mapToLong(name -> disk.open(name).size()).sum();
+  }
+
+  void hold(long bytes) {
+    heldBytes = bytes;
+  }
+
+  /**
+   * Makes files until the held bytes are there, as long as that leaves so much of the disk free.
+   */
+  void fill(int fileBytes, long freeBytes) {
+    if (!filling && bytes() + fileBytes <= heldBytes && disk.freeBytes() - fileBytes > freeBytes) {
+      filling = true;
+      String name = newName();
+      writeZeros(
+          disk.open(name),
+          fileBytes,
+          () -> {
+            filling = false;
+            add(name);
+            fill(fileBytes, freeBytes);
+          });
+    }
+  }
+
+  /** Gives one back to the file system, unless all that are not held fit in so many bytes. */
+  void trim(long keepBytes) {
+    if (bytes() > heldBytes + keepBytes) {
+      disk.delete(names.removeLast());
+    }
+  }
+
+  /** Gives back all that are not held, which can hold up every sync for half a second. */
+  void drop() {
+    while (hasUnheld()) {
+      disk.delete(names.removeLast());
+    }
+  }
+
+  /** What is held is rounded down to whole files, so that a small store holds none. */
+  private boolean hasUnheld() {
+    return !names.isEmpty() && (heldBytes == 0 || bytes() > heldBytes);
+  }
+
+  private void writeZeros(Disk.File file, int bytes, Runnable done) {
+    int length = (int) Math.min(FILL_BYTES, bytes - file.size());
+    if (length > 0) {
+      file.write(file.size(), ByteBuffer.allocate(length), () -> writeZeros(file, bytes, done));
+    } else {
+      done.run();
+    }
+  }
+
+  private String newName() {
+    return PREFIX + ++lastName;
+  }
+}
