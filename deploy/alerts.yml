@@ -15,6 +15,13 @@ groups:
           summary: "{{ $labels.cluster }} fails {{ $value | humanizePercentage }} of calls"
           action: The outcome label of tenure_calls_total says how, and `tenure status` why.
 
+      - alert: TenureShardsLost
+        expr: max by (cluster) (tenure_cluster_shards_lost) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "No disk has a current copy of {{ $value }} shards of {{ $labels.cluster }}"
+          action: Put back a disk of the hosts that `tenure status` names, or see `tenure config give-up`.
+
       - alert: TenureShardsUnavailable
         expr: max by (cluster) (tenure_cluster_shards_unavailable) > 0
         for: 1m

@@ -21,6 +21,7 @@ models are not in this repository.
 | [voting-after-recovery](voting-after-recovery.md) | A recovered controller learns its forgotten vote from the other clusters |
 | [blank-hosts](blank-hosts.md) | What is blank goes with most of its seeds, or waits for an operator |
 | [losing-a-cluster](losing-a-cluster.md) | Each class chooses whether it outlives its cluster, and only an operator gives data up |
+| [giving-up-shards](giving-up-shards.md) | A cluster that gives up lost shards takes a new seat, and inherits from itself |
 | [reading-a-list](reading-a-list.md) | An heir reads the old holder alone, or else all its standbys |
 | [pacing-handover](pacing-handover.md) | Handover goes in bundles, at the pace of the host that receives them |
 | [forgetting-minted-ids](forgetting-minted-ids.md) | A deleted minted id leaves nothing behind, and that rests on no clock |

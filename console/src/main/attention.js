@@ -4,9 +4,9 @@ import { some } from "./format.js";
 import { heading, line, lines } from "./parts.js";
 
 /** @import { Cluster, Status } from "./types.js" */
-/** @typedef {[tone: "bad" | "warn" | "info", text: string]} Concern */
+/** @typedef {[tone: "lost" | "bad" | "warn" | "info", text: string]} Concern */
 
-const ORDER = ["bad", "warn", "info"];
+const ORDER = ["lost", "bad", "warn", "info"];
 const NAMED_HOSTS = 6;
 
 /** @param {Cluster} cluster @returns {Concern[]} */
@@ -22,8 +22,10 @@ export function concerns({ name, state, dark, notes, hosts, layout }) {
   const named = down.slice(0, NAMED_HOSTS).join(", ") + (down.length > NAMED_HOSTS ? ", …" : "");
   note(down.length, "warn", `${some(down.length, "host")} down (${named})`);
   if (layout) {
-    const { unavailableShards, shardsAtOneCopy, pace } = layout;
-    note(unavailableShards, "bad", `${some(unavailableShards, "shard")} unavailable`);
+    const { unavailableShards, lostShards, shardsAtOneCopy, pace } = layout;
+    const waiting = unavailableShards - lostShards;
+    note(lostShards, "lost", `${some(lostShards, "shard")} LOST: no disk has a current copy`);
+    note(waiting, "bad", `${some(waiting, "shard")} unavailable`);
     note(shardsAtOneCopy, "bad", `${some(shardsAtOneCopy, "shard")} down to one copy`);
     note(pace.paused, "warn", "repair is paused");
     for (const { name: type, unmet, relaxed } of layout.classes) {
@@ -50,6 +52,6 @@ export function attentionPanel(status) {
     found.push(["warn", `${type} would not yet survive the loss of a cluster`]);
   }
   found.sort(([one], [other]) => ORDER.indexOf(one) - ORDER.indexOf(other));
-  const items = found.map(([tone, text]) => line(tone, text));
+  const items = found.map(([tone, text]) => line(tone === "lost" ? "bad" : tone, text));
   return found.length > 0 ? [heading("Needs attention"), lines(items, 4)] : [];
 }

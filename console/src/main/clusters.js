@@ -29,6 +29,9 @@ export function summary(status, latest) {
   const classes = layouts.flatMap((layout) => layout.classes);
   const shards = sum(classes, (each) => each.shards);
   const conforming = sum(classes, (each) => each.conforming);
+  const lost = sum(layouts, (layout) => layout.lostShards);
+  const unavailable = sum(layouts, (layout) => layout.unavailableShards);
+  const toCopy = sum(layouts, (layout) => layout.replicasToCopy);
   const load = latest?.total;
   const settled = status.settled ? "settled" : "spreading";
   return [
@@ -48,11 +51,12 @@ export function summary(status, latest) {
       "Shards conforming",
       // Rounded down, so that 100% means all.
       shards > 0 ? `${Math.floor((1000 * conforming) / shards) / 10}%` : NONE,
-      `${some(
-        sum(layouts, (layout) => layout.replicasToCopy),
-        "replica",
-      )} to copy`,
-      conforming < shards ? "warn" : undefined,
+      lost > 0
+        ? `${some(lost, "shard")} LOST`
+        : unavailable > 0
+          ? `${some(unavailable, "shard")} unavailable`
+          : `${some(toCopy, "replica")} to copy`,
+      unavailable > 0 ? "bad" : conforming < shards ? "warn" : undefined,
     ),
     tile(
       "Activations a second",

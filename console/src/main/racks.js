@@ -87,6 +87,9 @@ function repair({ replicasToCopy, replicasWaiting, pace, classes, drains, unavai
     replicasWaiting > 0 ? `, of which ${count(replicasWaiting)} wait for a lost host` : "";
   const backlog = `${some(replicasToCopy, "replica")} to copy${waiting}`;
   return [
+    ...unavailable.map(({ className, shard, reason }) =>
+      line("bad", `Shard ${shard} of ${className} is unavailable: ${reason}`),
+    ),
     replicasToCopy > 0
       ? line("warn", `Repair${pace.paused ? " is paused" : ""}: ${backlog}`)
       : line("idle", "Repair has nothing to copy"),
@@ -99,9 +102,6 @@ function repair({ replicasToCopy, replicasWaiting, pace, classes, drains, unavai
         `Draining ${target}: ${some(replicasLeft, "replica")} left`,
         stall && `; ${stall}`,
       ),
-    ),
-    ...unavailable.map(({ className, shard, reason }) =>
-      line("bad", `Shard ${shard} of ${className} is unavailable: ${reason}`),
     ),
   ];
 }

@@ -42,6 +42,7 @@ export interface Layout {
   replicasWaiting: number;
   shardsAtOneCopy: number;
   unavailableShards: number;
+  lostShards: number;
   unavailable: { className: string; shard: number; reason: string }[];
   pace: { paused: boolean };
   drains: { target: string; hosts: string[]; replicasLeft: number; stall?: string }[];

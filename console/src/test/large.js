@@ -42,6 +42,7 @@ function cluster([name, hostCount]) {
       replicasWaiting: 0,
       shardsAtOneCopy: 0,
       unavailableShards: 0,
+      lostShards: 0,
       unavailable: [],
       pace: { paused: false },
       drains: [],

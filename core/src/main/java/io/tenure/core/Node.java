@@ -11,6 +11,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Pressure;
 import io.tenure.core.session.ClusterSessions;
+import io.tenure.core.shard.Reopener;
 import io.tenure.core.shard.Replication;
 import io.tenure.core.store.LogStore;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class Node {
     group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
     shards = new Replication(ports, messenger, pressure, controller, roster, new LogStore(ports));
+    new Reopener(ports.scheduler(), controller, group, shards.map()).listen();
     layout =
         new Layout(
             ports, messenger, controller, roster, group, shards, shards.map(), shards.health());

@@ -23,7 +23,8 @@ import picocli.CommandLine.Parameters;
       ConfigCommand.Inject.class,
       ConfigCommand.Add.class,
       ConfigCommand.Retire.class,
-      ConfigCommand.Abandon.class
+      ConfigCommand.Abandon.class,
+      ConfigCommand.GiveUp.class
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ConfigCommand implements Subcommand {
@@ -168,6 +169,29 @@ public final class ConfigCommand implements Subcommand {
     public void run() {
       var body = new ChangeBodies.Abandon(cluster, only.after, change.comment, change.dryRun);
       send(host, "/v1/config/abandon", body, change, out);
+    }
+  }
+
+  @Command(
+      name = "give-up",
+      description = {
+        "Gives up the shards that `tenure status` shows as LOST, so that their ids can be used.",
+        "Objects that no other cluster has are lost for good. The cluster's sessions end within a"
+            + " minute."
+      })
+  static final class GiveUp implements Runnable {
+    @Parameters(paramLabel = "CLUSTER", description = "The cluster of the host that is asked.")
+    String cluster;
+
+    @Mixin Precondition only;
+    @Mixin ChangeOptions change;
+    @Mixin HostOption host;
+    @Mixin Output out;
+
+    @Override
+    public void run() {
+      var body = new ChangeBodies.Abandon(cluster, only.after, change.comment, change.dryRun);
+      send(host, "/v1/config/give-up", body, change, out);
     }
   }
 

@@ -14,7 +14,26 @@ public final class LayoutText {
 
   private LayoutText() {}
 
-  public static String status(LayoutStatus status) {
+  /** The worst comes first. */
+  static String status(LayoutStatus status) {
+    return outages(status) + conformance(status);
+  }
+
+  /** Empty if every shard serves. */
+  public static String outages(LayoutStatus status) {
+    if (status.unavailableShards() == 0) {
+      return "";
+    }
+    var text = new StringBuilder(status.unavailableShards() + " shards are unavailable");
+    text.append(status.lostShards() > 0 ? ", and " + status.lostShards() + " of them LOST" : "");
+    text.append(status.unavailableShards() > MAX_LINES ? ". Among them:\n" : ":\n");
+    status.unavailable().stream()
+        .limit(MAX_LINES)
+        .forEach(s -> text.append("  %s %s: %s\n".formatted(s.className(), s.shard(), s.reason())));
+    return text.toString();
+  }
+
+  public static String conformance(LayoutStatus status) {
     var rows = new ArrayList<List<?>>();
     rows.add(List.of("CLASS", "SHARDS", "CONFORMING", "REPAIRING", "RELAXED", "UNMET", ""));
     for (LayoutStatus.ClassStatus c : status.classes()) {
@@ -39,13 +58,6 @@ public final class LayoutText {
                 status.replicasWaiting(),
                 status.shardsAtOneCopy()));
     status.drains().forEach(drain -> text.append(drain(drain)).append('\n'));
-    if (status.unavailableShards() > 0) {
-      text.append(status.unavailableShards()).append(" shards are unavailable, among them:\n");
-      status.unavailable().stream()
-          .limit(MAX_LINES)
-          .forEach(
-              s -> text.append("  %s %s: %s\n".formatted(s.className(), s.shard(), s.reason())));
-    }
     return text.toString();
   }
 

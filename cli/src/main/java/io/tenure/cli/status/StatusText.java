@@ -85,11 +85,19 @@ final class StatusText {
   private static String shards(LayoutStatus layout) {
     int total = layout.classes().stream().mapToInt(LayoutStatus.ClassStatus::shards).sum();
     int good = layout.classes().stream().mapToInt(LayoutStatus.ClassStatus::conforming).sum();
-    return total == 0 ? "-" : good + "/" + total + " conform";
+    int waiting = layout.unavailableShards() - layout.lostShards();
+    return total == 0
+        ? "-"
+        : (layout.lostShards() > 0 ? layout.lostShards() + " LOST, " : "")
+            + (waiting > 0 ? waiting + " UNAVAILABLE, " : "")
+            + (layout.shardsAtOneCopy() > 0 ? layout.shardsAtOneCopy() + " at one copy, " : "")
+            + "%d/%d conform".formatted(good, total);
   }
 
   private static String details(Status.Cluster cluster, boolean all) {
-    var text = new StringBuilder(list(cluster.notes(), true));
+    LayoutStatus layout = cluster.layout();
+    var text = new StringBuilder(layout == null ? "" : LayoutText.outages(layout));
+    text.append(list(cluster.notes(), true));
     if (all) {
       text.append(Output.table(cluster.hosts().stream().map(StatusText::row).toList()));
     } else {
@@ -101,9 +109,8 @@ final class StatusText {
                   .toList(),
               false));
     }
-    LayoutStatus layout = cluster.layout();
     if (layout != null && (all || !atRest(layout))) {
-      text.append(LayoutText.status(layout));
+      text.append(LayoutText.conformance(layout));
     }
     List<String> progress =
         cluster.handover().stream()
@@ -127,7 +134,8 @@ final class StatusText {
   }
 
   private static boolean atRest(LayoutStatus layout) {
-    return layout.classes().stream().allMatch(each -> each.conforming() == each.shards())
+    return layout.classes().stream()
+            .allMatch(each -> each.conforming() == each.shards() && each.reasons().isEmpty())
         && layout.drains().isEmpty()
         && !layout.pace().paused();
   }

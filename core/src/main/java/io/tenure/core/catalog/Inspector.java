@@ -7,7 +7,6 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Head;
-import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Peek;
 
 /** Looks an object up by asking every seat. It neither claims nor moves it. */
@@ -42,7 +41,7 @@ public final class Inspector {
         .firstHome(table, id)
         .then(
             first -> {
-              checkAnswered(table, first, sightings);
+              checkAnswered(table, id, first, sightings);
               throw Refusals.notFound();
             });
   }
@@ -52,7 +51,7 @@ public final class Inspector {
     ErrandAnswer answer = latest.answer();
     Head head = latest.head();
     if (head.getKind() == Head.Kind.MOVED) {
-      checkAnswered(table, head.getMovedTo(), sightings);
+      checkAnswered(table, id, head.getMovedTo(), sightings);
       if (head.getCarrying() == Head.Kind.NONE) {
         throw Refusals.onItsWay();
       }
@@ -77,14 +76,13 @@ public final class Inspector {
   }
 
   /** Refuses unless the seat's having no such object can be believed. */
-  private void checkAnswered(int table, int seat, Survey.Sightings sightings) {
+  private void checkAnswered(int table, String id, int seat, Survey.Sightings sightings) {
     for (Survey.Sighting sighting : sightings.all()) {
       if (sighting.seat() == seat && sighting.refusal() != null) {
         throw Survey.unlessInDoubt(sighting.refusal(), sightings.doubt());
       }
     }
-    ListChain chain = atlas.findChain(table, seat);
-    if (chain != null && Atlas.current(chain).getAfterLoss()) {
+    if (atlas.findChain(table, seat) != null && atlas.losses().mayHaveTaken(table, seat, id)) {
       throw Refusals.lost();
     }
   }

@@ -98,7 +98,7 @@ public final class Restorer {
 
   private static Async<RestoreOutcome> create(SeatRecord record, Contents contents) {
     Head head = record.head();
-    if (head.getKind() == Head.Kind.NONE && !record.list().getAfterLoss()) {
+    if (head.getKind() == Head.Kind.NONE && !record.afterLoss()) {
       var fresh =
           Head.newBuilder()
               .setKind(Head.Kind.HELD)

@@ -130,7 +130,7 @@ public final class Operator {
     List<String> lost =
         request.change() instanceof Change.Abandon(var cluster)
             ? new StatusReport(survey, parts.clusterId()).stillAt(cluster)
-            : List.of();
+            : NextConfiguration.newlyGivenUp(next);
     var outcome =
         new ChangeOutcome(
             next, NextConfiguration.newlyStranded(next, survey), lost, appended(base, next));

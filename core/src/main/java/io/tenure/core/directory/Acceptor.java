@@ -49,6 +49,10 @@ public final class Acceptor {
     DirectoryCall call = errand.getDirectory();
     boolean earlier = call.getStep() == DirectoryCall.Step.READ_EARLIER;
     int list = earlier ? call.getEarlier() : errand.getList();
+    KeeperList asked = Atlas.list(atlas.chain(desk.table(), errand.getSubject()), list);
+    if (asked != null) {
+      atlas.losses().requireMemory(errand.getToSeat(), asked, desk);
+    }
     ByteString key = key(errand, list);
     // Members vote only in the current list, so pinning the configuration seals the earlier ones.
     Async<Done> closed = earlier ? desk.pin(atlas.version()) : Async.DONE;

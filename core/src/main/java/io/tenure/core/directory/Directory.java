@@ -6,8 +6,10 @@ import io.tenure.core.record.Courier;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ShardLoss;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
@@ -19,11 +21,23 @@ public final class Directory {
   private final Ports ports;
   private final Atlas atlas;
   private final Courier courier;
+  private Finder finder = (_, _, _) -> Async.of(0);
+
+  /** Stands in for an entry that was lost with its only copy. */
+  public interface Finder {
+    /** A seat from before that version at which a search for the object can start; 0 if none. */
+    Async<Integer> find(int table, String id, long lostInVersion);
+  }
 
   public Directory(Ports ports, Atlas atlas, Courier courier) {
     this.ports = ports;
     this.atlas = atlas;
     this.courier = courier;
+  }
+
+  /** The finder asks the seats, which is the business of a later layer. */
+  public void findLostEntriesWith(Finder lostEntries) {
+    finder = lostEntries;
   }
 
   /** An object's name in the directory, which serves all classes. */
@@ -54,7 +68,18 @@ public final class Directory {
    * @param proposal the seat to make the first home of a new name, or 0 to create nothing
    */
   public Async<DirectoryEntry> resolve(String name, int proposal) {
-    return resolve(name, proposal, 1, 0);
+    ShardLoss loss = atlas.losses().ofOnlyCopy(ShardId.DIRECTORY, atlas.slot(Ids.hash(name)), name);
+    if (loss == null) {
+      return resolve(name, proposal, 1, 0);
+    }
+    return finder
+        .find(tableOf(name), idOf(name), loss.getVersion())
+        .then(
+            seat ->
+                seat == 0
+                    ? resolve(name, proposal, 1, 0)
+                    : Async.of(
+                        DirectoryEntry.newBuilder().setFirstHome(seat).setDecided(true).build()));
   }
 
   /** What the nearest copy has, which may be old or nothing. */

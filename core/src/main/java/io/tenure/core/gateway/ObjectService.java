@@ -24,6 +24,7 @@ import io.tenure.core.move.Activations;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.move.Departures;
 import io.tenure.core.move.Detours;
+import io.tenure.core.move.LostEntries;
 import io.tenure.core.move.Salvage;
 import io.tenure.core.move.Scouts;
 import io.tenure.core.move.Survey;
@@ -84,6 +85,7 @@ public final class ObjectService {
 
     var arrivals = new Arrivals(ports.probe(), atlas, courier, records, directory);
     var survey = new Survey(atlas, courier, records, owners, new Placements(layout));
+    directory.findLostEntriesWith(new LostEntries(atlas, survey));
     var salvage = new Salvage(ports.probe(), atlas, records, directory, survey);
     new Departures(atlas, records, grants, owners, waiters, arrivals, salvage).serve(courier);
     var scouts = new Scouts(ports.probe(), atlas, courier);

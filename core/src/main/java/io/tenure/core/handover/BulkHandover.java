@@ -208,7 +208,9 @@ public final class BulkHandover {
       var open = new ArrayList<Duty>();
       duties.forEach(
           (duty, progress) -> {
-            if (duty.table() == shard.table() && !progress.shards.get(shard.index())) {
+            if (duty.table() == shard.table()
+                && !progress.shards.get(shard.index())
+                && !duty.isLeftToOthers(atlas, shard)) {
               open.add(duty);
             }
           });

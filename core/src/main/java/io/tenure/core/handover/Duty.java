@@ -52,6 +52,13 @@ record Duty(Role role, int table, int subject, int index, int holderSince, int m
     return duties;
   }
 
+  /** A shard that lost the list's records must not say that it has passed them all on. */
+  boolean isLeftToOthers(Atlas atlas, ShardId shard) {
+    ListChain chain = atlas.findChain(table, subject);
+    KeeperList list = chain == null ? null : Atlas.list(chain, index);
+    return list != null && atlas.losses().abstains(member, list, shard);
+  }
+
   boolean covers(Key key) {
     return key.subject() == subject
         && switch (role) {

@@ -82,7 +82,7 @@ public final class Heir implements SeatRecords.Inheritance {
         if (list.getIndex() < finishedBelow) {
           break;
         }
-        if (list.getAbandoned()) {
+        if (isGivenUp(list)) {
           skippedAbandoned = true;
         } else if (skippedAbandoned && list.getMembersCount() > 1) {
           // Standbys keep no note of who read them, so what they have may be outdated.
@@ -92,6 +92,12 @@ public final class Heir implements SeatRecords.Inheritance {
         }
       }
       return Async.DONE;
+    }
+
+    private boolean isGivenUp(KeeperList list) {
+      return list.getAbandoned()
+          || (list.getMembersCount() == 1
+              && atlas.losses().forgot(Atlas.holder(list), record.desk().table(), record.id()));
     }
 
     private Async<ErrandAnswer> read(KeeperList list) {

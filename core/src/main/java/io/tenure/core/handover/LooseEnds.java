@@ -151,7 +151,7 @@ public final class LooseEnds {
 
   private Async<Done> purge(SeatRecord record) {
     // Where records may have been lost, only a tombstone tells a deleted object from a lost one.
-    if (!isForgettable(record.id(), record.head()) || record.list().getAfterLoss()) {
+    if (!isForgettable(record.id(), record.head()) || record.afterLoss()) {
       return Async.DONE;
     }
     if (!atlas.unfinished(record.chain()).isEmpty()

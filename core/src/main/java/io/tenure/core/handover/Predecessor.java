@@ -40,7 +40,7 @@ public final class Predecessor {
 
   private Async<ErrandAnswer> asHolder(Desk desk, Errand errand) {
     Recall recall = errand.getRecall();
-    int since = recalled(errand, recall).getHolderSince();
+    int since = recalled(desk, errand, recall).getHolderSince();
     var key = new Key(Key.Kind.HOME, errand.getSubject(), since, errand.getId());
     // Once the shard is pinned, no primary of it will grant or move this record again.
     return desk.pin(atlas.version())
@@ -55,7 +55,7 @@ public final class Predecessor {
   }
 
   private Async<Done> giveUp(SeatRecord record, Errand errand, Recall recall) {
-    recalled(errand, recall);
+    recalled(record.desk(), errand, recall);
     Head head = record.head();
     if (head.getKind() == Head.Kind.NONE) {
       return record.desk().confirm();
@@ -80,7 +80,7 @@ public final class Predecessor {
 
   private Async<ErrandAnswer> asStandby(Desk desk, Errand errand) {
     Recall recall = errand.getRecallCopy();
-    int index = recalled(errand, recall).getIndex();
+    int index = recalled(desk, errand, recall).getIndex();
     ByteString key = new Key(Key.Kind.COPY, errand.getSubject(), index, errand.getId()).bytes();
     return Standby.seal(desk, errand.getSubject(), index)
         .then(
@@ -88,7 +88,7 @@ public final class Predecessor {
                 desk.inTurn(
                     key,
                     () -> {
-                      recalled(errand, recall);
+                      recalled(desk, errand, recall);
                       Head head = desk.read(key, Head.getDefaultInstance());
                       ErrandAnswer answer = answer(desk, errand, head, desk.primary().body(key));
                       return desk.confirm().map(confirmed -> answer);
@@ -96,12 +96,13 @@ public final class Predecessor {
   }
 
   /** Only the current holder is answered: for an earlier one, the records may already be gone. */
-  private KeeperList recalled(Errand errand, Recall recall) {
+  private KeeperList recalled(Desk desk, Errand errand, Recall recall) {
     ListChain chain = atlas.chain(errand.getTable(), errand.getSubject());
     KeeperList list = Atlas.list(chain, recall.getIndex());
     if (list == null || Atlas.current(chain).getIndex() != errand.getList()) {
       throw Refusals.superseded();
     }
+    atlas.losses().requireMemory(errand.getToSeat(), list, desk);
     return list;
   }
 

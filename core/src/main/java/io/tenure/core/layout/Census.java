@@ -5,33 +5,47 @@ import io.tenure.core.layout.LayoutStatus.RepairPace;
 import io.tenure.core.layout.LayoutStatus.UnavailableShard;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.shard.Outage;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Counts a cluster's shards by their state, for {@code status}. */
 final class Census {
   private static final int MAX_LISTED = 100;
 
   private final Terrain terrain;
-  private final List<Outage> outages;
+  private final Map<ShardId, Outage> outages = new HashMap<>();
   private final List<ClassStatus> classes = new ArrayList<>();
-  private final List<UnavailableShard> listed = new ArrayList<>();
+  private final List<UnavailableShard> lost = new ArrayList<>();
+  private final List<UnavailableShard> otherwiseUnavailable = new ArrayList<>();
   private int toCopy;
   private int waiting;
   private int atOneCopy;
 
   Census(Terrain terrain, List<Table> tables, List<Outage> outages) {
     this.terrain = terrain;
-    this.outages = outages;
+    outages.forEach(outage -> this.outages.put(outage.shard(), outage));
     tables.forEach(this::count);
   }
 
   LayoutStatus status(String cluster, RepairPace pace, List<DrainProgress> drains) {
     return new LayoutStatus(
-        cluster, classes, toCopy, waiting, atOneCopy, outages.size(), listed, pace, drains);
+        cluster,
+        classes,
+        toCopy,
+        waiting,
+        atOneCopy,
+        outages.size(),
+        lost.size(),
+        Stream.concat(lost.stream(), otherwiseUnavailable.stream()).limit(MAX_LISTED).toList(),
+        pace,
+        drains);
   }
 
   private void count(Table table) {
@@ -45,6 +59,15 @@ final class Census {
     List<ShardState> states = terrain.shards(table.number());
     for (ShardState shard : states) {
       ShardPlacement placement = shard.getPlacement();
+      Outage outage = outages.get(ShardId.of(placement));
+      if (outage != null) {
+        (outage.lost() ? lost : otherwiseUnavailable)
+            .add(new UnavailableShard(table.name(), placement.getIndex(), outage.reason()));
+      }
+      if (shard.getLost()) {
+        underReplicated++;
+        continue;
+      }
       List<String> complete = terrain.completeInReach(shard);
       int missing = countCopies(table, shard, complete);
       underReplicated += complete.size() < table.policy().replicas() ? 1 : 0;
@@ -55,16 +78,11 @@ final class Census {
         unmet++;
       } else if (placement.getRelaxed()) {
         relaxed++;
-      } else if (missing == 0 && !toSpread) {
+      } else if (missing == 0 && !toSpread && outage == null) {
         conforming++;
       }
     }
     reasons.addAll(exposure.remarks());
-    outages.stream()
-        .filter(outage -> outage.shard().table() == table.number())
-        .limit(MAX_LISTED - listed.size())
-        .forEach(
-            o -> listed.add(new UnavailableShard(table.name(), o.shard().index(), o.reason())));
     classes.add(
         new ClassStatus(
             table.name(),

@@ -1,6 +1,7 @@
 package io.tenure.core.layout;
 
 import io.tenure.core.config.Group;
+import io.tenure.core.config.change.Change;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.LayoutStatus.RepairPace;
@@ -12,6 +13,7 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.HostPolicy;
+import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
@@ -20,7 +22,9 @@ import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.ShardState;
 import io.tenure.placement.Site;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +38,7 @@ public final class Layout {
   private static final long MIN_BYTES_PER_SECOND = 1024;
 
   private final String cluster;
+  private final Controller controller;
   private final Roster roster;
   private final Shards shards;
   private final ShardMap map;
@@ -52,6 +57,7 @@ public final class Layout {
       Shards shards,
       ShardMap map,
       HostHealth health) {
+    this.controller = controller;
     this.roster = roster;
     this.shards = shards;
     this.map = map;
@@ -86,6 +92,18 @@ public final class Layout {
                         cluster,
                         pace(),
                         orders.drained().stream().map(target -> progress(now, target)).toList()));
+  }
+
+  /** The change that would give up the shards that this host knows to be lost. */
+  public Change.GiveUp givingUpLostShards() {
+    var lost = new TreeMap<Integer, List<Integer>>();
+    for (Outage outage : shards.unavailable()) {
+      if (outage.lost()) {
+        lost.computeIfAbsent(outage.shard().table(), _ -> new ArrayList<>())
+            .add(outage.shard().index());
+      }
+    }
+    return new Change.GiveUp(cluster, controller.shardCount(), lost);
   }
 
   public Async<ShardExplanation> explain(ShardId shard) {

@@ -8,7 +8,8 @@ import java.util.List;
  * @param replicasToCopy the repair backlog: placed replicas that are not yet complete
  * @param replicasWaiting those of the backlog that wait for a lost host to return
  * @param shardsAtOneCopy shards that should have several complete copies and have one in reach
- * @param unavailable the first few of the {@code unavailableShards}
+ * @param lostShards those of the {@code unavailableShards} of which no disk has a current copy
+ * @param unavailable the first few of the {@code unavailableShards}, the lost ones first
  */
 public record LayoutStatus(
     String cluster,
@@ -17,6 +18,7 @@ public record LayoutStatus(
     int replicasWaiting,
     int shardsAtOneCopy,
     int unavailableShards,
+    int lostShards,
     List<UnavailableShard> unavailable,
     RepairPace pace,
     List<DrainProgress> drains) {
@@ -24,7 +26,7 @@ public record LayoutStatus(
   /**
    * One class's conformance.
    *
-   * @param conforming shards with all their replicas complete, within every rule
+   * @param conforming shards that serve, with all their replicas complete, within every rule
    * @param underReplicated shards short of complete copies in reach, even with nowhere to put more
    * @param relaxed shards that bend a {@code prefer} rule
    * @param unmet shards that refuse writes, as no layout meets the strict rules

@@ -1,6 +1,7 @@
 package io.tenure.core.move;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.Settings;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.Atlas;
@@ -11,13 +12,19 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.ShardLoss;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
 
 /**
- * A name that is missing from an abandoned seat. The object may have moved out in time and be alive
- * elsewhere, so it is declared lost only once every seat has answered under one configuration.
+ * A name that is missing from an abandoned seat, or from a shard that was given up. The object may
+ * have moved out in time and be alive elsewhere, so it is declared lost only once every seat has
+ * answered under one configuration.
  */
 public final class Salvage {
   private final Probe probe;
@@ -37,11 +44,11 @@ public final class Salvage {
 
   /** Whether the record's absence proves nothing. */
   static boolean mayBeLost(SeatRecord record) {
-    return record.head().getKind() == Head.Kind.NONE && record.list().getAfterLoss();
+    return record.head().getKind() == Head.Kind.NONE && record.afterLoss();
   }
 
   boolean applies(Desk desk, Errand errand) {
-    return Atlas.current(atlas.chain(desk.table(), errand.getSubject())).getAfterLoss();
+    return atlas.losses().mayHaveTaken(desk.table(), errand.getSubject(), errand.getId());
   }
 
   /** A pointer to follow, or no head once this seat has marked the name as lost. */
@@ -85,6 +92,7 @@ public final class Salvage {
           if (record.head().getGeneration() >= Math.max(1, lead.generation())) {
             return Async.of(Courier.DONE);
           }
+          requireOwnerStopped(record);
           probe.count("object_marked_lost");
           var tombstone =
               Head.newBuilder()
@@ -93,6 +101,27 @@ public final class Salvage {
                   .setGeneration(Epochs.generationOfEra(atlas.group().configuration().getEra()));
           return record.change(tombstone, ByteString.EMPTY).map(done -> Courier.DONE);
         });
+  }
+
+  /** A lost shard cannot say who owned its objects, so every session of its seat is outwaited. */
+  private void requireOwnerStopped(SeatRecord record) {
+    ShardLoss loss = atlas.losses().ofOnlyCopy(record.desk().table(), record.seat(), record.id());
+    if (loss == null) {
+      return;
+    }
+    Duration lastLeaseEnds =
+        Duration.ofMillis(atlas.group().configuration().getLeases().getSessionTtlMs())
+            .plusNanos(ClusterSessions.RETIREMENT_GRACE_NANOS);
+    Duration left =
+        Duration.ofNanos(
+            Settings.outwaitNanos(lastLeaseEnds) - atlas.group().heldForNanos(loss.getVersion()));
+    if (left.isPositive()) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE,
+          "the object's shard was given up; it is LOST in %d s, when any owner will have stopped"
+              .formatted(left.toSeconds() + 1),
+          2_000);
+    }
   }
 
   private static ErrandAnswer pointer(Lead lead) {

@@ -25,6 +25,7 @@ public final class Atlas {
   private final String cluster;
   private final Long2ObjectOpenHashMap<ListChain> chains = new Long2ObjectOpenHashMap<>();
   private final IdentityHashMap<ListChain, List<KeeperList>> unfinished = new IdentityHashMap<>();
+  private final Losses losses = new Losses(this);
   private long indexedVersion;
   private int slots;
   private long oursAsCluster;
@@ -69,6 +70,10 @@ public final class Atlas {
 
   public Group group() {
     return group;
+  }
+
+  public Losses losses() {
+    return losses;
   }
 
   public long version() {

@@ -34,11 +34,12 @@ public final class Desk {
   private final long leastVersion;
   private long stamps;
 
-  Desk(Primary primary, Scheduler scheduler) {
+  Desk(Primary primary, Scheduler scheduler, long givenUpIn) {
     this.primary = primary;
     this.scheduler = scheduler;
     table = primary.shard().table();
-    leastVersion = mark(SHARD_MARK).getVersion();
+    // Under an earlier configuration, an emptied shard would be believed to have had nothing.
+    leastVersion = Math.max(givenUpIn, mark(SHARD_MARK).getVersion());
   }
 
   public static Key seatMark(int seat) {

@@ -57,7 +57,7 @@ public final class Desks {
       if (primary == null) {
         return null;
       }
-      var opened = new Desk(primary, ports.scheduler());
+      var opened = new Desk(primary, ports.scheduler(), shards.givenUpIn(shard));
       desks.put(shard.packed(), opened);
       primary.onEnd(() -> desks.remove(shard.packed(), opened));
       desk = opened;

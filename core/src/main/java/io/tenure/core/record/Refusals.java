@@ -56,7 +56,7 @@ public final class Refusals {
   public static Refusal lost() {
     return new Refusal(
         ErrorCode.LOST,
-        "the object was lost with an abandoned cluster; acceptLoss starts it again, empty");
+        "the object was lost with a cluster or shard that was given up; acceptLoss starts it again, empty");
   }
 
   public static Refusal onItsWay() {

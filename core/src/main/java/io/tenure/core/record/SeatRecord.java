@@ -72,6 +72,11 @@ public final class SeatRecord {
     return desk.primary().body(keyBytes);
   }
 
+  /** Whether the seat may have lost records of the name, so that an absence proves nothing. */
+  public boolean afterLoss() {
+    return atlas.losses().mayHaveTaken(desk.table(), seat(), id());
+  }
+
   public ListChain chain() {
     return atlas.chain(desk.table(), seat());
   }

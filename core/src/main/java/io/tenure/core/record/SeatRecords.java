@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -88,6 +89,10 @@ public final class SeatRecords {
 
   /** For an owner's calls. Objects are granted only by a seat's first holder, retired or not. */
   public <T> Async<T> granted(Desk desk, int seat, String id, Function<SeatRecord, Async<T>> work) {
+    // The shard's disk may have turned up after all, but the heir will not ask it about owners.
+    if (atlas.losses().forgot(seat, desk.table(), id)) {
+      throw new Refusal(ErrorCode.STALE_EPOCH, "the object's shard was lost and given up");
+    }
     return inTurn(
         desk,
         new Key(Key.Kind.HOME, seat, 0, id),

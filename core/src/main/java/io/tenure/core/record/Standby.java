@@ -109,6 +109,7 @@ public final class Standby {
         || atlas.group().finished(chain, list)) {
       throw Refusals.unavailable("the object's records have been handed over");
     }
+    atlas.losses().requireMemory(errand.getToSeat(), list, desk);
     return Courier.DONE;
   }
 

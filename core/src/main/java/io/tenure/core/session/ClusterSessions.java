@@ -37,7 +37,7 @@ public final class ClusterSessions implements Sessions {
   private static final long FORWARD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** How long owners in a retired cluster have to save and release. */
-  private static final long RETIREMENT_GRACE_NANOS = TimeUnit.MINUTES.toNanos(1);
+  public static final long RETIREMENT_GRACE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Ports ports;
   private final Settings settings;

@@ -73,6 +73,7 @@ final class DiskService {
                 .setShard(shard)
                 .setTerm(replica.term())
                 .setLast(replica.disk().last())
+                .addAllGaps(replica.gaps().list())
                 .setInDoubt(replica.inDoubt()));
       }
     }

@@ -67,6 +67,12 @@ final class Leaders {
     ShardTerm term = Terms.latest(state);
     Replica replica = replicas.findOrCreate(shard.packed());
     if (term.getNumber() > replica.promised()) {
+      if (Terms.startsOver(state)) {
+        // What is left of the shard here may have gaps that nobody can fill.
+        resign(shard.packed());
+        replicas.drop(replica);
+        replica = replicas.findOrCreate(shard.packed());
+      }
       enter(replica, term);
     }
     Leader leader = byShard.get(shard.packed());

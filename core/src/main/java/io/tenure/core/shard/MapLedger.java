@@ -4,6 +4,7 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Ledger;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.ShardGivenUp;
 import io.tenure.core.wire.ShardMapCommand;
 import io.tenure.core.wire.ShardMapResult;
 import io.tenure.core.wire.ShardMapSnapshot;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The shard map: the controller's record of placements, terms and who holds copies. */
@@ -75,7 +77,17 @@ final class MapLedger
   }
 
   Async<Done> issue(List<TermIssue> issues) {
-    return submit(issues, part -> ShardMapCommand.newBuilder().addAllIssue(part));
+    return submit(
+        issues,
+        part ->
+            ShardMapCommand.newBuilder()
+                .addAllIssue(part.stream().filter(TermIssue::hasTerm).toList())
+                .addAllLost(part.stream().filter(issue -> !issue.hasTerm()).toList()));
+  }
+
+  @Override
+  public Async<Done> giveUp(List<ShardGivenUp> shards) {
+    return submit(shards, part -> ShardMapCommand.newBuilder().addAllGivenUp(part));
   }
 
   Async<Done> report(List<TermProgress> reports) {
@@ -111,7 +123,15 @@ final class MapLedger
               : state.toBuilder();
       put(shard, placed.setPlacement(placement).build(), changed);
     }
-    for (TermIssue issue : command.getIssueList()) {
+    for (ShardGivenUp order : command.getGivenUpList()) {
+      ShardId shard = ShardId.unpack(order.getShard());
+      ShardState state = states.get(shard);
+      if (state != null && state.getGivenUpIn() < order.getVersion()) {
+        put(shard, givenUp(state, order.getVersion()), changed);
+      }
+    }
+    for (TermIssue issue :
+        Stream.concat(command.getIssueList().stream(), command.getLostList().stream()).toList()) {
       ShardId shard = ShardId.unpack(issue.getShard());
       ShardState state = states.get(shard);
       if (state != null && issue.getChosenAt() >= recoveredAt) {
@@ -153,7 +173,8 @@ final class MapLedger
   @Override
   public void recovered(long position) {
     recoveredAt = position;
-    states.replaceAll((shard, state) -> state.toBuilder().clearNext().setRecovering(true).build());
+    states.replaceAll(
+        (shard, state) -> state.toBuilder().clearNext().clearLost().setRecovering(true).build());
     announce(List.copyOf(states.keySet()));
   }
 
@@ -162,13 +183,26 @@ final class MapLedger
         || issue.getNext() != state.getNext().getNumber()) {
       return state;
     }
+    if (!issue.hasTerm()) {
+      return state.toBuilder().setLost(true).build();
+    }
     var former = new TreeSet<>(state.getFormerList());
     former.addAll(issue.getHoldersList());
     return state.toBuilder()
+        .clearLost()
         .setNext(issue.getTerm().toBuilder().setNumber(position))
         .clearFormer()
         .addAllFormer(former)
         .build();
+  }
+
+  /** A shard whose disk has turned up meanwhile may have taken new writes, so it stays as it is. */
+  private static ShardState givenUp(ShardState state, long version) {
+    ShardState.Builder result =
+        state.getLost()
+            ? ShardState.newBuilder().setPlacement(state.getPlacement())
+            : state.toBuilder();
+    return result.setGivenUpIn(version).build();
   }
 
   private static ShardState declined(ShardState state, TermProgress progress) {
@@ -197,6 +231,7 @@ final class MapLedger
     }
     result.clearComplete().addAllComplete(progress.getCompleteList());
     result.setPrimaryFilling(progress.getPrimaryFilling());
+    result.setLost(state.getLost() && progress.getPrimaryFilling());
     int complete = progress.getCompleteCount();
     if (complete == result.getOpen().getMembersCount()
         && complete >= result.getOpen().getReplicas()) {

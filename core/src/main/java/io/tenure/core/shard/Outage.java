@@ -6,12 +6,21 @@ import io.tenure.core.wire.ShardState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A shard that has no primary, and what it waits for. */
-public record Outage(ShardId shard, String reason) {
+/**
+ * A shard that has no primary, and what it waits for.
+ *
+ * @param lost no disk has it, so it waits for an operator
+ */
+public record Outage(ShardId shard, boolean lost, String reason) {
   /** Null if the map and the roster show nothing wrong. */
   static @Nullable String reason(@Nullable ShardState state, Roster roster) {
     if (state == null) {
       return "this host has not yet heard from its controller where the shard is";
+    }
+    if (state.getLost()) {
+      return "it is LOST: no surviving disk has all its writes, which were on "
+          + String.join(", ", lastHolders(state))
+          + ". Put one of those disks back, or see `tenure config give-up`";
     }
     if (Terms.running(Terms.primary(state), roster) != null) {
       if (state.hasNext()) {
@@ -61,12 +70,14 @@ public record Outage(ShardId shard, String reason) {
     return down.isEmpty() ? "" : ", and may need " + String.join(", ", down) + " to return";
   }
 
+  private static List<String> lastHolders(ShardState state) {
+    return state.getPrimaryFilling() && state.getFormerCount() > 0
+        ? state.getFormerList()
+        : Terms.hosts(state.getOpen());
+  }
+
   private static List<String> down(ShardState state, Roster roster) {
-    List<String> hosts =
-        state.getPrimaryFilling() && state.getFormerCount() > 0
-            ? state.getFormerList()
-            : Terms.hosts(state.getOpen());
-    return hosts.stream()
+    return lastHolders(state).stream()
         .filter(
             name -> {
               Roster.Host host = roster.host(name);

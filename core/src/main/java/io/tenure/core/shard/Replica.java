@@ -92,6 +92,10 @@ final class Replica {
     return horizon;
   }
 
+  Ranges gaps() {
+    return gaps;
+  }
+
   boolean hasGaps() {
     return !gaps.isEmpty();
   }

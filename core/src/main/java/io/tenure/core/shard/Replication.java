@@ -101,10 +101,16 @@ public final class Replication implements Shards {
     for (ShardState state : map.states()) {
       String reason = Outage.reason(state, roster);
       if (reason != null) {
-        outages.add(new Outage(ShardId.of(state.getPlacement()), reason));
+        outages.add(new Outage(ShardId.of(state.getPlacement()), state.getLost(), reason));
       }
     }
     return outages;
+  }
+
+  @Override
+  public long givenUpIn(ShardId shard) {
+    ShardState state = map.state(shard);
+    return state == null ? 0 : state.getGivenUpIn();
   }
 
   @Override

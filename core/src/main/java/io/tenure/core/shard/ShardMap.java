@@ -2,6 +2,7 @@ package io.tenure.core.shard;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.ShardGivenUp;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import java.util.Collection;
@@ -25,6 +26,9 @@ public interface ShardMap {
    * placed host that is not usable is left out, after a moment's wait for a substitute.
    */
   Async<Done> place(List<ShardPlacement> placements);
+
+  /** Has lost shards start again, empty. Each order counts once, however often it is given. */
+  Async<Done> giveUp(List<ShardGivenUp> shards);
 
   /** Substitutes may be on their way until this ends, so that moment's wait is longer. */
   void planningUntil(Async<?> placed);

@@ -27,6 +27,9 @@ public interface Shards {
   /** The cluster's shards that refuse all requests, in order. */
   List<Outage> unavailable();
 
+  /** The configuration version that last gave the shard up; 0 if none has. */
+  long givenUpIn(ShardId shard);
+
   /** False while this host's disk is too full for its copies to count toward a save. */
   boolean hasRoom();
 

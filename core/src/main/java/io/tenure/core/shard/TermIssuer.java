@@ -13,6 +13,7 @@ import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.wire.TermIssue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -106,8 +107,10 @@ final class TermIssuer implements Succession.Hosts {
   private void reviewShardsOf(List<String> names) {
     var hosts = new HashSet<>(names);
     for (ShardState state : map.states()) {
-      // Any host's disk may matter to a shard that is recovering.
-      if (state.getRecovering() || Terms.involves(state, hosts)) {
+      // Any host's disk may matter to a shard that is recovering, or has no complete member.
+      if (state.getRecovering()
+          || Terms.lacksCompleteMember(state)
+          || Terms.involves(state, hosts)) {
         backlog.add(ShardId.of(state.getPlacement()));
       }
     }
@@ -143,11 +146,13 @@ final class TermIssuer implements Succession.Hosts {
     String primary = Succession.survivor(state, this);
     if (primary == null) {
       primary = chooseByDisk(shard, state, issue);
-    } else {
+    } else if (!Terms.lacksCompleteMember(state)) {
       canvass.forget(shard);
     }
     ShardTerm term = primary == null ? null : Succession.term(state, primary, this);
-    if (term == null || isCurrent(state, term)) {
+    if (term != null && !isCurrent(state, term)) {
+      issue.setTerm(term);
+    } else if (state.getLost() || !isLost(shard, state, primary)) {
       return null;
     }
     return issue
@@ -155,17 +160,49 @@ final class TermIssuer implements Succession.Hosts {
         .setOpen(state.getOpen().getNumber())
         .setNext(state.getNext().getNumber())
         .setChosenAt(controller.position())
-        .setTerm(term)
         .build();
+  }
+
+  /**
+   * Whether every host that might have what the shard lacks has said that it has not. With no
+   * primary, that is a disk of the open term. With one that is still filling, it is its gaps.
+   */
+  private boolean isLost(ShardId shard, ShardState state, @Nullable String primary) {
+    if (!state.hasOpen() || (primary != null && !Terms.lacksCompleteMember(state))) {
+      return false;
+    }
+    var asked = new ArrayList<>(mayHaveLatestDisk(state));
+    if (primary != null) {
+      state.getFormerList().stream().filter(host -> !givenUp(host)).forEach(asked::add);
+    }
+    Map<String, DiskReport> answers = askDisks(shard, state, asked);
+    if (!answers.keySet().containsAll(asked)) {
+      return false;
+    }
+    return primary == null
+        ? answers.values().stream().allMatch(disk -> disk.getTerm() < state.getOpen().getNumber())
+        : !coveredByNone(answers.get(primary), answers.values()).isEmpty();
+  }
+
+  private static Ranges coveredByNone(@Nullable DiskReport primary, Collection<DiskReport> disks) {
+    Ranges lacking = primary == null ? Ranges.NONE : Ranges.of(primary.getGapsList());
+    for (DiskReport disk : disks) {
+      lacking =
+          lacking.minus(Ranges.NONE.plus(0, disk.getLast()).minus(Ranges.of(disk.getGapsList())));
+    }
+    return lacking;
+  }
+
+  private Map<String, DiskReport> askDisks(ShardId shard, ShardState state, List<String> hosts) {
+    return canvass.answers(
+        shard,
+        Math.max(state.getOpen().getNumber(), map.recoveredAt()),
+        hosts.stream().map(this::usable).filter(Objects::nonNull).toList());
   }
 
   private @Nullable String chooseByDisk(ShardId shard, ShardState state, TermIssue.Builder issue) {
     List<String> asked = mayHaveLatestDisk(state);
-    Map<String, DiskReport> answers =
-        canvass.answers(
-            shard,
-            Math.max(state.getOpen().getNumber(), map.recoveredAt()),
-            asked.stream().map(this::usable).filter(Objects::nonNull).toList());
+    Map<String, DiskReport> answers = askDisks(shard, state, asked);
     answers.forEach(
         (host, report) -> {
           if (report.getTerm() > 0) {

@@ -48,6 +48,16 @@ final class Terms {
     return false;
   }
 
+  /** Whether the open term can serve only once a former member has supplied what it lacks. */
+  static boolean lacksCompleteMember(ShardState state) {
+    return state.getPrimaryFilling() && state.getCompleteCount() == 0 && !state.hasNext();
+  }
+
+  /** Whether the shard was given up, and has committed nothing since. */
+  static boolean startsOver(ShardState state) {
+    return state.getGivenUpIn() > 0 && !state.hasOpen() && !state.getRecovering();
+  }
+
   /** Whether any of these hosts is placed, a member, or about to be one. */
   static boolean involves(ShardState state, Set<String> hosts) {
     return !Collections.disjoint(hosts, state.getPlacement().getHostsList())

@@ -126,6 +126,7 @@ final class Gauges {
       add("cluster_shards_relaxed", "Shards that bend a prefer rule", each.relaxed(), label);
       add("cluster_shards_unmet", "Shards whose strict rules cannot be met", each.unmet(), label);
     }
+    add("cluster_shards_lost", "Shards of which no disk has a current copy", layout.lostShards());
     add("cluster_shards_unavailable", "Shards that refuse all calls", layout.unavailableShards());
     add("cluster_shards_at_one_copy", "Shards down to their last copy", layout.shardsAtOneCopy());
     add("cluster_repair_backlog", "Replicas that are yet to be copied", layout.replicasToCopy());

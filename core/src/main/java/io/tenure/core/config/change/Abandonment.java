@@ -14,7 +14,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 
-/** Giving up a retired cluster, the only change that loses data. */
+/** Giving up a retired cluster, and with it the objects that it never handed over. */
 final class Abandonment {
   /** An epoch has nine bits for the era. */
   private static final int LAST_ERA = 511;
@@ -24,14 +24,11 @@ final class Abandonment {
   /** The next configuration's chains have been pruned, so every superseded list is unfinished. */
   static void apply(Configuration.Builder next, String name, Surroundings world) {
     List<Seat> seats = retiredSeats(next, name);
-    if (next.getEra() == LAST_ERA) {
-      throw invalid("a group can abandon %d clusters in its life, and this one has", LAST_ERA);
-    }
+    beginEra(next);
     requireOutwaited(next.getLeases(), seats.getLast(), world);
     requireNothingToSave(next.build(), seats, world);
     List<Integer> ids = seats.stream().map(Seat::getId).toList();
     ids.forEach(id -> next.getSeatsBuilder(id - 1).setAbandonedVersion(next.getVersion()));
-    next.setEra(next.getEra() + 1);
     for (ListChain.Builder chain : next.getChainsBuilderList()) {
       boolean lost = false;
       for (KeeperList.Builder list : chain.getListsBuilderList()) {
@@ -42,6 +39,16 @@ final class Abandonment {
         }
       }
     }
+  }
+
+  /** An object that starts again after a loss must outrank every epoch that it may have had. */
+  static void beginEra(Configuration.Builder next) {
+    if (next.getEra() == LAST_ERA) {
+      throw invalid(
+          "a group can abandon a cluster or give up shards %d times in its life, and this one has",
+          LAST_ERA);
+    }
+    next.setEra(next.getEra() + 1);
   }
 
   /** A rebuilt cluster may be joined under the name, and is not what is meant. */

@@ -1,6 +1,7 @@
 package io.tenure.core.config.change;
 
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator may ask of the configuration. Clusters are given by name. */
@@ -32,6 +33,20 @@ public sealed interface Change {
 
   /** Adds or replaces these classes, and leaves the others. */
   record ApplyClasses(List<ClassSpec> classes) implements Change {}
+
+  /**
+   * Gives up the shards that a cluster has lost.
+   *
+   * @param shardCount how many shards each of its tables has
+   * @param shards the indexes of those that are lost, by table
+   */
+  record GiveUp(String cluster, int shardCount, SortedMap<Integer, List<Integer>> shards)
+      implements Change {
+    @Override
+    public List<String> clusters() {
+      return List.of(cluster);
+    }
+  }
 
   /** Gives up what a retired cluster never handed over. */
   record Abandon(String cluster) implements Change {

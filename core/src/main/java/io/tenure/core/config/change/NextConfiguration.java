@@ -75,6 +75,11 @@ public final class NextConfiguration {
         .toList();
   }
 
+  /** The objects that are lost with the shards that the configuration gives up, in words. */
+  public static List<String> newlyGivenUp(Configuration next) {
+    return GivingUp.lostForGood(next);
+  }
+
   private String apply(Change change) {
     requireDistinct("cluster", change.clusters());
     boolean first = current.getVersion() == 0;
@@ -93,6 +98,7 @@ public final class NextConfiguration {
       case Change.Add(var clusters) -> add(clusters);
       case Change.Retire(var leaving, var _, var heir) -> retire(leaving, heir);
       case Change.ApplyClasses(var classes) -> Classes.apply(next, classes);
+      case Change.GiveUp shards -> GivingUp.apply(next, shards, world);
       case Change.Abandon(var cluster) -> {
         Abandonment.apply(next, cluster, world);
         yield "abandon " + cluster;

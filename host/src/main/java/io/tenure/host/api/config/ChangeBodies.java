@@ -48,16 +48,8 @@ public final class ChangeBodies {
       boolean dryRun)
       implements Body {}
 
-  /** {@code POST /v1/config/abandon}. */
+  /** {@code POST /v1/config/abandon}, and {@code give-up}. */
   public record Abandon(
       String cluster, @Nullable Long after, @Nullable String comment, boolean dryRun)
-      implements Body {}
-
-  /** {@code POST /v1/classes}. */
-  public record Classes(
-      Map<String, ClassEntry> classes,
-      @Nullable Long after,
-      @Nullable String comment,
-      boolean dryRun)
       implements Body {}
 }

@@ -5,6 +5,7 @@ import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.Change;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Call;
@@ -50,6 +51,28 @@ public final class ConfigRoutes implements RouteSet {
         Role.OPERATOR,
         ChangeBodies.Abandon.class,
         (call, body) -> answer(group, call, body, new Change.Abandon(body.cluster())));
+    router.post(
+        "/v1/config/give-up",
+        Role.OPERATOR,
+        ChangeBodies.Abandon.class,
+        (call, body) -> answer(group, call, body, givingUp(node, body.cluster())));
+  }
+
+  private static Change givingUp(Node node, String cluster) {
+    Change.GiveUp change = node.layout().givingUpLostShards();
+    if (!change.cluster().equals(cluster)) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "this host is of cluster %s; only a host of %s knows which shards that has lost"
+              .formatted(change.cluster(), cluster));
+    }
+    // An earlier release would take an emptied shard's word that its objects never existed.
+    if (!node.group().groupRuns(Release.V0_3)) {
+      throw new Refusal(
+          ErrorCode.CHANGE_PENDING,
+          "shards can be given up only once every host of the group runs release 0.3 or later");
+    }
+    return change;
   }
 
   static ChangeRequest request(Call call, ChangeBodies.Body body, Change change, boolean dryRun) {

@@ -1,0 +1,309 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.config.ChangeOutcome;
+import io.tenure.core.directory.Directory;
+import io.tenure.core.layout.LayoutStatus;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ShardState;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Three of cluster a's nine hosts come back with empty disks, and had every copy of a shard. */
+class LostShardsTest {
+  private static final int SHARDS = 16;
+  private static final int INVENTORY = 2;
+  private static final int ESCROW = 1;
+
+  /** Longer than the sessions of a cluster that gave shards up are outwaited. */
+  private static final Duration PATIENCE = Duration.ofSeconds(100);
+
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private final Map<String, SimClient> clients = new HashMap<>();
+  private final Map<Machine<Node>, SimDisk.Snapshot> pulledDisks = new HashMap<>();
+  private ShardId victim = new ShardId(0, 0);
+
+  @AfterEach
+  void noPromiseIsBroken() {
+    group.check();
+  }
+
+  @Test
+  void everySummarySaysThatTheShardsAreLostUntilADiskIsPutBack() {
+    found(INVENTORY, "a");
+    String id = idIn(victim, "p");
+    put("a", "inventory", id, "sword");
+    wipe();
+
+    LayoutStatus status = world.await(node().layout().status());
+    assertThat(status.lostShards()).isPositive().isEqualTo(status.unavailableShards());
+    assertThat(status.classes().stream().mapToInt(each -> each.shards() - each.conforming()).sum())
+        .isEqualTo(status.lostShards());
+    assertThat(status.unavailable().getFirst().reason()).contains("LOST", "give-up");
+    assertThat(node().shards().whyUnavailable(victim)).contains("LOST");
+
+    putDisksBack();
+    assertThat(world.await(node().layout().status()).lostShards()).isZero();
+    assertThat(get("a", "inventory", id)).isEqualTo("sword");
+    assertThatThrownBy(this::giveUp).hasMessageContaining("no lost shard");
+  }
+
+  @Test
+  void anObjectOfAShardThatWasGivenUpIsLostUntilAClaimAcceptsThat() {
+    found(INVENTORY, "a");
+    String lost = idIn(victim, "lost");
+    String kept = idWhere("kept", id -> !isDoomed(shardOf(INVENTORY, id)));
+    String fresh = idIn(victim, "fresh");
+    put("a", "inventory", kept, "shield");
+    SimClient server = group.client("a");
+    Holding owner = world.await(server.activate("inventory", lost, Claim.FAIL.orCreate()));
+    world.await(server.write(owner, "sword"));
+    wipe();
+    assertThat(giveUp().lost()).anyMatch(what -> what.contains("inventory objects"));
+
+    assertThat(get("a", "inventory", kept)).isEqualTo("shield");
+    assertRefused("a", lost, ErrorCode.LOST);
+    assertThat(owner.isOwned()).as("the old owner has stopped by then").isFalse();
+    Holding again =
+        world.await(client("a").activate("inventory", lost, Claim.FAIL.acceptingLoss()));
+    assertThat(again.epoch()).isGreaterThan(owner.epoch());
+    world.await(client("a").write(again, "stick"));
+    put("a", "inventory", fresh, "bow");
+    LayoutStatus status = world.await(node().layout().status());
+    assertThat(status.classes()).allMatch(each -> each.conforming() == each.shards());
+  }
+
+  @Test
+  void anObjectWhosePointerWasLostDoesNotLiveTwice() {
+    found(INVENTORY, "a", "b", "c");
+    String id = idIn(victim, "p");
+    put("a", "inventory", id, "old");
+    put("b", "inventory", id, "new");
+    wipe();
+    giveUp();
+
+    world.runFor(PATIENCE);
+    Claim afresh = Claim.FAIL.orCreate().acceptingLoss();
+    assertThat(Stage.text(world.await(client("a").activate("inventory", id, afresh))))
+        .isEqualTo("new");
+  }
+
+  @Test
+  void anObjectWhoseOnlyDirectoryEntryWasLostIsNotCreatedAgain() {
+    found(ShardId.DIRECTORY, "a");
+    Predicate<String> onlyTheEntryGoes =
+        id -> entryOf(id).equals(victim) && !isDoomed(shardOf(INVENTORY, id));
+    String id = idWhere("p", onlyTheEntryGoes);
+    String fresh = idWhere("fresh", onlyTheEntryGoes);
+    put("a", "inventory", id, "sword");
+    wipe();
+    giveUp();
+
+    Holding holding = world.await(client("a").activate("inventory", id, Claim.FAIL.orCreate()));
+    assertThat(Stage.text(holding)).isEqualTo("sword");
+    put("a", "inventory", fresh, "bow");
+  }
+
+  @Test
+  void aDirectoryMemberThatForgotANameMakesNoMajorityForCreatingItAgain() {
+    found(ShardId.DIRECTORY, "a", "b", "c");
+    String id = idWhere("p", name -> entryOf(name).equals(victim));
+    SimNetwork.Fault unheard =
+        world
+            .network()
+            .drop(flight -> flight.body() instanceof Errand && flight.to().cluster().equals("c"));
+    put("b", "inventory", id, "sword");
+    world.runFor(Duration.ofSeconds(10));
+    unheard.heal();
+    wipe();
+    SimNetwork.Fault cut = group.isolate(group.site("b"));
+    world.runFor(Duration.ofSeconds(8));
+    giveUp();
+
+    assertRefused("c", id, ErrorCode.UNAVAILABLE);
+    cut.heal();
+    assertThat(get("c", "inventory", id)).isEqualTo("sword");
+  }
+
+  @Test
+  void aShardWhoseLastCompleteCopyGoesDuringRepairIsLostToo() {
+    found(INVENTORY, "a");
+    String id = idIn(victim, "p");
+    put("a", "inventory", id, "sword");
+    world.await(node().layout().pause(true));
+    Set<String> holders = hostsOf(victim);
+    holders.stream().sorted().forEach(host -> wipe(Set.of(host)));
+    world.await(node().layout().pause(false));
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(node().shards().whyUnavailable(victim)).contains("LOST");
+
+    giveUp();
+    assertRefused("a", id, ErrorCode.LOST);
+    put("a", "inventory", idIn(victim, "fresh"), "bow");
+  }
+
+  @Test
+  void anObjectThatSurvivesAClusterIsSavedByItsStandbys() {
+    found(ESCROW, "a", "b", "c");
+    String id = idIn(victim, "p");
+    put("a", "escrow", id, "gold");
+    wipe();
+    giveUp();
+
+    // Long enough for every list to finish, and for the standbys to delete their old copies.
+    world.runFor(Duration.ofMinutes(3));
+    assertThat(world.await(node().group().operator().status()).unfinished()).isEmpty();
+    assertThat(get("a", "escrow", id)).isEqualTo("gold");
+  }
+
+  @Test
+  void disksThatTurnUpAfterwardsUndoNothing() {
+    found(INVENTORY, "a");
+    String id = idIn(victim, "p");
+    put("a", "inventory", id, "sword");
+    wipe();
+    giveUp();
+    assertRefused("a", id, ErrorCode.LOST);
+    Holding again = world.await(client("a").activate("inventory", id, Claim.FAIL.acceptingLoss()));
+    world.await(client("a").write(again, "stick"));
+    world.await(client("a").release(again));
+
+    putDisksBack();
+    assertThat(get("a", "inventory", id)).isEqualTo("stick");
+  }
+
+  /** Picks a shard of the table whose hosts can go without taking the controller with them. */
+  private void found(int table, String... clusters) {
+    for (String cluster : clusters) {
+      group.addCluster(cluster, cluster.equals("a") ? 9 : 3, 3);
+    }
+    group.init(SHARDS);
+    group.found(List.of(clusters), List.of(SimGroup.INVENTORY, SimGroup.ESCROW));
+    world.runFor(Duration.ofSeconds(10));
+    Set<String> voters = Set.copyOf(node().controller().status().voters());
+    victim =
+        IntStream.range(0, SHARDS)
+            .mapToObj(index -> new ShardId(table, index))
+            .filter(shard -> hostsOf(shard).stream().filter(voters::contains).count() <= 1)
+            .findFirst()
+            .orElseThrow();
+  }
+
+  private void wipe() {
+    wipe(hostsOf(victim));
+  }
+
+  private void wipe(Set<String> names) {
+    for (Machine<Node> host : group.hosts("a")) {
+      if (names.contains(host.name())) {
+        host.kill();
+        pulledDisks.put(host, host.disk().snapshot());
+        host.disk().wipe();
+      }
+    }
+    world.runFor(Duration.ofSeconds(2));
+    group.hosts("a").stream().filter(host -> !host.running()).forEach(Machine::start);
+    world.runFor(Duration.ofSeconds(30));
+  }
+
+  private void putDisksBack() {
+    group.hosts("a").stream()
+        .filter(pulledDisks::containsKey)
+        .forEach(host -> restartWith(host, Objects.requireNonNull(pulledDisks.get(host))));
+  }
+
+  private void restartWith(Machine<Node> host, SimDisk.Snapshot disk) {
+    host.kill();
+    host.disk().restore(disk);
+    host.start();
+    world.runFor(Duration.ofSeconds(20));
+  }
+
+  private ChangeOutcome giveUp() {
+    return group.change("a", node().layout().givingUpLostShards());
+  }
+
+  private void assertRefused(String cluster, String id, ErrorCode code) {
+    Async<Holding> claim = client(cluster).activate("inventory", id, Claim.FAIL.orCreate());
+    world.runWithin(PATIENCE.plusSeconds(1), claim::isDone);
+    assertThatThrownBy(() -> world.await(claim))
+        .isInstanceOfSatisfying(Refusal.class, it -> assertThat(it.code()).isEqualTo(code));
+  }
+
+  private void put(String cluster, String className, String id, String state) {
+    Holding holding = world.await(client(cluster).activate(className, id, Claim.FAIL.orCreate()));
+    world.await(client(cluster).write(holding, state));
+    world.await(client(cluster).release(holding));
+  }
+
+  private String get(String cluster, String className, String id) {
+    Holding holding = world.await(client(cluster).activate(className, id, Claim.FAIL));
+    world.await(client(cluster).release(holding));
+    return Stage.text(holding);
+  }
+
+  private SimClient client(String cluster) {
+    return clients.computeIfAbsent(cluster, name -> group.client(name, PATIENCE));
+  }
+
+  private Node node() {
+    return group.node("a");
+  }
+
+  private Set<String> hostsOf(ShardId shard) {
+    ShardState state = Objects.requireNonNull(node().shards().map().state(shard));
+    return Set.copyOf(state.getPlacement().getHostsList());
+  }
+
+  private boolean isDoomed(ShardId shard) {
+    return hostsOf(shard).equals(hostsOf(victim));
+  }
+
+  /** A name in the shard, whose directory entry will survive. */
+  private String idIn(ShardId shard, String prefix) {
+    return idWhere(
+        prefix, id -> shardOf(shard.table(), id).equals(shard) && !isDoomed(entryOf(id)));
+  }
+
+  private static String idWhere(String prefix, Predicate<String> test) {
+    return IntStream.range(0, 10_000)
+        .mapToObj(n -> prefix + n)
+        .filter(test)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static ShardId entryOf(String id) {
+    return shardOf(ShardId.DIRECTORY, Directory.name(INVENTORY, id));
+  }
+
+  private static ShardId shardOf(int table, String key) {
+    return new ShardId(table, Ids.shard(Ids.hash(key), SHARDS));
+  }
+}
