@@ -4,16 +4,15 @@ import gzip
 import json
 import os
 import shutil
-import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from scale import copies, costs, trace
+from scale import copies, costs, faults, trace
 from scale.changes import Operator, sleep_until
-from scale.plan import TENURE, THRESHOLD_MIB, Play
+from scale.plan import TENURE, Play
 
 
 class Machine:
@@ -70,7 +69,7 @@ class Machine:
 
     def _offer(self, play: Play) -> int:
         rates = [event for event in play.events if event.kind == "rate"]
-        keys = {
+        keys = play.workload | {
             "rate": play.rate,
             "warmup": f"{play.warmup}s",
             "duration": f"{play.seconds}s",
@@ -113,21 +112,7 @@ class Machine:
         (self.out / f"{play.name}.trace.gz").write_bytes(gzip.compress(json.dumps(whole).encode()))
 
     def _deal_faults(self, play: Play) -> None:
-        signals = {"freeze": signal.SIGSTOP, "kill": signal.SIGKILL}
-        for event in play.events:
-            sleep_until(play.time_of(event.second))
-            struck = [host for host in self._hosts() if event.names(host) and costs.running(host)]
-            if event.kind in signals:
-                for host in struck:
-                    os.kill(host["pid"], signals[event.kind])
-            elif event.kind == "fill" and struck:
-                self._fill_disk()
-
-    def _fill_disk(self) -> None:
-        """Leaves less room above the threshold than its share of a lost rack would take."""
-        surplus = shutil.disk_usage(self.lab).free - (THRESHOLD_MIB << 20) * 115 // 100
-        with (self.lab / "ballast").open("ab") as ballast:
-            os.posix_fallocate(ballast.fileno(), ballast.tell(), max(1, surplus))
+        faults.deal(play, self.lab, self._hosts, lambda host: self._lab("start", host))
 
     def _watch(self, play: Play) -> None:
         """Costs are those before the first event; the logs are read after the last."""

@@ -1,6 +1,7 @@
 """The command line. Each machine is given the same steps, and does its own part of each."""
 
 import argparse
+import json
 from pathlib import Path
 
 from scale import copies, plan, report
@@ -30,14 +31,17 @@ def main() -> int:
     play.add_argument("--start-at", type=int, required=True, help="in seconds since 1970")
     play.add_argument("--rate", type=int, required=True, help="activations a second")
     play.add_argument("--seconds", type=int, required=True)
+    play.add_argument("--workload", type=json.loads, default={}, help="more keys, as JSON")
     play.add_argument("--warmup", type=int, default=30, help="seconds; default 30")
     play.add_argument(
         "--at",
         action="append",
         default=[],
         metavar="SECOND:EVENT",
-        help="rate=N, add=CLUSTER, retire=CLUSTER, freeze=WHO, kill=WHO or fill=WHO (its disk), "
-        "where WHO lists clusters, racks and hosts, as in jpn or use/r2,deu/h7",
+        help="rate=N, add=CLUSTER, retire=CLUSTER, mark=NAME (only starts a phase), or a fault: "
+        "freeze, kill, stop (SIGTERM), start, stall (0.2 s in each second), starve (of CPU), "
+        "heal or fill (its disk), as FAULT=WHO, where WHO lists clusters, "
+        "racks and hosts, as in jpn or use/r2,deu/h7",
     )
     step("scan", "list the states on the disks of this machine's stopped hosts")
     summary = step("report", "sum up the machines' folders, gathered in --out", on_machine=False)
@@ -59,7 +63,15 @@ def main() -> int:
     if args.step == "play":
         events = sorted(plan.Event.parse(text) for text in args.at)
         return machine.play(
-            plan.Play(args.name, args.start_at, args.rate, args.warmup, args.seconds, events)
+            plan.Play(
+                args.name,
+                args.start_at,
+                args.rate,
+                args.warmup,
+                args.seconds,
+                events,
+                args.workload,
+            )
         )
     if args.step == "preload":
         return machine.preload(args.history, args.preloaded)

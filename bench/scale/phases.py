@@ -12,7 +12,7 @@ def show(traces: list[Any], phase: int, span: range, p99s: dict[str, str]) -> No
     columns: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     paths: dict[str, Counter[str]] = defaultdict(Counter)
     for trace in traces:
-        rows = [row for row in trace["seconds"] if span.start <= row["at"] < span.stop + 1]
+        rows = _during(trace, span)
         if len(rows) < 2:
             continue
         first, last = rows[0], rows[-1]
@@ -35,6 +35,19 @@ def show(traces: list[Any], phase: int, span: range, p99s: dict[str, str]) -> No
         cells = [spread(columns[cluster][key]) for key in ("process", "thread", "busy", "packets")]
         rare = " ".join(f"{name}={count}" for name, count in paths[cluster].most_common(8))
         print(f"       {cluster:8} {p99s.get(cluster, ''):14}", *(f"{c:12}" for c in cells), rare)
+
+
+def machine_cores(traces: list[Any], span: range) -> float:
+    """All that the hosts' machines used, with the kernel's work for the network and the disk."""
+    return sum(
+        float((rows[-1]["busy"] - rows[0]["busy"]) / (rows[-1]["at"] - rows[0]["at"]) / 100)
+        for trace in traces
+        if trace["hosts"] and len(rows := _during(trace, span)) > 1
+    )
+
+
+def _during(trace: Any, span: range) -> list[Any]:
+    return [row for row in trace["seconds"] if span.start <= row["at"] < span.stop + 1]
 
 
 def spread(values: list[float]) -> str:

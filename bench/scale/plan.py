@@ -11,7 +11,20 @@ TENURE = os.environ.get("TENURE", str(Path(__file__).resolve().parents[2] / "bin
 CLUSTERS = "use usc usw bra uks deu swe uae ind sgp jpn kor aus zaf can".split()  # noqa: SIM905
 RACKS_PER_CLUSTER = 4
 THRESHOLD_MIB = 2048
-KINDS = ("rate", "add", "retire", "freeze", "kill", "fill")
+KINDS = (
+    "rate",
+    "add",
+    "retire",
+    "freeze",
+    "kill",
+    "fill",
+    "stall",
+    "starve",
+    "heal",
+    "stop",
+    "start",
+    "mark",
+)
 
 
 class Event(NamedTuple):
@@ -43,6 +56,7 @@ class Play(NamedTuple):
     warmup: int
     seconds: int
     events: list[Event]
+    workload: dict[str, Any]
 
     def time_of(self, second: int) -> int:
         return self.start_at + self.warmup + second
@@ -93,7 +107,7 @@ def clusters(shares: dict[str, float], hosts: int, least: int, unit: int) -> dic
 def parts(traffic: dict[str, float], drivers: list[str]) -> dict[str, list[str]]:
     """A driver takes neighbouring clusters, since escrows roam only within one process."""
     names = list(traffic)
-    count = min(len(drivers), len(names) // 2)
+    count = max(1, min(len(drivers), len(names) // 2))
     groups = [names[len(names) * i // count : len(names) * (i + 1) // count] for i in range(count)]
     shares = [sum(traffic[name] for name in group) for group in groups]
     options = [

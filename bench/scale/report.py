@@ -88,7 +88,12 @@ def _phases(run: Any, series: Any, apart: Any, traces: Any) -> None:
         refused = sum(point["refused"] for point in points)
         p99s = "; ".join(f"{key} {_p99(series[key], span)}" for key in ("stayed", "untouched"))
         print(f"{start:4} s {label}: {granted}/s, {refused} refused, 5 s p99 in ms: {p99s}")
+        longest = max((point["localMaxMs"] for point in points), default=0)
+        cost = phases.machine_cores(traces, span) / max(1, granted) * 1e6
+        medians = spread([point["localP50Ms"] for point in points])
+        print(f"       medians {medians}; longest {longest:.0f} ms; CPU {cost:.0f} µs each")
         if apart:
+            print("       each second", *(f"{point['localP99Ms']:.1f}" for point in points))
             phases.show(traces, phase, span, {name: _p99(apart[name], span) for name in apart})
 
 

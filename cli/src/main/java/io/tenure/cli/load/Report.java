@@ -26,7 +26,13 @@ record Report(
   }
 
   record Point(
-      long epochSecond, long granted, long refused, double localP99Ms, double localP99Next5sMs) {}
+      long epochSecond,
+      long granted,
+      long refused,
+      double localP50Ms,
+      double localP99Ms,
+      double localMaxMs,
+      double localP99Next5sMs) {}
 
   record Window(long fromEpochSecond, double localP99Ms) {}
 
@@ -81,7 +87,9 @@ record Report(
                         at,
                         second.granted,
                         second.refused,
+                        second.local.percentileMs(50),
                         second.local.percentileMs(99),
+                        second.local.percentileMs(100),
                         windowP99Ms(all, at))));
     return new Report(Summary.of(all, seconds), clusters, series, all.wrong());
   }

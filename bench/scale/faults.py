@@ -1,0 +1,79 @@
+"""Deals a run's faults to this machine's hosts. It works from outside, so on any release."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from scale import costs
+from scale.changes import sleep_until
+from scale.plan import THRESHOLD_MIB, Event, Play
+
+SIGNALS = {"freeze": signal.SIGSTOP, "kill": signal.SIGKILL, "stop": signal.SIGTERM}
+SPINNERS_PER_CORE = 8
+
+
+def deal(play: Play, lab: Path, hosts: Callable[[], Any], start: Callable[[str], int]) -> None:
+    with ThreadPoolExecutor(len(play.events) + 1) as pool:
+        for event in play.events:
+            sleep_until(play.time_of(event.second))
+            named = [host for host in hosts() if event.names(host)]
+            pids = [host["pid"] for host in named if costs.running(host)]
+            if event.kind == "start":
+                pool.map(start, [costs.host_id(host) for host in named if host["pid"] not in pids])
+            elif not pids:
+                continue
+            elif event.kind in SIGNALS:
+                _signal(pids, SIGNALS[event.kind])
+            elif event.kind == "heal":
+                _signal(pids, signal.SIGCONT)
+            elif event.kind == "stall":
+                pool.submit(_stall, pids, _healed_at(play, event))
+            elif event.kind == "starve":
+                pool.submit(_starve, _healed_at(play, event))
+            elif event.kind == "fill":
+                _fill_disk(lab)
+
+
+def _healed_at(play: Play, fault: Event) -> int:
+    cures = (each for each in play.events if each.kind == "heal" and each.what == fault.what)
+    return play.time_of(min((c.second for c in cures if c > fault), default=play.seconds))
+
+
+def _signal(pids: list[int], which: signal.Signals) -> None:
+    for pid in pids:
+        os.kill(pid, which)
+
+
+def _stall(pids: list[int], until: int) -> None:
+    while time.time() < until - 0.5:
+        _signal(pids, signal.SIGSTOP)
+        time.sleep(0.2)
+        _signal(pids, signal.SIGCONT)
+        time.sleep(0.8)
+
+
+def _starve(until: int) -> None:
+    """Each in a session of its own, since Linux may share a processor equally among sessions."""
+    spinners = [
+        subprocess.Popen([sys.executable, "-S", "-c", "while True: pass"], start_new_session=True)
+        for _ in range(SPINNERS_PER_CORE * len(os.sched_getaffinity(0)))
+    ]
+    sleep_until(until)
+    for spinner in spinners:
+        spinner.kill()
+    for spinner in spinners:
+        spinner.wait()
+
+
+def _fill_disk(lab: Path) -> None:
+    """Leaves less room above the threshold than its share of a lost rack would take."""
+    surplus = shutil.disk_usage(lab).free - (THRESHOLD_MIB << 20) * 115 // 100
+    with (lab / "ballast").open("ab") as ballast:
+        os.posix_fallocate(ballast.fileno(), ballast.tell(), max(1, surplus))
