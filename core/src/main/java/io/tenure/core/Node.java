@@ -11,8 +11,8 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Pressure;
 import io.tenure.core.session.ClusterSessions;
-import io.tenure.core.shard.Reopener;
-import io.tenure.core.shard.Replication;
+import io.tenure.core.shard.service.ShardService;
+import io.tenure.core.shard.terms.Reopener;
 import io.tenure.core.store.LogStore;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ public final class Node {
   private final ClusterController controller;
   private final GroupMember group;
   private final ClusterSessions sessions;
-  private final Replication shards;
+  private final ShardService shards;
   private final Layout layout;
   private final ObjectService objects;
 
@@ -43,7 +43,7 @@ public final class Node {
     Roster roster = controller.roster();
     group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
-    shards = new Replication(ports, messenger, pressure, controller, roster, new LogStore(ports));
+    shards = new ShardService(ports, messenger, pressure, controller, roster, new LogStore(ports));
     new Reopener(ports.scheduler(), controller, group, shards.map()).listen();
     layout =
         new Layout(
@@ -63,7 +63,10 @@ public final class Node {
             layout);
   }
 
-  /** Comes after construction, since every ledger must be registered before the log is applied. */
+  /**
+   * Comes after construction, since every state machine must be registered before the log is
+   * applied.
+   */
   public Node start() {
     controller.start();
     group.start();
@@ -96,7 +99,7 @@ public final class Node {
     return sessions;
   }
 
-  public Replication shards() {
+  public ShardService shards() {
     return shards;
   }
 

@@ -21,10 +21,10 @@ import io.tenure.host.http.Router;
 import io.tenure.host.lab.LabNetwork;
 import io.tenure.host.lab.Sickness;
 import io.tenure.host.monitor.Monitor;
+import io.tenure.host.net.ClientListener;
 import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
-import io.tenure.host.net.Reception;
 import io.tenure.host.net.TcpNetwork;
 import io.tenure.host.tls.CertificateWatch;
 import io.tenure.host.tls.TlsGuard;
@@ -167,7 +167,7 @@ public final class Host implements AutoCloseable {
     // The heap's limit is the one sign of how much memory this host may count on.
     loop.every(TimeUnit.SECONDS.toNanos(1), () -> disk.remap(Runtime.getRuntime().maxMemory()));
     node.start();
-    tcp.serve(listener, new Reception(loop, clients, guard, gateway));
+    tcp.serve(listener, new ClientListener(loop, clients, guard, gateway));
     httpListener.accept(connection -> HttpConnection.setUp(loop, router, guard, connection));
   }
 

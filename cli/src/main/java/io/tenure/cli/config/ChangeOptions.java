@@ -2,7 +2,7 @@ package io.tenure.cli.config;
 
 import io.tenure.cli.HostClient;
 import io.tenure.cli.Output;
-import io.tenure.host.api.config.ConfigView;
+import io.tenure.host.api.config.ConfigDocument;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
@@ -27,19 +27,19 @@ final class ChangeOptions {
       description = "When --wait gives up; the change goes on. Default: ${DEFAULT-VALUE}.")
   Duration waitLimit;
 
-  void report(HostClient client, ConfigView answer, Output out) {
+  void report(HostClient client, ConfigDocument answer, Output out) {
     report(client, answer, out, answer, "");
   }
 
   /** Prints the answer at once, so that it is not lost if the wait is cut short. */
-  void report(HostClient client, ConfigView made, Output out, Object answer, String details) {
+  void report(HostClient client, ConfigDocument made, Output out, Object answer, String details) {
     out.print(answer, () -> describe(made) + details);
     if (await && !dryRun) {
       new Watch(client, out).until(made.version(), waitLimit);
     }
   }
 
-  private String describe(ConfigView made) {
+  private String describe(ConfigDocument made) {
     var text =
         new StringBuilder(
             "%s version %d: %s\nclusters: %s\n"
@@ -48,7 +48,7 @@ final class ChangeOptions {
                     made.version(),
                     made.summary(),
                     String.join(", ", made.clusters())));
-    ConfigView.Effects effects = made.effects();
+    ConfigDocument.Effects effects = made.effects();
     if (effects != null) {
       if (effects.handovers() > 0) {
         text.append("lists to hand over: ").append(effects.handovers()).append('\n');

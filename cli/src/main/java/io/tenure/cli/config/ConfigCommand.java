@@ -4,7 +4,7 @@ import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.host.api.config.ChangeBodies;
-import io.tenure.host.api.config.ConfigView;
+import io.tenure.host.api.config.ConfigDocument;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +35,11 @@ public final class ConfigCommand implements Subcommand {
 
     @Override
     public void run() {
-      ConfigView view = host.client().get("/v1/config", ConfigView.class);
+      ConfigDocument view = host.client().get("/v1/config", ConfigDocument.class);
       out.print(view, () -> describe(view));
     }
 
-    private static String describe(ConfigView view) {
+    private static String describe(ConfigDocument view) {
       if (view.version() == 0) {
         return "This host has no configuration. Check its --join, or found a new group with"
             + " `tenure config inject LIST --after 0`.";
@@ -63,10 +63,10 @@ public final class ConfigCommand implements Subcommand {
 
     @Override
     public void run() {
-      var history = host.client().get("/v1/config/history", ConfigView.History.class);
+      var history = host.client().get("/v1/config/history", ConfigDocument.History.class);
       var rows = new ArrayList<List<?>>();
       rows.add(List.of("VERSION", "TIME", "AUTHOR", "CHANGE", "COMMENT"));
-      for (ConfigView past : history.versions()) {
+      for (ConfigDocument past : history.versions()) {
         String author = past.author().isEmpty() ? "-" : past.author();
         rows.add(List.of(past.version(), past.timestamp(), author, past.summary(), past.comment()));
       }
@@ -197,6 +197,6 @@ public final class ConfigCommand implements Subcommand {
 
   private static void send(
       HostOption host, String path, ChangeBodies.Body body, ChangeOptions change, Output out) {
-    change.report(host.client(), host.client().post(path, body, ConfigView.class), out);
+    change.report(host.client(), host.client().post(path, body, ConfigDocument.class), out);
   }
 }

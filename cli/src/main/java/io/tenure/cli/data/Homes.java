@@ -2,7 +2,7 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
-import io.tenure.host.api.config.ConfigView;
+import io.tenure.host.api.config.ConfigDocument;
 import io.tenure.protocol.wire.ErrorCode;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -26,7 +26,7 @@ final class Homes {
       return;
     }
     List<String> clusters =
-        Backoff.retrying(() -> host.get("/v1/config", ConfigView.class)).clusters();
+        Backoff.retrying(() -> host.get("/v1/config", ConfigDocument.class)).clusters();
     if (home == null ? !ownIsJoined() : !clusters.contains(home)) {
       throw CommandFailure.of(
           ErrorCode.NOT_JOINED,

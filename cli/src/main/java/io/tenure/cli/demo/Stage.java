@@ -5,7 +5,7 @@ import io.tenure.cli.HostClient;
 import io.tenure.cli.lab.Lab;
 import io.tenure.cli.lab.LabHost;
 import io.tenure.host.api.config.ChangeBodies;
-import io.tenure.host.api.config.ConfigView;
+import io.tenure.host.api.config.ConfigDocument;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 /** The demo's lab, and what an operator or bad luck does to it. */
 final class Stage {
   /** The host that the operator talks to. No fault strikes it. */
-  private static final String DESK = "use/h1";
+  private static final String SERVED_SHARD = "use/h1";
 
   static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration POLL = Duration.ofMillis(100);
@@ -64,7 +64,7 @@ final class Stage {
   }
 
   String console() {
-    return lab.host(DESK).http();
+    return lab.host(SERVED_SHARD).http();
   }
 
   List<String> addresses(String cluster) {
@@ -74,7 +74,8 @@ final class Stage {
   boolean joined(String cluster) {
     return hosts(cluster)
         .allMatch(
-            host -> host.client().get("/v1/config", ConfigView.class).clusters().contains(cluster));
+            host ->
+                host.client().get("/v1/config", ConfigDocument.class).clusters().contains(cluster));
   }
 
   void kill(String host) {
@@ -91,11 +92,11 @@ final class Stage {
     var change =
         new ChangeBodies.Inject(
             clusters, configuration().version(), comment, false, null, null, false);
-    operator.post("/v1/config", change, ConfigView.class);
+    operator.post("/v1/config", change, ConfigDocument.class);
   }
 
-  private ConfigView configuration() {
-    return operator.get("/v1/config", ConfigView.class);
+  private ConfigDocument configuration() {
+    return operator.get("/v1/config", ConfigDocument.class);
   }
 
   private Stream<LabHost> hosts(String cluster) {

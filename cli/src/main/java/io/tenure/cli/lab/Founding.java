@@ -8,7 +8,7 @@ import io.tenure.core.controller.ClusterController.Member;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.layout.LayoutStatus.ClassStatus;
 import io.tenure.host.api.config.ChangeBodies;
-import io.tenure.host.api.config.ConfigView;
+import io.tenure.host.api.config.ConfigDocument;
 import io.tenure.host.status.Status;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +67,7 @@ record Founding(
   }
 
   private @Nullable String foundGroup(LabHost host) {
-    if (host.client().get("/v1/config", ConfigView.class).version() == 0) {
+    if (host.client().get("/v1/config", ConfigDocument.class).version() == 0) {
       // Directory slots are shared out by the clusters' sizes.
       for (var found : host.client().get("/v1/config/status", GroupStatus.class).clusters()) {
         Topology.Cluster wanted = topology.clusters().get(found.name());
@@ -78,7 +78,7 @@ record Founding(
       var first =
           new ChangeBodies.Inject(
               topology.joined(), 0L, "lab up", false, null, topology.classes(), false);
-      host.client().post("/v1/config", first, ConfigView.class);
+      host.client().post("/v1/config", first, ConfigDocument.class);
     }
     return null;
   }
@@ -108,7 +108,7 @@ record Founding(
 
   /** Which clusters are joined may have changed since the file founded the group. */
   private static @Nullable String unhealthy(LabHost host) {
-    ConfigView held = host.client().get("/v1/config", ConfigView.class);
+    ConfigDocument held = host.client().get("/v1/config", ConfigDocument.class);
     if (held.version() == 0) {
       return "it has no configuration";
     }

@@ -6,7 +6,7 @@ import io.tenure.cli.lab.Lab;
 import io.tenure.cli.lab.LabHost;
 import io.tenure.client.Options;
 import io.tenure.core.controller.ClusterController.Member;
-import io.tenure.host.api.config.ConfigView;
+import io.tenure.host.api.config.ConfigDocument;
 import io.tenure.host.status.Status;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ final class Regions {
   }
 
   private static List<String> joined(HostClient host) {
-    return host.get("/v1/config", ConfigView.class).clusters();
+    return host.get("/v1/config", ConfigDocument.class).clusters();
   }
 
   /** {@code driven} names the clusters that this process drives; none means all. */

@@ -2,21 +2,21 @@ package io.tenure.core.catalog;
 
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
-import io.tenure.core.record.Atlas;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 
 /** Looks an object up by asking every seat. It neither claims nor moves it. */
 public final class Inspector {
-  private final Atlas atlas;
+  private final ConfigView configView;
   private final Directory directory;
   private final Survey survey;
 
-  public Inspector(Atlas atlas, Directory directory, Survey survey) {
-    this.atlas = atlas;
+  public Inspector(ConfigView configView, Directory directory, Survey survey) {
+    this.configView = configView;
     this.directory = directory;
     this.survey = survey;
   }
@@ -24,7 +24,7 @@ public final class Inspector {
   /** Refused as a claim would be: {@code NOT_FOUND}, {@code STRANDED}, {@code LOST} and so on. */
   public Async<ObjectInfo> show(String className, String id, boolean state, boolean placement) {
     Refusals.checkId(id);
-    int table = atlas.objectClass(className).getTable();
+    int table = configView.objectClass(className).getTable();
     Peek peek = Peek.newBuilder().setState(state).setPlacement(placement).build();
     return survey
         .ask(table, id, peek)
@@ -48,7 +48,7 @@ public final class Inspector {
 
   private ObjectInfo describe(
       int table, String id, Peek peek, Survey.Sightings sightings, Survey.Sighting latest) {
-    ErrandAnswer answer = latest.answer();
+    ClusterAnswer answer = latest.answer();
     Head head = latest.head();
     if (head.getKind() == Head.Kind.MOVED) {
       checkAnswered(table, id, head.getMovedTo(), sightings);
@@ -61,16 +61,16 @@ public final class Inspector {
     if (head.getKind() == Head.Kind.DELETED) {
       throw head.getLost() ? Refusals.lost() : Refusals.notFound();
     }
-    int holder = Atlas.holder(Atlas.current(atlas.chain(table, latest.seat())));
+    int holder = ConfigView.holder(ConfigView.current(configView.chain(table, latest.seat())));
     var info =
         ObjectInfo.of(
             id,
-            atlas.seat(holder).getCluster(),
+            configView.seat(holder).getCluster(),
             head,
             head.getOwned() ? answer.getOwnerLabel() : null,
             peek.getState() ? answer.getBody() : null,
             peek.getPlacement() ? answer.getPlacementList() : null);
-    return peek.getPlacement() && atlas.minted(id).isEmpty()
+    return peek.getPlacement() && configView.minted(id).isEmpty()
         ? info.withDirectory(directory.keepers(Directory.name(table, id)))
         : info;
   }
@@ -82,7 +82,8 @@ public final class Inspector {
         throw Survey.unlessInDoubt(sighting.refusal(), sightings.doubt());
       }
     }
-    if (atlas.findChain(table, seat) != null && atlas.losses().mayHaveTaken(table, seat, id)) {
+    if (configView.findChain(table, seat) != null
+        && configView.losses().mayHaveTaken(table, seat, id)) {
       throw Refusals.lost();
     }
   }

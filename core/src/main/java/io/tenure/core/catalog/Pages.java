@@ -3,19 +3,19 @@ package io.tenure.core.catalog;
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Ports;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
-import io.tenure.core.record.Desks;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryEntry;
-import io.tenure.core.wire.Errand;
-import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -42,13 +42,13 @@ public final class Pages {
   private static final int MAX_CURSORS = 256;
 
   private final Ports ports;
-  private final Atlas atlas;
-  private final Desks desks;
-  private final Courier courier;
+  private final ConfigView configView;
+  private final ServedShards servedShards;
+  private final ClusterRpc rpc;
   private final LinkedHashMap<Long, Cursor> cursors = new LinkedHashMap<>();
 
   /** A scan under way, with the keys that it has met but not yet listed. */
-  private record Cursor(Desk desk, Primary.Scan scan, List<ByteString> met) {}
+  private record Cursor(ServedShard served, PrimaryHandle.Scan scan, List<ByteString> met) {}
 
   /** A cluster to read. */
   public record Source(int seat, String cluster) {}
@@ -64,41 +64,44 @@ public final class Pages {
   /** One page. The next begins at the same hash with the cursor, or else at {@code nextHash}. */
   public record Page(List<ObjectInfo> objects, String cursor, long nextHash) {}
 
-  public Pages(Ports ports, Atlas atlas, Desks desks, Courier courier) {
+  public Pages(Ports ports, ConfigView configView, ServedShards servedShards, ClusterRpc rpc) {
     this.ports = ports;
-    this.atlas = atlas;
-    this.desks = desks;
-    this.courier = courier;
-    courier.serve(Errand.KindCase.PAGE, this::answer);
+    this.configView = configView;
+    this.servedShards = servedShards;
+    this.rpc = rpc;
+    rpc.serve(ClusterRequest.KindCase.PAGE, this::answer);
   }
 
   public Sources sources(String className) {
-    int table = atlas.objectClass(className).getTable();
-    List<ListChain> chains = atlas.chains(table);
+    int table = configView.objectClass(className).getTable();
+    List<ListChain> chains = configView.chains(table);
     var objects = new LinkedHashMap<Integer, Source>();
     int unfinished = 0;
     for (ListChain chain : chains) {
-      objects.computeIfAbsent(Atlas.holder(Atlas.current(chain)), this::source);
-      for (KeeperList list : atlas.unfinished(chain)) {
+      objects.computeIfAbsent(ConfigView.holder(ConfigView.current(chain)), this::source);
+      for (KeeperList list : configView.unfinished(chain)) {
         unfinished++;
-        int holder = Atlas.holder(list);
-        boolean byStandbys = list.getMembersCount() > 1 && courier.seemsDark(holder);
+        int holder = ConfigView.holder(list);
+        boolean byStandbys = list.getMembersCount() > 1 && rpc.seemsDark(holder);
         if (!list.getAbandoned()) {
-          (byStandbys ? Atlas.standbys(list) : List.of(holder))
+          (byStandbys ? ConfigView.standbys(list) : List.of(holder))
               .forEach(member -> objects.computeIfAbsent(member, this::source));
         }
       }
     }
     List<Source> directory =
-        atlas.chains(ShardId.DIRECTORY).stream()
-            .flatMap(c -> Stream.concat(Stream.of(Atlas.current(c)), atlas.unfinished(c).stream()))
+        configView.chains(ShardId.DIRECTORY).stream()
+            .flatMap(
+                c ->
+                    Stream.concat(
+                        Stream.of(ConfigView.current(c)), configView.unfinished(c).stream()))
             .flatMap(list -> list.getMembersList().stream())
             .distinct()
             .map(this::source)
             .toList();
     return new Sources(
-        atlas.version() + "." + unfinished,
-        desks.shardCount(),
+        configView.version() + "." + unfinished,
+        servedShards.shardCount(),
         List.copyOf(objects.values()),
         directory);
   }
@@ -112,12 +115,13 @@ public final class Pages {
     if (request.getHash() < 0 || request.getHash() >= HASH_END) {
       throw new Refusal(ErrorCode.INVALID, "a hash is at least 0 and below " + HASH_END);
     }
-    int table = atlas.objectClass(className).getTable();
-    String cluster = atlas.seat(seat).getCluster();
-    return courier
-        .ask(
+    int table = configView.objectClass(className).getTable();
+    String cluster = configView.seat(seat).getCluster();
+    return rpc.ask(
             seat,
-            Errand.newBuilder().setTable(directory ? ShardId.DIRECTORY : table).setPage(request))
+            ClusterRequest.newBuilder()
+                .setTable(directory ? ShardId.DIRECTORY : table)
+                .setPage(request))
         .map(
             answer ->
                 new Page(
@@ -130,7 +134,7 @@ public final class Pages {
   }
 
   private Source source(int seat) {
-    return new Source(seat, atlas.seat(seat).getCluster());
+    return new Source(seat, configView.seat(seat).getCluster());
   }
 
   private static ObjectInfo describe(PageAnswer.Listed listed, String cluster, boolean states) {
@@ -145,17 +149,18 @@ public final class Pages {
         : ObjectInfo.nameOnly(listed.getId());
   }
 
-  private Async<ErrandAnswer> answer(Desk desk, Errand errand) {
-    PageRequest request = errand.getPage();
+  private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest remote) {
+    PageRequest request = remote.getPage();
     Cursor cursor =
         request.getCursor() == 0
-            ? new Cursor(desk, desk.primary().scan(), new ArrayList<>())
+            ? new Cursor(served, served.primary().scan(), new ArrayList<>())
             : cursors.remove(request.getCursor());
-    if (cursor == null || cursor.desk() != desk) {
+    if (cursor == null || cursor.served() != served) {
       throw Refusals.unavailable("the listing of this shard was interrupted; begin it again");
     }
-    int shards = desks.shardCount();
-    var page = PageAnswer.newBuilder().setNextHash(Math.ceilDiv((desk.index() + 1L) << 32, shards));
+    int shards = servedShards.shardCount();
+    var page =
+        PageAnswer.newBuilder().setNextHash(Math.ceilDiv((served.index() + 1L) << 32, shards));
     if (fill(page, cursor, request)) {
       page.setCursor(ports.random().nextLong(1, Long.MAX_VALUE));
       cursors.put(page.getCursor(), cursor);
@@ -163,7 +168,7 @@ public final class Pages {
         cursors.pollFirstEntry();
       }
     }
-    return desk.confirm().map(confirmed -> ErrandAnswer.newBuilder().setPage(page).build());
+    return served.confirm().map(confirmed -> ClusterAnswer.newBuilder().setPage(page).build());
   }
 
   /** True if the shard has more. */
@@ -175,10 +180,10 @@ public final class Pages {
       }
       Key key = Key.parse(cursor.met().removeLast());
       long hash = Ids.hash(key.id());
-      var listed = PageAnswer.Listed.newBuilder().setTable(cursor.desk().table()).setId(key.id());
+      var listed = PageAnswer.Listed.newBuilder().setTable(cursor.served().table()).setId(key.id());
       if (hash >= request.getHash()
           && hash < request.getEndHash()
-          && list(listed, cursor.desk(), key, request.getStates())) {
+          && list(listed, cursor.served(), key, request.getStates())) {
         page.addListed(listed);
         bytes += listed.getState().size();
       }
@@ -187,24 +192,25 @@ public final class Pages {
   }
 
   /** Fills in what this record says of its name; false if it says nothing of use. */
-  private boolean list(PageAnswer.Listed.Builder listed, Desk desk, Key key, boolean states) {
+  private boolean list(
+      PageAnswer.Listed.Builder listed, ServedShard served, Key key, boolean states) {
     if (key.kind() == Key.Kind.MARK) {
       return false;
     }
     if (key.kind() == Key.Kind.DIRECTORY) {
-      DirectoryEntry entry = desk.read(key.bytes(), DirectoryEntry.getDefaultInstance());
+      DirectoryEntry entry = served.read(key.bytes(), DirectoryEntry.getDefaultInstance());
       int seat = entry.getHintSeat() != 0 ? entry.getHintSeat() : entry.getFirstHome();
       listed.setTable(Directory.tableOf(key.id())).setId(Directory.idOf(key.id()));
-      return seat != 0 && atlas.seat(seat).getRemovedVersion() != 0;
+      return seat != 0 && configView.seat(seat).getRemovedVersion() != 0;
     }
-    ListChain chain = atlas.chain(desk.table(), key.subject());
+    ListChain chain = configView.chain(served.table(), key.subject());
     if (key.kind() == Key.Kind.COPY) {
-      return atlas.unfinished(chain).stream().anyMatch(list -> list.getIndex() == key.list());
+      return configView.unfinished(chain).stream().anyMatch(list -> list.getIndex() == key.list());
     }
-    Head head = desk.read(key.bytes(), Head.getDefaultInstance());
-    boolean current = key.list() == Atlas.current(chain).getHolderSince();
+    Head head = served.read(key.bytes(), Head.getDefaultInstance());
+    boolean current = key.list() == ConfigView.current(chain).getHolderSince();
     if (current && head.getKind() != Head.Kind.MOVED && !head.getUnconfirmed()) {
-      listed.setHead(head).setState(states ? desk.primary().body(key.bytes()) : ByteString.EMPTY);
+      listed.setHead(head).setState(states ? served.primary().body(key.bytes()) : ByteString.EMPTY);
     }
     return head.getKind() != Head.Kind.NONE;
   }

@@ -4,15 +4,15 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.Errand;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.RestoreOutcome;
@@ -23,23 +23,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates an object with a given state and no owner. A name that was ever used is left alone. */
 public final class Restorer {
-  private final Atlas atlas;
-  private final Courier courier;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
   private final Directory directory;
   private final Survey survey;
 
   public Restorer(
-      Atlas atlas, Courier courier, SeatRecords records, Directory directory, Survey survey) {
+      ConfigView configView,
+      ClusterRpc rpc,
+      SeatRecords records,
+      Directory directory,
+      Survey survey) {
     this.survey = survey;
-    this.atlas = atlas;
-    this.courier = courier;
+    this.configView = configView;
+    this.rpc = rpc;
     this.directory = directory;
-    courier.serve(
-        Errand.KindCase.RESTORE,
-        (desk, errand) ->
+    rpc.serve(
+        ClusterRequest.KindCase.RESTORE,
+        (served, request) ->
             records
-                .current(desk, errand, record -> create(record, errand.getRestore()))
-                .map(outcome -> ErrandAnswer.newBuilder().setRestored(outcome).build()));
+                .current(served, request, record -> create(record, request.getRestore()))
+                .map(outcome -> ClusterAnswer.newBuilder().setRestored(outcome).build()));
   }
 
   /**
@@ -51,9 +55,9 @@ public final class Restorer {
       String className, @Nullable String home, String id, long version, ByteString state) {
     Refusals.checkId(id);
     Refusals.checkState(state.size());
-    int table = atlas.objectClass(className).getTable();
-    int seat = home == null ? atlas.ownSeat() : seatOf(home);
-    if (atlas.minted(id).isPresent()) {
+    int table = configView.objectClass(className).getTable();
+    int seat = home == null ? configView.ownSeat() : seatOf(home);
+    if (configView.minted(id).isPresent()) {
       return Async.of(RestoreOutcome.RESTORE_KEPT);
     }
     var contents = Contents.newBuilder().setVersion(version).setState(state);
@@ -61,9 +65,9 @@ public final class Restorer {
         .resolve(Directory.name(table, id), seat)
         .then(
             entry ->
-                courier.askHolder(
-                    Courier.errand(table, entry.getFirstHome(), id).setRestore(contents)))
-        .map(ErrandAnswer::getRestored)
+                rpc.askHolder(
+                    ClusterRpc.request(table, entry.getFirstHome(), id).setRestore(contents)))
+        .map(ClusterAnswer::getRestored)
         .recover(
             refusal ->
                 refusal.code() == ErrorCode.STRANDED
@@ -85,7 +89,7 @@ public final class Restorer {
   }
 
   private int seatOf(String cluster) {
-    return Seats.joined(atlas.group().configuration()).stream()
+    return Seats.joined(configView.group().configuration()).stream()
         .filter(seat -> seat.getCluster().equals(cluster))
         .map(Seat::getId)
         .findAny()
@@ -108,7 +112,7 @@ public final class Restorer {
     }
     boolean same = head.getKind() == Head.Kind.HELD && record.body().equals(contents.getState());
     return record
-        .desk()
+        .served()
         .confirm()
         .map(confirmed -> same ? RestoreOutcome.RESTORE_IDENTICAL : RestoreOutcome.RESTORE_KEPT);
   }

@@ -14,25 +14,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers for the cluster's vote at any of its hosts, and keeps the cluster's version and this
- * host's in step. A host's first configuration always comes from the ledger, so the hosts of one
- * cluster cannot end up in different groups.
+ * host's in step. A host's first configuration always comes from the state machine, so the hosts of
+ * one cluster cannot end up in different groups.
  */
 final class Acceptor {
   private final Parts parts;
-  private final VoteLedger ledger;
+  private final VoteMachine machine;
   private final Function<VoteCommand, Async<VoteAnswer>> commit;
   private final List<Runnable> listeners = new ArrayList<>();
   private @Nullable Async<Done> learning;
 
   Acceptor(Parts parts) {
     this.parts = parts;
-    ledger = new VoteLedger(() -> parts.scheduler().soon(this::ledgerChanged));
+    machine = new VoteMachine(() -> parts.scheduler().soon(this::machineChanged));
     commit =
         parts
             .controller()
             .register(
                 "vote",
-                ledger,
+                machine,
                 VoteCommand.getDefaultInstance(),
                 VoteAnswer.getDefaultInstance(),
                 VoteState.getDefaultInstance());
@@ -43,7 +43,7 @@ final class Acceptor {
   }
 
   VoteState state() {
-    return ledger.snapshot();
+    return machine.snapshot();
   }
 
   /** The cluster's configuration, which may be ahead of this host's or behind it. */
@@ -52,7 +52,7 @@ final class Acceptor {
   }
 
   boolean abstains() {
-    return ledger.abstains();
+    return machine.abstains();
   }
 
   void onChange(Runnable listener) {
@@ -63,7 +63,10 @@ final class Acceptor {
     return commit.apply(command.build());
   }
 
-  /** Completes once this host has synced the version, taking it from the ledger if that has it. */
+  /**
+   * Completes once this host has synced the version, taking it from the state machine if that has
+   * it.
+   */
   Async<Done> catchUp(long version) {
     if (parts.held().version() < version) {
       parts.held().adopt(configuration());
@@ -106,7 +109,7 @@ final class Acceptor {
     return learning;
   }
 
-  private void ledgerChanged() {
+  private void machineChanged() {
     if (parts.settings().forwardOnReceipt() || parts.held().version() == 0) {
       parts.held().adopt(configuration());
     }

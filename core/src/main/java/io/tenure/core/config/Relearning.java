@@ -64,7 +64,7 @@ final class Relearning {
               found.setPromised(
                   answers.stream()
                       .map(VoteAnswer::getPromised)
-                      .reduce(ballot, (a, b) -> VoteLedger.BALLOTS.compare(a, b) < 0 ? b : a));
+                      .reduce(ballot, (a, b) -> VoteMachine.BALLOTS.compare(a, b) < 0 ? b : a));
               Round.latestVote(answers).ifPresent(found::setVote);
               parts.count("configuration_vote_relearned");
               return acceptor.commit(VoteCommand.newBuilder().setRelearn(found));

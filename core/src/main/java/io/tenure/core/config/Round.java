@@ -79,7 +79,7 @@ final class Round {
     return promises.stream()
         .filter(VoteAnswer::hasVote)
         .map(VoteAnswer::getVote)
-        .max(Comparator.comparing(ConfigVote::getBallot, VoteLedger.BALLOTS));
+        .max(Comparator.comparing(ConfigVote::getBallot, VoteMachine.BALLOTS));
   }
 
   static <T> Async<List<T>> majority(List<Seat> seats, Function<Seat, Async<T>> answer) {

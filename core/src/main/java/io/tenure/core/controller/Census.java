@@ -40,7 +40,7 @@ final class Census {
   private final Identity identity;
   private final Contacts contacts;
   private final Consensus consensus;
-  private final RosterLedger roster;
+  private final RosterMachine roster;
   private final LeaderLink link;
   private ToLongFunction<Address> groupOnceAt = address -> 0;
   private String founder = "";
@@ -52,7 +52,7 @@ final class Census {
       Identity identity,
       Contacts contacts,
       Consensus consensus,
-      RosterLedger roster,
+      RosterMachine roster,
       LeaderLink link) {
     this.ports = ports;
     this.messenger = messenger;

@@ -67,8 +67,8 @@ public final class ClusterController implements Controller {
 
   private final Ports ports;
   private final Identity identity;
-  private final Ledgers ledgers;
-  private final RosterLedger roster;
+  private final StateMachines machines;
+  private final RosterMachine roster;
   private final ReleaseFloor floor;
   private final Strain strain;
   private final Graces graces;
@@ -95,37 +95,37 @@ public final class ClusterController implements Controller {
     this.ports = ports;
     identity = new Identity(ports, messenger);
     floor = new ReleaseFloor(ports.release());
-    ledgers = new Ledgers(ports.scheduler(), floor);
-    roster = new RosterLedger(ports.self());
+    machines = new StateMachines(ports.scheduler(), floor);
+    roster = new RosterMachine(ports.self());
     strain = new Strain(ports.scheduler());
     messenger.allowGrace(strain::graceNanos);
     graces = new Graces(ports.scheduler(), strain, roster);
     contacts = new Contacts(ports, seeds, identity, roster);
-    consensus = new Consensus(ports, messenger, identity.disk(), ledgers, new Surroundings());
-    proposer = new Proposer(ports.scheduler(), messenger, identity, consensus, ledgers, roster);
-    var follower = new LogFollower(ports, messenger, identity, ledgers);
+    consensus = new Consensus(ports, messenger, identity.disk(), machines, new Surroundings());
+    proposer = new Proposer(ports.scheduler(), messenger, identity, consensus, machines, roster);
+    var follower = new LogFollower(ports, messenger, identity, machines);
     link =
         new LeaderLink(
             ports, messenger, tags, identity, contacts, consensus, roster, follower, strain);
-    forwarder = new Forwarder(ports.scheduler(), messenger, identity, link, ledgers);
+    forwarder = new Forwarder(ports.scheduler(), messenger, identity, link, machines);
     var changeRoster =
         register(
-            RosterLedger.NAME,
+            RosterMachine.NAME,
             roster,
             RosterCommand.getDefaultInstance(),
             RosterResult.getDefaultInstance(),
             RosterSnapshot.getDefaultInstance());
     var none = LeastRelease.getDefaultInstance();
     var raiseFloor = register(ReleaseFloor.NAME, floor, none, none, none);
-    ledgers.onApplied(roster::announce);
-    ledgers.onApplied(floor::announce);
+    machines.onApplied(roster::announce);
+    machines.onApplied(floor::announce);
     link.onBeat(
         () -> {
           if (leading() && !floor.get().atLeast(roster.oldestRelease())) {
             var _ = raiseFloor.apply(ReleaseFloor.raiseTo(roster.oldestRelease()));
           }
         });
-    var publisher = new LogPublisher(ports, messenger, identity, consensus, ledgers, roster);
+    var publisher = new LogPublisher(ports, messenger, identity, consensus, machines, roster);
     var _ =
         new HostWatch(
             ports,
@@ -146,7 +146,9 @@ public final class ClusterController implements Controller {
     recovery = new Recovery(ports, messenger, identity, consensus, proposer, census, founder);
   }
 
-  /** Ledgers hear nothing until the caller's step is over, so others may start after this. */
+  /**
+   * State machines hear nothing until the caller's step is over, so others may start after this.
+   */
   public void start() {
     ports
         .scheduler()
@@ -255,12 +257,16 @@ public final class ClusterController implements Controller {
 
   @Override
   public <C extends Message, R extends Message, S extends Message> Function<C, Async<R>> register(
-      String name, Ledger<C, R, S> ledger, C commandSample, R resultSample, S snapshotSample) {
-    ledgers.add(name, ledger, commandSample, snapshotSample);
-    Parser<R> results = Ledgers.parserOf(resultSample);
+      String name,
+      StateMachine<C, R, S> machine,
+      C commandSample,
+      R resultSample,
+      S snapshotSample) {
+    machines.add(name, machine, commandSample, snapshotSample);
+    Parser<R> results = StateMachines.parserOf(resultSample);
     return command -> {
       var named =
-          ControlCommand.newBuilder().setLedger(name).setBody(command.toByteString()).build();
+          ControlCommand.newBuilder().setMachine(name).setBody(command.toByteString()).build();
       return (leading() ? proposer.submit(named) : forwarder.submit(named))
           .map(result -> Formats.parse(results, result));
     };
@@ -273,7 +279,7 @@ public final class ClusterController implements Controller {
 
   @Override
   public int shardCount() {
-    return ledgers.shardCount();
+    return machines.shardCount();
   }
 
   @Override
@@ -288,12 +294,12 @@ public final class ClusterController implements Controller {
 
   @Override
   public long position() {
-    return ledgers.position();
+    return machines.position();
   }
 
   @Override
   public Async<Done> catchUp(long position) {
-    return ledgers.catchUp(position);
+    return machines.catchUp(position);
   }
 
   @Override
@@ -334,7 +340,7 @@ public final class ClusterController implements Controller {
 
     @Override
     public List<Peer> othersIn(ControlImage image) {
-      return RosterLedger.replay(ports.self(), image).hosts().stream()
+      return RosterMachine.replay(ports.self(), image).hosts().stream()
           .map(Roster.Host::peer)
           .filter(peer -> !peer.name().equals(ports.self().name()))
           .toList();

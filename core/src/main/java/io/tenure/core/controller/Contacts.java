@@ -18,10 +18,10 @@ final class Contacts {
   private final Ports ports;
   private final List<Address> seeds;
   private final Identity identity;
-  private final RosterLedger roster;
+  private final RosterMachine roster;
   private final SequencedSet<Address> heard = new LinkedHashSet<>();
 
-  Contacts(Ports ports, List<Address> seeds, Identity identity, RosterLedger roster) {
+  Contacts(Ports ports, List<Address> seeds, Identity identity, RosterMachine roster) {
     this.ports = ports;
     this.seeds = List.copyOf(seeds);
     this.identity = identity;

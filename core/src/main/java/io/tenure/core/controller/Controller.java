@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The cluster's Raft group, as any of its hosts sees it. */
 public interface Controller {
   /**
-   * Adds a ledger, before the controller starts. The name is stored, so it never changes.
+   * Adds a state machine, before the controller starts. The name is stored, so it never changes.
    *
    * <p>A command given while this host is {@link #leading} commits in that term or never, so a
    * deposed leader's decision cannot take effect late. Any other is forwarded, and tried again for
@@ -21,7 +21,11 @@ public interface Controller {
    * @return commits a command from any host; the result arrives once this host has applied it too
    */
   <C extends Message, R extends Message, S extends Message> Function<C, Async<R>> register(
-      String name, Ledger<C, R, S> ledger, C commandSample, R resultSample, S snapshotSample);
+      String name,
+      StateMachine<C, R, S> machine,
+      C commandSample,
+      R resultSample,
+      S snapshotSample);
 
   /** Random, and chosen by {@code cluster init}; 0 until this host belongs to a cluster. */
   long clusterId();

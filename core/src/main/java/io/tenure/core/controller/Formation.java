@@ -34,7 +34,7 @@ final class Formation {
   private final Messenger messenger;
   private final Identity identity;
   private final Contacts contacts;
-  private final RosterLedger roster;
+  private final RosterMachine roster;
   private final Census census;
   private final Founder founder;
 
@@ -43,7 +43,7 @@ final class Formation {
       Messenger messenger,
       Identity identity,
       Contacts contacts,
-      RosterLedger roster,
+      RosterMachine roster,
       Census census,
       Founder founder) {
     this.ports = ports;
@@ -124,7 +124,7 @@ final class Formation {
               .setAddress(report.getAddress())
               .setDisk(report.getDisk())
               .setRelease(report.getRelease());
-      batch.addCommands(RosterLedger.command(RosterCommand.newBuilder().setAdmit(host)));
+      batch.addCommands(RosterMachine.command(RosterCommand.newBuilder().setAdmit(host)));
     }
     var oldest =
         new Release(found.hosts().stream().mapToInt(HostReport::getRelease).min().orElse(0));

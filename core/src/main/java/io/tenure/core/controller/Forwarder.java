@@ -25,7 +25,7 @@ final class Forwarder {
   private final Messenger messenger;
   private final Identity identity;
   private final LeaderLink link;
-  private final Ledgers ledgers;
+  private final StateMachines machines;
   private final Paced flushes;
   private final CommandQueue queue = new CommandQueue();
   private @Nullable Async<ControlResults> open;
@@ -36,12 +36,12 @@ final class Forwarder {
       Messenger messenger,
       Identity identity,
       LeaderLink link,
-      Ledgers ledgers) {
+      StateMachines machines) {
     this.scheduler = scheduler;
     this.messenger = messenger;
     this.identity = identity;
     this.link = link;
-    this.ledgers = ledgers;
+    this.machines = machines;
     flushes = new Paced(scheduler, this::flush);
     link.onChange(
         () -> {
@@ -93,7 +93,7 @@ final class Forwarder {
         results -> {
           open = null;
           flushes.request();
-          ledgers
+          machines
               .catchUp(results.getPosition())
               .whenDone(
                   done -> CommandQueue.complete(batch, results.getResultsList()),

@@ -19,10 +19,11 @@ final class Founder {
   private final Ports ports;
   private final Identity identity;
   private final Consensus consensus;
-  private final RosterLedger roster;
+  private final RosterMachine roster;
   private final Census census;
 
-  Founder(Ports ports, Identity identity, Consensus consensus, RosterLedger roster, Census census) {
+  Founder(
+      Ports ports, Identity identity, Consensus consensus, RosterMachine roster, Census census) {
     this.ports = ports;
     this.identity = identity;
     this.consensus = consensus;

@@ -52,7 +52,7 @@ final class HostWatch {
   private final Contacts contacts;
   private final Consensus consensus;
   private final LogPublisher publisher;
-  private final RosterLedger roster;
+  private final RosterMachine roster;
   private final LeaderLink link;
   private final Graces graces;
   private final ReleaseFloor floor;
@@ -71,7 +71,7 @@ final class HostWatch {
       Contacts contacts,
       Consensus consensus,
       LogPublisher publisher,
-      RosterLedger roster,
+      RosterMachine roster,
       LeaderLink link,
       Graces graces,
       ReleaseFloor floor,

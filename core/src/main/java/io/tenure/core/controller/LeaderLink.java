@@ -38,7 +38,7 @@ final class LeaderLink {
   private final Identity identity;
   private final Contacts contacts;
   private final Consensus consensus;
-  private final RosterLedger roster;
+  private final RosterMachine roster;
   private final LogFollower follower;
   private final Vetting vetting;
   private final Strain strain;
@@ -63,7 +63,7 @@ final class LeaderLink {
       Identity identity,
       Contacts contacts,
       Consensus consensus,
-      RosterLedger roster,
+      RosterMachine roster,
       LogFollower follower,
       Strain strain) {
     this.ports = ports;

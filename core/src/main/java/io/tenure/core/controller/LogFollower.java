@@ -22,30 +22,30 @@ final class LogFollower {
   private final Ports ports;
   private final Messenger messenger;
   private final Identity identity;
-  private final Ledgers ledgers;
+  private final StateMachines machines;
   private long latest;
   private long patienceNanos = FETCH_NANOS;
   private @Nullable Address fetchingFrom;
   private long image;
   private ByteString imageSoFar = ByteString.EMPTY;
 
-  LogFollower(Ports ports, Messenger messenger, Identity identity, Ledgers ledgers) {
+  LogFollower(Ports ports, Messenger messenger, Identity identity, StateMachines machines) {
     this.ports = ports;
     this.messenger = messenger;
     this.identity = identity;
-    this.ledgers = ledgers;
+    this.machines = machines;
   }
 
   void take(Address leader, ControlPush push) {
-    if (push.getAfter() <= ledgers.index()) {
-      push.getEntriesList().forEach(ledgers::apply);
+    if (push.getAfter() <= machines.index()) {
+      push.getEntriesList().forEach(machines::apply);
     }
     leaderHas(leader, push.getLatest());
   }
 
   void leaderHas(Address leader, long index) {
     latest = Math.max(latest, index);
-    if (index > ledgers.index() && !leader.equals(fetchingFrom)) {
+    if (index > machines.index() && !leader.equals(fetchingFrom)) {
       fetch(leader);
     }
   }
@@ -53,7 +53,7 @@ final class LogFollower {
   private void fetch(Address leader) {
     fetchingFrom = leader;
     long era = identity.era();
-    long before = ledgers.index();
+    long before = machines.index();
     var request =
         ControlFetch.newBuilder()
             .setEra(era)
@@ -68,7 +68,7 @@ final class LogFollower {
               if (finish(leader) && identity.era() == era) {
                 fetched(leader, fetched);
                 // Without progress, the next heartbeat's answer starts another try.
-                if (fetched.hasChunk() || ledgers.index() > before) {
+                if (fetched.hasChunk() || machines.index() > before) {
                   leaderHas(leader, latest);
                 }
               }
@@ -104,7 +104,7 @@ final class LogFollower {
         ControlImage whole = Formats.parse(ControlImage.parser(), imageSoFar);
         imageSoFar = ByteString.EMPTY;
         ports.probe().count("controller_image_fetched");
-        ledgers.install(whole);
+        machines.install(whole);
       }
     }
   }

@@ -26,8 +26,8 @@ final class LogPublisher {
   private final Messenger messenger;
   private final Identity identity;
   private final Consensus consensus;
-  private final Ledgers ledgers;
-  private final RosterLedger roster;
+  private final StateMachines machines;
+  private final RosterMachine roster;
   private final Paced pushes;
   private long pushed;
   private @Nullable Image image;
@@ -37,17 +37,17 @@ final class LogPublisher {
       Messenger messenger,
       Identity identity,
       Consensus consensus,
-      Ledgers ledgers,
-      RosterLedger roster) {
+      StateMachines machines,
+      RosterMachine roster) {
     this.ports = ports;
     this.messenger = messenger;
     this.identity = identity;
     this.consensus = consensus;
-    this.ledgers = ledgers;
+    this.machines = machines;
     this.roster = roster;
     pushes = new Paced(ports.scheduler(), this::push);
     messenger.serve(ControlFetch.class, Scope.CLUSTER, this::serve);
-    ledgers.onApplied(this::schedule);
+    machines.onApplied(this::schedule);
     consensus.onLeadership(this::leadershipChanged);
   }
 
@@ -61,7 +61,7 @@ final class LogPublisher {
   private void leadershipChanged() {
     image = null;
     // A new leader's first push says who leads, and carries at least its own first entry.
-    pushed = ledgers.recent().beforeLast();
+    pushed = machines.recent().beforeLast();
     pushes.rest(0);
     schedule();
   }
@@ -76,8 +76,8 @@ final class LogPublisher {
     if (consensus.leadingTerm() == 0) {
       return;
     }
-    ControlPush push = since(ledgers.recent().reachBackTo(pushed) ? pushed : ledgers.index());
-    pushed = ledgers.index();
+    ControlPush push = since(machines.recent().reachBackTo(pushed) ? pushed : machines.index());
+    pushed = machines.index();
     for (Roster.Host host : roster.hosts()) {
       if (host.up() && !host.peer().address().equals(ports.self().address())) {
         messenger.send(host.peer().address(), push);
@@ -91,8 +91,8 @@ final class LogPublisher {
         .setEra(identity.era())
         .setTerm(consensus.leadingTerm())
         .setAfter(index)
-        .addAllEntries(ledgers.recent().after(index))
-        .setLatest(ledgers.index())
+        .addAllEntries(machines.recent().after(index))
+        .setLatest(machines.index())
         .build();
   }
 
@@ -102,12 +102,13 @@ final class LogPublisher {
     }
     var fetched = ControlFetched.newBuilder();
     // A new host is spared the history.
-    if (fetch.getAfter() != 0 && ledgers.recent().reachBackTo(fetch.getAfter())) {
+    if (fetch.getAfter() != 0 && machines.recent().reachBackTo(fetch.getAfter())) {
       return Async.of(fetched.setPush(since(fetch.getAfter())).build());
     }
     boolean resumes = image != null && image.id() == fetch.getImage() && fetch.getOffset() > 0;
-    if (image == null || !(resumes || ledgers.recent().reachBackTo(image.index()))) {
-      image = new Image(ports.random().nextLong(), ledgers.index(), ledgers.image().toByteString());
+    if (image == null || !(resumes || machines.recent().reachBackTo(image.index()))) {
+      image =
+          new Image(ports.random().nextLong(), machines.index(), machines.image().toByteString());
     }
     int offset = resumes ? fetch.getOffset() : 0;
     int end = Math.min(image.bytes().size(), offset + CHUNK_BYTES);

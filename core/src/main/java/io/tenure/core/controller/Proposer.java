@@ -32,7 +32,7 @@ final class Proposer {
   private final Scheduler scheduler;
   private final Identity identity;
   private final Consensus consensus;
-  private final Ledgers ledgers;
+  private final StateMachines machines;
   private final Roster roster;
   private final CommandQueue queue = new CommandQueue();
   private final Paced rounds;
@@ -45,12 +45,12 @@ final class Proposer {
       Messenger messenger,
       Identity identity,
       Consensus consensus,
-      Ledgers ledgers,
+      StateMachines machines,
       Roster roster) {
     this.scheduler = scheduler;
     this.identity = identity;
     this.consensus = consensus;
-    this.ledgers = ledgers;
+    this.machines = machines;
     this.roster = roster;
     rounds = new Paced(scheduler, this::flush);
     messenger.serve(ControlSubmit.class, Scope.CLUSTER, this::serve);
@@ -84,7 +84,7 @@ final class Proposer {
             results ->
                 ControlResults.newBuilder()
                     .addAllResults(results)
-                    .setPosition(ledgers.position())
+                    .setPosition(machines.position())
                     .build());
   }
 

@@ -125,7 +125,7 @@ final class Recovery {
   }
 
   private List<Address> addresses(Address asker) {
-    var known = RosterLedger.replay(ports.self(), consensus.everything()).hosts().stream();
+    var known = RosterMachine.replay(ports.self(), consensus.everything()).hosts().stream();
     return Stream.concat(Stream.of(asker), known.map(host -> host.peer().address())).toList();
   }
 
@@ -136,7 +136,7 @@ final class Recovery {
             .addAllSurvivors(survivors)
             .setRebuild(rebuild)
             .setSource(ports.self().name());
-    RosterLedger.replay(ports.self(), consensus.everything()).hosts().stream()
+    RosterMachine.replay(ports.self(), consensus.everything()).hosts().stream()
         .map(host -> host.peer().name())
         .filter(name -> !survivors.contains(name))
         .forEach(plan::addLost);
@@ -203,7 +203,7 @@ final class Recovery {
   }
 
   private static ControlCommand lose(List<String> names) {
-    return RosterLedger.command(
+    return RosterMachine.command(
         RosterCommand.newBuilder().setLose(RosterNames.newBuilder().addAllNames(names)));
   }
 }

@@ -13,10 +13,10 @@ import java.util.List;
  * use messages and formats that earlier releases cannot read.
  *
  * <p>The leader refuses an older host. An older voter has the log on its own disk and needs no
- * leader, which is why this is a ledger apart from the roster: 0.2.0 stops at a ledger that it does
- * not know.
+ * leader, which is why this is a state machine apart from the roster: 0.2.0 stops at a state
+ * machine that it does not know.
  */
-final class ReleaseFloor implements Ledger<LeastRelease, LeastRelease, LeastRelease> {
+final class ReleaseFloor implements StateMachine<LeastRelease, LeastRelease, LeastRelease> {
   static final String NAME = "release";
 
   private final Release own;
@@ -34,7 +34,7 @@ final class ReleaseFloor implements Ledger<LeastRelease, LeastRelease, LeastRele
 
   static ControlCommand command(Release release) {
     return ControlCommand.newBuilder()
-        .setLedger(NAME)
+        .setMachine(NAME)
         .setBody(raiseTo(release).toByteString())
         .build();
   }
@@ -52,7 +52,7 @@ final class ReleaseFloor implements Ledger<LeastRelease, LeastRelease, LeastRele
     listeners.add(listener);
   }
 
-  /** Listeners hear when every ledger has caught up with the entry or image. */
+  /** Listeners hear when every state machine has caught up with the entry or image. */
   void announce() {
     if (!announced.equals(floor)) {
       announced = floor;

@@ -27,7 +27,7 @@ final class VoterKeeper {
 
   private final Ports ports;
   private final Consensus consensus;
-  private final RosterLedger roster;
+  private final RosterMachine roster;
   private final Graces graces;
   private final Function<RosterCommand, Async<RosterResult>> commit;
   private final Map<String, Long> serialsHeld = new HashMap<>();
@@ -38,7 +38,7 @@ final class VoterKeeper {
   VoterKeeper(
       Ports ports,
       Consensus consensus,
-      RosterLedger roster,
+      RosterMachine roster,
       Graces graces,
       Function<RosterCommand, Async<RosterResult>> commit) {
     this.ports = ports;

@@ -1,18 +1,18 @@
 package io.tenure.core.directory;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
-import io.tenure.core.wire.Errand;
-import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.protocol.wire.ErrorCode;
 import org.jspecify.annotations.Nullable;
@@ -24,14 +24,14 @@ public final class Acceptor {
   /** Open to every proposer without preparing, and below all other ballots. */
   static final long FAST_BALLOT = 1;
 
-  private final Atlas atlas;
+  private final ConfigView configView;
 
-  public Acceptor(Atlas atlas) {
-    this.atlas = atlas;
+  public Acceptor(ConfigView configView) {
+    this.configView = configView;
   }
 
-  public void serve(Courier courier) {
-    courier.serve(Errand.KindCase.DIRECTORY, this::answer);
+  public void serve(ClusterRpc rpc) {
+    rpc.serve(ClusterRequest.KindCase.DIRECTORY, this::answer);
   }
 
   static Refusal outbid() {
@@ -45,27 +45,28 @@ public final class Acceptor {
         : entry;
   }
 
-  private Async<ErrandAnswer> answer(Desk desk, Errand errand) {
-    DirectoryCall call = errand.getDirectory();
+  private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest request) {
+    DirectoryCall call = request.getDirectory();
     boolean earlier = call.getStep() == DirectoryCall.Step.READ_EARLIER;
-    int list = earlier ? call.getEarlier() : errand.getList();
-    KeeperList asked = Atlas.list(atlas.chain(desk.table(), errand.getSubject()), list);
+    int list = earlier ? call.getEarlier() : request.getList();
+    KeeperList asked =
+        ConfigView.list(configView.chain(served.table(), request.getSubject()), list);
     if (asked != null) {
-      atlas.losses().requireMemory(errand.getToSeat(), asked, desk);
+      configView.losses().requireMemory(request.getToSeat(), asked, served);
     }
-    ByteString key = key(errand, list);
+    ByteString key = key(request, list);
     // Members vote only in the current list, so pinning the configuration seals the earlier ones.
-    Async<Done> closed = earlier ? desk.pin(atlas.version()) : Async.DONE;
-    return closed.then(done -> desk.inTurn(key, () -> vote(desk, key, errand)));
+    Async<Done> closed = earlier ? served.pin(configView.version()) : Async.DONE;
+    return closed.then(done -> served.withKeyLock(key, () -> vote(served, key, request)));
   }
 
-  private Async<ErrandAnswer> vote(Desk desk, ByteString key, Errand errand) {
-    if (Atlas.current(atlas.chain(desk.table(), errand.getSubject())).getIndex()
-        != errand.getList()) {
+  private Async<ClusterAnswer> vote(ServedShard served, ByteString key, ClusterRequest request) {
+    if (ConfigView.current(configView.chain(served.table(), request.getSubject())).getIndex()
+        != request.getList()) {
       throw Refusals.superseded();
     }
-    DirectoryCall call = errand.getDirectory();
-    DirectoryEntry before = desk.read(key, DirectoryEntry.getDefaultInstance());
+    DirectoryCall call = request.getDirectory();
+    DirectoryEntry before = served.read(key, DirectoryEntry.getDefaultInstance());
     // Two proposers may draw the same ballot; only the first is promised it.
     if (call.getStep() == DirectoryCall.Step.PREPARE
         && !before.getDecided()
@@ -73,26 +74,29 @@ public final class Acceptor {
       throw outbid();
     }
     DirectoryEntry after = next(before, call);
-    var answer = ErrandAnswer.newBuilder().setEntry(after).build();
+    var answer = ClusterAnswer.newBuilder().setEntry(after).build();
     if (!after.equals(before)) {
-      return desk.primary().note(key, after.toByteString()).map(done -> answer);
+      return served.primary().note(key, after.toByteString()).map(done -> answer);
     }
     if (Carrier.isChosen(before)) {
       return Async.of(answer);
     }
     DirectoryEntry chosen =
-        call.getStep() == DirectoryCall.Step.LOOK ? chosenEarlier(desk, errand) : null;
+        call.getStep() == DirectoryCall.Step.LOOK ? chosenEarlier(served, request) : null;
     return chosen == null
-        ? desk.confirm().map(done -> answer)
+        ? served.confirm().map(done -> answer)
         : Async.of(
-            ErrandAnswer.newBuilder().setEntry(raiseHint(Carrier.carried(chosen), before)).build());
+            ClusterAnswer.newBuilder()
+                .setEntry(raiseHint(Carrier.carried(chosen), before))
+                .build());
   }
 
   /** Most members stay when a list changes, and can answer for a name that is not carried yet. */
-  private @Nullable DirectoryEntry chosenEarlier(Desk desk, Errand errand) {
-    for (KeeperList list : atlas.unfinished(atlas.chain(desk.table(), errand.getSubject()))) {
+  private @Nullable DirectoryEntry chosenEarlier(ServedShard served, ClusterRequest request) {
+    for (KeeperList list :
+        configView.unfinished(configView.chain(served.table(), request.getSubject()))) {
       DirectoryEntry entry =
-          desk.read(key(errand, list.getIndex()), DirectoryEntry.getDefaultInstance());
+          served.read(key(request, list.getIndex()), DirectoryEntry.getDefaultInstance());
       if (Carrier.isChosen(entry)) {
         return entry;
       }
@@ -100,8 +104,8 @@ public final class Acceptor {
     return null;
   }
 
-  private static ByteString key(Errand errand, int list) {
-    return new Key(Key.Kind.DIRECTORY, errand.getSubject(), list, errand.getId()).bytes();
+  private static ByteString key(ClusterRequest request, int list) {
+    return new Key(Key.Kind.DIRECTORY, request.getSubject(), list, request.getId()).bytes();
   }
 
   private static DirectoryEntry next(DirectoryEntry entry, DirectoryCall call) {

@@ -1,7 +1,7 @@
 package io.tenure.core.directory;
 
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -20,13 +20,13 @@ public final class Carrier {
   /** A proposer's own ballots never have this bit. */
   private static final long MARK = 1L << 31;
 
-  private final Atlas atlas;
-  private final Courier courier;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
   private final Directory directory;
 
-  public Carrier(Atlas atlas, Courier courier, Directory directory) {
-    this.atlas = atlas;
-    this.courier = courier;
+  public Carrier(ConfigView configView, ClusterRpc rpc, Directory directory) {
+    this.configView = configView;
+    this.rpc = rpc;
     this.directory = directory;
   }
 
@@ -52,13 +52,13 @@ public final class Carrier {
 
   /** Each old member carries every name, so between them they reach the whole list. */
   private Async<Done> offerToMajority(String name, DirectoryEntry.Builder entry) {
-    var slot = new Slot(atlas, courier, name);
+    var slot = new Slot(configView, rpc, name);
     return votes(slot, slot.ownMajority(), entry)
         .then(votes -> isSafe(slot, entry, votes) ? Async.DONE : offerToAll(name, entry));
   }
 
   private Async<Done> offerToAll(String name, DirectoryEntry.Builder entry) {
-    var slot = new Slot(atlas, courier, name);
+    var slot = new Slot(configView, rpc, name);
     return votes(slot, slot.current.getMembersList(), entry)
         .then(
             votes ->

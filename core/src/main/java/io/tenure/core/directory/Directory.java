@@ -1,8 +1,8 @@
 package io.tenure.core.directory;
 
 import io.tenure.core.port.Ports;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
@@ -19,8 +19,8 @@ public final class Directory {
   private static final int MAX_DUELS = 4;
 
   private final Ports ports;
-  private final Atlas atlas;
-  private final Courier courier;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
   private Finder finder = (_, _, _) -> Async.of(0);
 
   /** Stands in for an entry that was lost with its only copy. */
@@ -29,10 +29,10 @@ public final class Directory {
     Async<Integer> find(int table, String id, long lostInVersion);
   }
 
-  public Directory(Ports ports, Atlas atlas, Courier courier) {
+  public Directory(Ports ports, ConfigView configView, ClusterRpc rpc) {
     this.ports = ports;
-    this.atlas = atlas;
-    this.courier = courier;
+    this.configView = configView;
+    this.rpc = rpc;
   }
 
   /** The finder asks the seats, which is the business of a later layer. */
@@ -56,7 +56,7 @@ public final class Directory {
 
   /** The seat where a search for the object starts; 0 if it was never created. */
   public Async<Integer> firstHome(int table, String id) {
-    return atlas
+    return configView
         .minted(id)
         .map(minted -> Async.of(Ids.seatOf(minted.session())))
         .orElseGet(() -> resolve(name(table, id), 0).map(DirectoryEntry::getFirstHome));
@@ -68,7 +68,8 @@ public final class Directory {
    * @param proposal the seat to make the first home of a new name, or 0 to create nothing
    */
   public Async<DirectoryEntry> resolve(String name, int proposal) {
-    ShardLoss loss = atlas.losses().ofOnlyCopy(ShardId.DIRECTORY, atlas.slot(Ids.hash(name)), name);
+    ShardLoss loss =
+        configView.losses().ofOnlyCopy(ShardId.DIRECTORY, configView.slot(Ids.hash(name)), name);
     if (loss == null) {
       return resolve(name, proposal, 1, 0);
     }
@@ -98,7 +99,7 @@ public final class Directory {
   /** The clusters that keep the name's entry. */
   public List<String> keepers(String name) {
     return slot(name).current.getMembersList().stream()
-        .map(member -> atlas.seat(member).getCluster())
+        .map(member -> configView.seat(member).getCluster())
         .toList();
   }
 
@@ -128,10 +129,10 @@ public final class Directory {
   }
 
   private boolean isOn(KeeperList list) {
-    return list.getMembersList().stream().anyMatch(atlas::isOurs);
+    return list.getMembersList().stream().anyMatch(configView::isOurs);
   }
 
   private Slot slot(String name) {
-    return new Slot(atlas, courier, name);
+    return new Slot(configView, rpc, name);
   }
 }

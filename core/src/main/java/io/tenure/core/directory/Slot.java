@@ -1,15 +1,15 @@
 package io.tenure.core.directory;
 
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryCall.Step;
 import io.tenure.core.wire.DirectoryEntry;
-import io.tenure.core.wire.Errand;
-import io.tenure.core.wire.ErrandAnswer;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.Ids;
@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 
 /** The clusters that keep one name's entry under one configuration, and the calls to them. */
 final class Slot {
-  private final Atlas atlas;
-  private final Courier courier;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
   private final String name;
   private final ListChain chain;
   final KeeperList current;
@@ -28,13 +28,13 @@ final class Slot {
   /** Newest first. */
   final List<KeeperList> earlier;
 
-  Slot(Atlas atlas, Courier courier, String name) {
-    this.atlas = atlas;
-    this.courier = courier;
+  Slot(ConfigView configView, ClusterRpc rpc, String name) {
+    this.configView = configView;
+    this.rpc = rpc;
     this.name = name;
-    chain = atlas.chain(ShardId.DIRECTORY, atlas.slot(Ids.hash(name)));
-    current = Atlas.current(chain);
-    earlier = atlas.unfinished(chain);
+    chain = configView.chain(ShardId.DIRECTORY, configView.slot(Ids.hash(name)));
+    current = ConfigView.current(chain);
+    earlier = configView.unfinished(chain);
   }
 
   List<Async<DirectoryEntry>> askAll(Step step, DirectoryEntry.Builder entry) {
@@ -54,7 +54,7 @@ final class Slot {
   List<Integer> ownMajority() {
     List<Integer> members = current.getMembersList();
     int own = 0;
-    while (own < members.size() - 1 && !atlas.isOurs(members.get(own))) {
+    while (own < members.size() - 1 && !configView.isOurs(members.get(own))) {
       own++;
     }
     return IntStream.rangeClosed(own, own + members.size() / 2)
@@ -66,9 +66,9 @@ final class Slot {
   List<Async<DirectoryEntry>> offerInBackground(
       List<Integer> members, DirectoryEntry.Builder entry) {
     var call = DirectoryCall.newBuilder().setStep(Step.ACCEPT).setEntry(entry);
-    Errand.Builder errand = errand(call).setPriority(Errand.Priority.SWEEP);
+    ClusterRequest.Builder request = request(call).setPriority(ClusterRequest.Priority.SWEEP);
     return members.stream()
-        .map(member -> courier.ask(member, errand).map(ErrandAnswer::getEntry))
+        .map(member -> rpc.ask(member, request).map(ClusterAnswer::getEntry))
         .toList();
   }
 
@@ -79,14 +79,16 @@ final class Slot {
   Async<DirectoryEntry> askNearest() {
     int nearest =
         current.getMembersList().stream()
-            .filter(member -> !courier.seemsDark(member))
+            .filter(member -> !rpc.seemsDark(member))
             .min(Comparator.comparingLong(this::distanceNanos))
             .orElseThrow(() -> Refusals.unavailable("no copy of the directory can be reached"));
     return ask(nearest, DirectoryCall.newBuilder().setStep(Step.LOOK));
   }
 
   private long distanceNanos(int member) {
-    return atlas.isOurs(member) ? 0 : atlas.group().roundTripNanos(atlas.seat(member));
+    return configView.isOurs(member)
+        ? 0
+        : configView.group().roundTripNanos(configView.seat(member));
   }
 
   private List<Async<DirectoryEntry>> askAll(KeeperList list, DirectoryCall.Builder call) {
@@ -94,11 +96,11 @@ final class Slot {
   }
 
   private Async<DirectoryEntry> ask(int member, DirectoryCall.Builder call) {
-    return courier.ask(member, errand(call)).map(answer -> asDecided(answer.getEntry()));
+    return rpc.ask(member, request(call)).map(answer -> asDecided(answer.getEntry()));
   }
 
-  private Errand.Builder errand(DirectoryCall.Builder call) {
-    return Courier.errand(ShardId.DIRECTORY, chain.getSubject(), name)
+  private ClusterRequest.Builder request(DirectoryCall.Builder call) {
+    return ClusterRpc.request(ShardId.DIRECTORY, chain.getSubject(), name)
         .setList(current.getIndex())
         .setDirectory(call);
   }

@@ -1,9 +1,9 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Desk;
-import io.tenure.core.record.Desks;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Done;
@@ -28,8 +28,8 @@ final class Dispatcher implements Gateway {
   /** Enough for a call that crosses several clusters, on top of any wait that it asked for. */
   private static final int FORWARD_MS = 10_000;
 
-  private final Atlas atlas;
-  private final Desks desks;
+  private final ConfigView configView;
+  private final ServedShards servedShards;
   private final Sessions sessions;
   private final RouteTable routes;
   private final ObjectCalls objectCalls;
@@ -38,9 +38,9 @@ final class Dispatcher implements Gateway {
   private final ByteBudget waiting = new ByteBudget(4, "states waiting for a primary");
   private int openCalls;
 
-  /** Where a call belongs. The desk is null unless this host serves the shard. */
+  /** Where a call belongs. The served shard is null unless this host serves the shard. */
   private record Destination(
-      Target target, ObjectClass objectClass, ShardId shard, @Nullable Desk desk) {}
+      Target target, ObjectClass objectClass, ShardId shard, @Nullable ServedShard served) {}
 
   /** A client behind another host hears that an object is wanted when it renews its session. */
   private record Forwarded(String principal) implements Caller {
@@ -52,15 +52,15 @@ final class Dispatcher implements Gateway {
 
   Dispatcher(
       Messenger messenger,
-      Atlas atlas,
-      Desks desks,
+      ConfigView configView,
+      ServedShards servedShards,
       Sessions sessions,
       RouteTable routes,
       ObjectCalls objectCalls,
       Intake intake) {
     this.intake = intake;
-    this.atlas = atlas;
-    this.desks = desks;
+    this.configView = configView;
+    this.servedShards = servedShards;
     this.sessions = sessions;
     this.routes = routes;
     this.objectCalls = objectCalls;
@@ -109,43 +109,44 @@ final class Dispatcher implements Gateway {
   /** A call whose shard is between primaries waits for the next one, but only once. */
   private Async<Response.Builder> route(Caller caller, Request request) {
     Destination to = locate(request);
-    Async<Done> interregnum = to.desk() == null ? desks.interregnum(to.shard()) : null;
-    if (interregnum == null) {
+    Async<Done> failover = to.served() == null ? servedShards.failover(to.shard()) : null;
+    if (failover == null) {
       return deliver(caller, request, to);
     }
     return waiting
-        .spend(request.getWrite().getState().size(), () -> interregnum)
+        .spend(request.getWrite().getState().size(), () -> failover)
         .then(over -> intake.admit(request, () -> deliver(caller, request, locate(request))));
   }
 
   private Destination locate(Request request) {
-    Target target = Target.of(request, atlas);
+    Target target = Target.of(request, configView);
     if (request.hasActivate() || request.hasMint()) {
-      atlas.requireJoined();
+      configView.requireJoined();
     }
     if (openCalls > MAX_OPEN_CALLS) {
       throw new Refusal(ErrorCode.OVERLOADED, "this host has too many calls open", 200);
     }
-    ObjectClass objectClass = atlas.objectClass(target.className());
-    ShardId shard = desks.shardOf(objectClass.getTable(), Ids.hash(target.id()));
-    return new Destination(target, objectClass, shard, desks.at(shard));
+    ObjectClass objectClass = configView.objectClass(target.className());
+    ShardId shard = servedShards.shardOf(objectClass.getTable(), Ids.hash(target.id()));
+    return new Destination(target, objectClass, shard, servedShards.at(shard));
   }
 
   private Async<Response.Builder> deliver(Caller caller, Request request, Destination to) {
-    Desk desk = to.desk();
-    if (desk == null) {
+    ServedShard served = to.served();
+    if (served == null) {
       return forward(to.shard(), caller, request);
     }
-    intake.requireTime(request, desk.primary().waitNanos());
+    intake.requireTime(request, served.primary().waitNanos());
     return Refusals.harmless(sessions.catchUp(to.target().session()))
         .then(
-            caughtUp -> objectCalls.perform(caller, request, to.target(), to.objectClass(), desk));
+            caughtUp ->
+                objectCalls.perform(caller, request, to.target(), to.objectClass(), served));
   }
 
   private Async<Response.Builder> forward(ShardId shard, Caller caller, Request request) {
     var call = ForwardedCall.newBuilder().setRequest(request).setPrincipal(caller.principal());
     int timeoutMs = FORWARD_MS + Target.waitMs(request.getActivate());
-    return desks
+    return servedShards
         .forward(shard, caller instanceof Forwarded, call.build(), Response.class, timeoutMs)
         .map(Response::toBuilder)
         .recover(refusal -> Async.of(Response.newBuilder().setFailure(refusal.failure())))
@@ -154,6 +155,6 @@ final class Dispatcher implements Gateway {
 
   private Response.Builder leased(Lease lease) {
     return Response.newBuilder()
-        .setLease(lease.toBuilder().setMintPrefix(atlas.mintPrefix(lease.getSession())));
+        .setLease(lease.toBuilder().setMintPrefix(configView.mintPrefix(lease.getSession())));
   }
 }

@@ -6,7 +6,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Pressure;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import java.time.Duration;
@@ -100,9 +100,12 @@ final class Intake {
     return admit(isClaim(request), request.getWrite().getState().size(), work);
   }
 
-  /** Many clusters can send errands at once. Those to the directory serve claims, as a rule. */
-  <T> Async<T> admit(Errand errand, Supplier<Async<T>> work) {
-    return admit(errand.getTable() == ShardId.DIRECTORY, errand.getSerializedSize(), work);
+  /**
+   * Many clusters can send cluster requests at once. Those to the directory serve claims, as a
+   * rule.
+   */
+  <T> Async<T> admit(ClusterRequest remote, Supplier<Async<T>> work) {
+    return admit(remote.getTable() == ShardId.DIRECTORY, remote.getSerializedSize(), work);
   }
 
   /** Refuses a request that would wait too long for a slow replica of its shard. */

@@ -4,8 +4,8 @@ import io.tenure.core.move.Activations;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.ownership.Owners;
-import io.tenure.core.record.Desk;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -27,7 +27,7 @@ record ObjectCalls(
     OwnerCalls ownerCalls) {
 
   Async<Response.Builder> perform(
-      Caller caller, Request request, Target target, ObjectClass objectClass, Desk desk) {
+      Caller caller, Request request, Target target, ObjectClass objectClass, ServedShard served) {
     Sessions.Session session = sessions.live(target.session());
     if (session == null) {
       throw Refusals.sessionExpired();
@@ -36,14 +36,17 @@ record ObjectCalls(
       throw new Refusal(ErrorCode.FORBIDDEN, "the session was opened by someone else");
     }
     return switch (request.getCallCase()) {
-      case ACTIVATE -> granted(activate(desk, request.getActivate()), caller, target, objectClass);
-      case MINT -> granted(mint(desk, request, target), caller, target, objectClass);
+      case ACTIVATE ->
+          granted(activate(served, request.getActivate()), caller, target, objectClass);
+      case MINT -> granted(mint(served, request, target), caller, target, objectClass);
       case WRITE ->
-          ownerCalls.write(desk, request.getWrite()).map(w -> Response.newBuilder().setWritten(w));
+          ownerCalls
+              .write(served, request.getWrite())
+              .map(w -> Response.newBuilder().setWritten(w));
       case READ ->
-          ownerCalls.read(desk, request.getRead()).map(c -> Response.newBuilder().setContents(c));
-      case RELEASE -> ownerCalls.release(desk, request.getRelease()).map(ObjectCalls::done);
-      case DELETE -> ownerCalls.delete(desk, request.getDelete()).map(ObjectCalls::done);
+          ownerCalls.read(served, request.getRead()).map(c -> Response.newBuilder().setContents(c));
+      case RELEASE -> ownerCalls.release(served, request.getRelease()).map(ObjectCalls::done);
+      case DELETE -> ownerCalls.delete(served, request.getDelete()).map(ObjectCalls::done);
       default -> throw new IllegalStateException("not about an object: " + request.getCallCase());
     };
   }
@@ -52,23 +55,23 @@ record ObjectCalls(
     return Response.newBuilder().setDone(Empty.getDefaultInstance());
   }
 
-  private Async<Grant.Builder> activate(Desk desk, Activate call) {
+  private Async<Grant.Builder> activate(ServedShard served, Activate call) {
     if (call.getWithdraw()) {
-      return grants.withdraw(desk, call);
+      return grants.withdraw(served, call);
     }
-    grants.requireOpen(desk, call);
+    grants.requireOpen(served, call);
     int waitMs = Target.waitMs(call);
     return activations.activate(
-        desk, waitMs == call.getWaitMs() ? call : call.toBuilder().setWaitMs(waitMs).build());
+        served, waitMs == call.getWaitMs() ? call : call.toBuilder().setWaitMs(waitMs).build());
   }
 
-  private Async<Grant.Builder> mint(Desk desk, Request request, Target target) {
+  private Async<Grant.Builder> mint(ServedShard served, Request request, Target target) {
     var claim =
         Activate.newBuilder()
             .setId(target.id())
             .setSession(target.session())
             .setRequest(request.getMint().getRequest());
-    return grants.mint(desk, claim.build()).map(grant -> grant.setId(target.id()));
+    return grants.mint(served, claim.build()).map(grant -> grant.setId(target.id()));
   }
 
   private Async<Response.Builder> granted(

@@ -33,11 +33,11 @@ import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.ownership.Waiters;
 import io.tenure.core.port.Ports;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desks;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Pace;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShards;
 import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Pressure;
@@ -66,53 +66,56 @@ public final class ObjectService {
       Sessions sessions,
       Shards shards,
       Layout layout) {
-    var atlas = new Atlas(group, controller, ports.self().cluster());
-    var desks = new Desks(ports, messenger, controller, group, shards);
+    var configView = new ConfigView(group, controller, ports.self().cluster());
+    var servedShards = new ServedShards(ports, messenger, controller, group, shards);
     var pace = Pace.gentle(ports.scheduler(), pressure);
     var intake = new Intake(ports.scheduler(), ports.probe(), pressure, shards::behind);
-    var courier = new Courier(ports.scheduler(), messenger, atlas, desks, pace, intake::admit);
+    var rpc =
+        new ClusterRpc(ports.scheduler(), messenger, configView, servedShards, pace, intake::admit);
     var records =
-        new SeatRecords(atlas, courier, new Heir(ports.probe(), settings, atlas, courier));
-    new Standby(atlas).serve(courier);
+        new SeatRecords(configView, rpc, new Heir(ports.probe(), settings, configView, rpc));
+    new Standby(configView).serve(rpc);
 
-    var owners = new Owners(ports, atlas, sessions);
+    var owners = new Owners(ports, configView, sessions);
     var waiters = new Waiters(ports.scheduler());
-    var grants = new Grants(atlas, sessions, records, owners);
-    var ownerCalls = new OwnerCalls(atlas, sessions, records, waiters);
+    var grants = new Grants(configView, sessions, records, owners);
+    var ownerCalls = new OwnerCalls(configView, sessions, records, waiters);
 
-    var directory = new Directory(ports, atlas, courier);
-    new Acceptor(atlas).serve(courier);
+    var directory = new Directory(ports, configView, rpc);
+    new Acceptor(configView).serve(rpc);
 
-    var arrivals = new Arrivals(ports.probe(), atlas, courier, records, directory);
-    var survey = new Survey(atlas, courier, records, owners, new Placements(layout));
-    directory.findLostEntriesWith(new LostEntries(atlas, survey));
-    var salvage = new Salvage(ports.probe(), atlas, records, directory, survey);
-    new Departures(atlas, records, grants, owners, waiters, arrivals, salvage).serve(courier);
-    var scouts = new Scouts(ports.probe(), atlas, courier);
+    var arrivals = new Arrivals(ports.probe(), configView, rpc, records, directory);
+    var survey = new Survey(configView, rpc, records, owners, new Placements(layout));
+    directory.findLostEntriesWith(new LostEntries(configView, survey));
+    var salvage = new Salvage(ports.probe(), configView, records, directory, survey);
+    new Departures(configView, records, grants, owners, waiters, arrivals, salvage).serve(rpc);
+    var scouts = new Scouts(ports.probe(), configView, rpc);
     var detours = new Detours(ports, survey);
     var activations =
         new Activations(
-            ports, atlas, courier, records, waiters, grants, directory, arrivals, detours, scouts);
+            ports, configView, rpc, records, waiters, grants, directory, arrivals, detours, scouts);
 
-    new Predecessor(atlas, records, owners).serve(courier);
-    var looseEnds = new LooseEnds(ports, atlas, courier, sessions, records, arrivals);
-    var carrier = new Carrier(atlas, courier, directory);
-    var chores = new Chores(atlas, courier, sessions, records, carrier, looseEnds);
+    new Predecessor(configView, records, owners).serve(rpc);
+    var looseEnds = new LooseEnds(ports, configView, rpc, sessions, records, arrivals);
+    var carrier = new Carrier(configView, rpc, directory);
+    var chores = new Chores(configView, rpc, sessions, records, carrier, looseEnds);
     var notices = new Notices(Pace.brisk(ports.scheduler(), pressure), records, owners);
-    tally = new HandoverTally(messenger, controller, atlas);
+    tally = new HandoverTally(messenger, controller, configView);
     bulkHandover =
-        new BulkHandover(ports, settings, pace, atlas, shards, desks, chores, notices, tally);
-    housekeeper = new Housekeeper(ports.scheduler(), pace, atlas, shards, desks, chores);
+        new BulkHandover(
+            ports, settings, pace, configView, shards, servedShards, chores, notices, tally);
+    housekeeper =
+        new Housekeeper(ports.scheduler(), pace, configView, shards, servedShards, chores);
 
-    inspector = new Inspector(atlas, directory, survey);
-    pages = new Pages(ports, atlas, desks, courier);
-    restorer = new Restorer(atlas, courier, records, directory, survey);
+    inspector = new Inspector(configView, directory, survey);
+    pages = new Pages(ports, configView, servedShards, rpc);
+    restorer = new Restorer(configView, rpc, records, directory, survey);
 
     dispatcher =
         new Dispatcher(
             messenger,
-            atlas,
-            desks,
+            configView,
+            servedShards,
             sessions,
             new RouteTable(controller, roster, group, shards),
             new ObjectCalls(sessions, owners, grants, activations, ownerCalls),

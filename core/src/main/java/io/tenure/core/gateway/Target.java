@@ -1,6 +1,6 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.record.Atlas;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Ids;
@@ -20,7 +20,7 @@ record Target(String className, String id, long session) {
     Refusals.checkId(id);
   }
 
-  static Target of(Request request, Atlas atlas) {
+  static Target of(Request request, ConfigView configView) {
     return switch (request.getCallCase()) {
       case ACTIVATE -> {
         Activate call = request.getActivate();
@@ -31,7 +31,7 @@ record Target(String className, String id, long session) {
       }
       case MINT -> {
         Mint call = request.getMint();
-        String id = Ids.mint(atlas.mintPrefix(call.getSession()), call.getRequest());
+        String id = Ids.mint(configView.mintPrefix(call.getSession()), call.getRequest());
         yield new Target(call.getClassName(), id, call.getSession());
       }
       case WRITE -> {

@@ -6,6 +6,6 @@
  * <p>{@code Gossip} spreads a host's {@code Knowledge}: its {@code HeldConfiguration}, {@code
  * DrainedFacts} and {@code Cards}. {@code Seeds} introduces the clusters, the leader's {@code
  * Envoy} keeps in touch with them, and {@code Contacts} has the hosts through which {@code
- * ClusterCalls} and errands reach them.
+ * ClusterCalls} and cluster requests reach them.
  */
 package io.tenure.core.gossip;

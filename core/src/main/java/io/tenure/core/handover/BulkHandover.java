@@ -2,15 +2,15 @@ package io.tenure.core.handover;
 
 import io.tenure.core.Settings;
 import io.tenure.core.port.Ports;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Desk;
-import io.tenure.core.record.Desks;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Pace;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.ServedShards;
 import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.Drained;
@@ -46,19 +46,19 @@ public final class BulkHandover {
   private final Ports ports;
   private final Settings settings;
   private final Pace pace;
-  private final Atlas atlas;
+  private final ConfigView configView;
   private final Shards shards;
-  private final Desks desks;
+  private final ServedShards servedShards;
   private final Chores chores;
   private final Notices notices;
   private final HandoverTally tally;
   private final Map<Duty, Progress> duties = new LinkedHashMap<>();
 
   /** Shards that have come here since the last tick. */
-  private final Set<Primary> arrived = new LinkedHashSet<>();
+  private final Set<PrimaryHandle> arrived = new LinkedHashSet<>();
 
   /** Those that are running, queued, or resting until the next tick. */
-  private final Map<Primary, Sweep> sweeps = new LinkedHashMap<>();
+  private final Map<PrimaryHandle, Sweep> sweeps = new LinkedHashMap<>();
 
   private final ArrayDeque<Sweep> queue = new ArrayDeque<>(0);
   private final List<Sweep> resting = new ArrayList<>();
@@ -78,18 +78,18 @@ public final class BulkHandover {
       Ports ports,
       Settings settings,
       Pace pace,
-      Atlas atlas,
+      ConfigView configView,
       Shards shards,
-      Desks desks,
+      ServedShards servedShards,
       Chores chores,
       Notices notices,
       HandoverTally tally) {
     this.ports = ports;
     this.settings = settings;
     this.pace = pace;
-    this.atlas = atlas;
+    this.configView = configView;
     this.shards = shards;
-    this.desks = desks;
+    this.servedShards = servedShards;
     this.chores = chores;
     this.notices = notices;
     this.tally = tally;
@@ -102,7 +102,7 @@ public final class BulkHandover {
 
   /** A host may serve thousands of shards, so only a new duty has it go through them all. */
   private void tick() {
-    List<Duty> now = Duty.all(atlas, settings);
+    List<Duty> now = Duty.all(configView, settings);
     List<Duty> added = now.stream().filter(duty -> !duties.containsKey(duty)).toList();
     var before = new LinkedHashMap<>(duties);
     duties.clear();
@@ -122,7 +122,7 @@ public final class BulkHandover {
     }
   }
 
-  private void takeUp(Iterator<Primary> primaries, List<Duty> news) {
+  private void takeUp(Iterator<PrimaryHandle> primaries, List<Duty> news) {
     for (int i = 0; i < SHARDS_AT_ONCE && primaries.hasNext(); i++) {
       takeUp(primaries.next(), news);
     }
@@ -131,7 +131,7 @@ public final class BulkHandover {
     }
   }
 
-  private void takeUp(Primary primary, List<Duty> news) {
+  private void takeUp(PrimaryHandle primary, List<Duty> news) {
     int table = primary.shard().table();
     boolean concerned = false;
     for (Duty duty : news) {
@@ -139,7 +139,7 @@ public final class BulkHandover {
         concerned = true;
         // Only a seat's first holder grants.
         if (duty.role() == Duty.Role.BEQUEATH && duty.holderSince() == 0) {
-          Async.attempt(() -> notices.give(desk(primary), duty));
+          Async.attempt(() -> notices.give(served(primary), duty));
         }
       }
     }
@@ -178,28 +178,28 @@ public final class BulkHandover {
               .setIndex(duty.index())
               .setMember(duty.member())
               .setCoversEarlier(progress.coversEarlier)
-              .setVersion(atlas.version());
+              .setVersion(configView.version());
       var report = ShardsDrained.newBuilder().setFact(fact);
       progress.shards.stream().forEach(report::addShards);
       tally.report(report.build());
     }
   }
 
-  private Desk desk(Primary primary) {
-    Desk desk = primary.serving() ? desks.at(primary.shard()) : null;
-    if (desk == null) {
+  private ServedShard served(PrimaryHandle primary) {
+    ServedShard served = primary.serving() ? servedShards.at(primary.shard()) : null;
+    if (served == null) {
       throw Refusals.unavailable("the shard has moved");
     }
-    return desk;
+    return served;
   }
 
   /** One shard's progress. */
   private final class Sweep {
-    final Primary primary;
+    final PrimaryHandle primary;
     @Nullable Pass pass;
     List<Duty> passDuties = List.of();
 
-    Sweep(Primary primary) {
+    Sweep(PrimaryHandle primary) {
       this.primary = primary;
     }
 
@@ -210,7 +210,7 @@ public final class BulkHandover {
           (duty, progress) -> {
             if (duty.table() == shard.table()
                 && !progress.shards.get(shard.index())
-                && !duty.isLeftToOthers(atlas, shard)) {
+                && !duty.isLeftToOthers(configView, shard)) {
               open.add(duty);
             }
           });
@@ -221,11 +221,11 @@ public final class BulkHandover {
       if (open().isEmpty()) {
         return Async.DONE;
       }
-      Desk desk = desk(primary);
+      ServedShard served = served(primary);
       // A pass goes on while its duties stand, so that changes elsewhere do not restart it.
       Pass begun = pass != null && allStand(passDuties) ? pass : null;
       pass = null;
-      Async<Pass> ready = begun != null ? Async.of(begun) : pace.inTurn(() -> begin(desk));
+      Async<Pass> ready = begun != null ? Async.of(begun) : pace.inTurn(() -> begin(served));
       return ready.then(
           current ->
               current
@@ -235,38 +235,41 @@ public final class BulkHandover {
                         pass = through ? null : current;
                         if (through) {
                           progressed = true;
-                          passDuties.forEach(duty -> noteDone(desk, duty));
+                          passDuties.forEach(duty -> noteDone(served, duty));
                         }
                         return Done.DONE;
                       }));
     }
 
     /** Closes the lists to new records first, so that the scan meets all that there will be. */
-    private Async<Pass> begin(Desk desk) {
+    private Async<Pass> begin(ServedShard served) {
       List<Duty> open = open();
       passDuties = open;
-      var closing = new ArrayList<Async<Done>>(List.of(desk.pin(atlas.version())));
+      var closing = new ArrayList<Async<Done>>(List.of(served.pin(configView.version())));
       for (Duty duty : open) {
         if (duty.role() == Duty.Role.STAND_IN) {
-          closing.add(Standby.seal(desk, duty.subject(), duty.index()));
+          closing.add(Standby.seal(served, duty.subject(), duty.index()));
         }
       }
       return Async.all(closing)
-          .then(closed -> desk.confirm())
-          .map(confirmed -> new Pass(pace, desk, chores.passOn(desk, open), () -> allStand(open)));
+          .then(closed -> served.confirm())
+          .map(
+              confirmed ->
+                  new Pass(pace, served, chores.unlock(served, open), () -> allStand(open)));
     }
 
     private boolean allStand(List<Duty> some) {
       return duties.keySet().containsAll(some);
     }
 
-    private void noteDone(Desk desk, Duty duty) {
+    private void noteDone(ServedShard served, Duty duty) {
       Progress progress = duties.get(duty);
       if (progress != null) {
         progress.coversEarlier |=
             duty.role() != Duty.Role.CARRY
-                && desk.mark(Desk.seatMark(duty.subject())).getFinishedBelow() >= duty.index();
-        progress.shards.set(desk.index());
+                && served.mark(ServedShard.seatMark(duty.subject())).getFinishedBelow()
+                    >= duty.index();
+        progress.shards.set(served.index());
       }
     }
   }

@@ -4,16 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Carrier;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.session.Sessions;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryEntry;
-import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -24,36 +24,39 @@ import org.jspecify.annotations.Nullable;
 
 /** What a sweep does with each record that it meets. */
 public final class Chores {
-  private final Atlas atlas;
-  private final Courier courier;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
   private final Sessions sessions;
   private final SeatRecords records;
   private final Carrier carrier;
   private final LooseEnds looseEnds;
 
   public Chores(
-      Atlas atlas,
-      Courier courier,
+      ConfigView configView,
+      ClusterRpc rpc,
       Sessions sessions,
       SeatRecords records,
       Carrier carrier,
       LooseEnds looseEnds) {
-    this.atlas = atlas;
-    this.courier = courier;
+    this.configView = configView;
+    this.rpc = rpc;
     this.sessions = sessions;
     this.records = records;
     this.carrier = carrier;
     this.looseEnds = looseEnds;
 
-    courier.serve(
-        Errand.KindCase.ADOPT,
-        (desk, errand) ->
+    rpc.serve(
+        ClusterRequest.KindCase.ADOPT,
+        (served, request) ->
             records.inBackground(
-                desk, errand.getSubject(), errand.getId(), inherited -> Async.of(Courier.DONE)));
+                served,
+                request.getSubject(),
+                request.getId(),
+                inherited -> Async.of(ClusterRpc.DONE)));
   }
 
   /** Completes once the record is safe in a later list. */
-  Pass.Chore passOn(Desk desk, List<Duty> duties) {
+  Pass.Chore unlock(ServedShard served, List<Duty> duties) {
     return new Pass.Chore() {
       @Override
       public boolean concerns(Key key) {
@@ -62,17 +65,18 @@ public final class Chores {
 
       @Override
       public int bytes(Key key) {
-        return key.kind() == Key.Kind.DIRECTORY ? 0 : desk.primary().body(key.bytes()).size();
+        return key.kind() == Key.Kind.DIRECTORY ? 0 : served.primary().body(key.bytes()).size();
       }
 
       @Override
       public Async<Done> run(Key key, int bytes) {
         Duty duty = requireNonNull(covering(key));
         return switch (duty.role()) {
-          case RECOMMIT -> recommit(desk, key, duty);
-          case BEQUEATH, STAND_IN -> bequeath(desk, key, bytes);
+          case RECOMMIT -> recommit(served, key, duty);
+          case BEQUEATH, STAND_IN -> bequeath(served, key, bytes);
           case CARRY ->
-              carrier.carry(key.id(), desk.read(key.bytes(), DirectoryEntry.getDefaultInstance()));
+              carrier.carry(
+                  key.id(), served.read(key.bytes(), DirectoryEntry.getDefaultInstance()));
         };
       }
 
@@ -89,40 +93,41 @@ public final class Chores {
   }
 
   /** Removes the record if nobody can need it again, or notes a loose end in it. */
-  Pass.Chore tidy(Desk desk) {
+  Pass.Chore tidy(ServedShard served) {
     return new Pass.Chore() {
       @Override
       public boolean concerns(Key key) {
-        return key.kind() == Key.Kind.HOME || isGarbage(desk, key);
+        return key.kind() == Key.Kind.HOME || isGarbage(served, key);
       }
 
       @Override
       public Async<Done> run(Key key, int bytes) {
         ByteString stored = key.bytes();
-        if (isGarbage(desk, key)) {
-          return desk.pin(atlas.version())
-              .then(pinned -> desk.inTurn(stored, () -> desk.primary().remove(stored)));
+        if (isGarbage(served, key)) {
+          return served
+              .pin(configView.version())
+              .then(pinned -> served.withKeyLock(stored, () -> served.primary().remove(stored)));
         }
         if (key.kind() == Key.Kind.HOME) {
           looseEnds.note(
-              desk, key.subject(), key.id(), desk.read(stored, Head.getDefaultInstance()));
+              served, key.subject(), key.id(), served.read(stored, Head.getDefaultInstance()));
         }
         return Async.DONE;
       }
     };
   }
 
-  private boolean isGarbage(Desk desk, Key key) {
+  private boolean isGarbage(ServedShard served, Key key) {
     return switch (key.kind()) {
       case MARK -> !key.id().isEmpty() && sessions.live(Long.parseLong(key.id())) == null;
-      case HOME -> isPassedOn(desk, key, KeeperList::getHolderSince);
-      case COPY, DIRECTORY -> isPassedOn(desk, key, KeeperList::getIndex);
+      case HOME -> isPassedOn(served, key, KeeperList::getHolderSince);
+      case COPY, DIRECTORY -> isPassedOn(served, key, KeeperList::getIndex);
     };
   }
 
-  private Async<Done> recommit(Desk desk, Key key, Duty duty) {
+  private Async<Done> recommit(ServedShard served, Key key, Duty duty) {
     return records.inBackground(
-        desk,
+        served,
         key.subject(),
         key.id(),
         record -> {
@@ -132,18 +137,19 @@ public final class Chores {
         });
   }
 
-  private Async<Done> bequeath(Desk desk, Key key, int bytes) {
-    var errand =
-        Courier.errand(desk.table(), key.subject(), key.id())
-            .setPriority(Errand.Priority.SWEEP)
+  private Async<Done> bequeath(ServedShard served, Key key, int bytes) {
+    var request =
+        ClusterRpc.request(served.table(), key.subject(), key.id())
+            .setPriority(ClusterRequest.Priority.SWEEP)
             .setToFetch(bytes);
-    return courier.askHolder(errand.setAdopt(Empty.getDefaultInstance())).map(done -> Done.DONE);
+    return rpc.askHolder(request.setAdopt(Empty.getDefaultInstance())).map(done -> Done.DONE);
   }
 
-  private boolean isPassedOn(Desk desk, Key key, ToIntFunction<KeeperList> keyedBy) {
-    ListChain chain = atlas.findChain(desk.table(), key.subject());
+  private boolean isPassedOn(ServedShard served, Key key, ToIntFunction<KeeperList> keyedBy) {
+    ListChain chain = configView.findChain(served.table(), key.subject());
     return chain != null
-        && key.list() < keyedBy.applyAsInt(Atlas.current(chain))
-        && atlas.unfinished(chain).stream().noneMatch(l -> keyedBy.applyAsInt(l) == key.list());
+        && key.list() < keyedBy.applyAsInt(ConfigView.current(chain))
+        && configView.unfinished(chain).stream()
+            .noneMatch(l -> keyedBy.applyAsInt(l) == key.list());
   }
 }

@@ -1,7 +1,7 @@
 package io.tenure.core.handover;
 
 import io.tenure.core.Settings;
-import io.tenure.core.record.Atlas;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.KeeperList;
@@ -27,17 +27,17 @@ record Duty(Role role, int table, int subject, int index, int holderSince, int m
     CARRY
   }
 
-  static List<Duty> all(Atlas atlas, Settings settings) {
+  static List<Duty> all(ConfigView configView, Settings settings) {
     var duties = new ArrayList<Duty>();
-    for (Atlas.Superseded superseded : atlas.unfinishedOfOurs()) {
+    for (ConfigView.Superseded superseded : configView.unfinishedOfOurs()) {
       ListChain chain = superseded.chain();
       KeeperList list = superseded.list();
       for (int member : list.getMembersList()) {
-        if (!atlas.isOurs(member)) {
+        if (!configView.isOurs(member)) {
           continue;
         }
         Role role = role(chain, list, member);
-        if (role != Role.STAND_IN || isOutwaited(atlas, settings, list)) {
+        if (role != Role.STAND_IN || isOutwaited(configView, settings, list)) {
           duties.add(
               new Duty(
                   role,
@@ -53,10 +53,10 @@ record Duty(Role role, int table, int subject, int index, int holderSince, int m
   }
 
   /** A shard that lost the list's records must not say that it has passed them all on. */
-  boolean isLeftToOthers(Atlas atlas, ShardId shard) {
-    ListChain chain = atlas.findChain(table, subject);
-    KeeperList list = chain == null ? null : Atlas.list(chain, index);
-    return list != null && atlas.losses().abstains(member, list, shard);
+  boolean isLeftToOthers(ConfigView configView, ShardId shard) {
+    ListChain chain = configView.findChain(table, subject);
+    KeeperList list = chain == null ? null : ConfigView.list(chain, index);
+    return list != null && configView.losses().abstains(member, list, shard);
   }
 
   boolean covers(Key key) {
@@ -72,15 +72,16 @@ record Duty(Role role, int table, int subject, int index, int holderSince, int m
     if (chain.getTable() == ShardId.DIRECTORY) {
       return Role.CARRY;
     }
-    if (member != Atlas.holder(list)) {
+    if (member != ConfigView.holder(list)) {
       return Role.STAND_IN;
     }
-    boolean stays = list.getHolderSince() == Atlas.current(chain).getHolderSince();
+    boolean stays = list.getHolderSince() == ConfigView.current(chain).getHolderSince();
     return stays ? Role.RECOMMIT : Role.BEQUEATH;
   }
 
-  private static boolean isOutwaited(Atlas atlas, Settings settings, KeeperList list) {
-    Seat holder = atlas.seat(Atlas.holder(list));
-    return holder.getRemovedVersion() != 0 && Heir.standingLeftNanos(atlas, settings, holder) == 0;
+  private static boolean isOutwaited(ConfigView configView, Settings settings, KeeperList list) {
+    Seat holder = configView.seat(ConfigView.holder(list));
+    return holder.getRemovedVersion() != 0
+        && Heir.standingLeftNanos(configView, settings, holder) == 0;
   }
 }

@@ -2,7 +2,7 @@ package io.tenure.core.handover;
 
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
-import io.tenure.core.record.Atlas;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
@@ -20,7 +20,7 @@ import java.util.Map;
 public final class HandoverTally {
   private final Messenger messenger;
   private final Controller controller;
-  private final Atlas atlas;
+  private final ConfigView configView;
   private final Map<Membership, Count> counts = new LinkedHashMap<>();
 
   /**
@@ -38,12 +38,12 @@ public final class HandoverTally {
     boolean announced;
   }
 
-  public HandoverTally(Messenger messenger, Controller controller, Atlas atlas) {
+  public HandoverTally(Messenger messenger, Controller controller, ConfigView configView) {
     this.messenger = messenger;
     this.controller = controller;
-    this.atlas = atlas;
+    this.configView = configView;
     messenger.on(ShardsDrained.class, Messenger.Scope.CLUSTER, (from, report) -> count(report));
-    atlas.group().onChange(() -> counts.keySet().removeIf(list -> !isUnfinished(list)));
+    configView.group().onChange(() -> counts.keySet().removeIf(list -> !isUnfinished(list)));
     controller.onLeadership(counts::clear);
   }
 
@@ -70,7 +70,7 @@ public final class HandoverTally {
     Drained fact = report.getFact();
     var list =
         new Membership(fact.getTable(), fact.getSubject(), fact.getIndex(), fact.getMember());
-    if (fact.getVersion() > atlas.version() || !isUnfinished(list)) {
+    if (fact.getVersion() > configView.version() || !isUnfinished(list)) {
       return;
     }
     Count count = counts.computeIfAbsent(list, _ -> new Count());
@@ -78,20 +78,20 @@ public final class HandoverTally {
     count.coversEarlier |= fact.getCoversEarlier();
     if (!count.announced && count.shards.cardinality() == controller.shardCount()) {
       count.announced = true;
-      atlas
+      configView
           .group()
           .announce(
               fact.toBuilder()
                   .setCoversEarlier(count.coversEarlier)
-                  .setVersion(atlas.version())
+                  .setVersion(configView.version())
                   .build());
     }
   }
 
   private boolean isUnfinished(Membership membership) {
-    ListChain chain = atlas.findChain(membership.table(), membership.subject());
+    ListChain chain = configView.findChain(membership.table(), membership.subject());
     return chain != null
-        && atlas.unfinished(chain).stream()
+        && configView.unfinished(chain).stream()
             .map(KeeperList::getIndex)
             .anyMatch(index -> index == membership.index());
   }
@@ -99,8 +99,8 @@ public final class HandoverTally {
   private String describe(Membership list) {
     return list.table() == 0
         ? "directory slot " + list.subject()
-        : atlas.objectClass(list.table()).getName()
+        : configView.objectClass(list.table()).getName()
             + " of "
-            + atlas.seat(list.subject()).getCluster();
+            + configView.seat(list.subject()).getCluster();
   }
 }

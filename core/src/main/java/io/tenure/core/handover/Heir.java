@@ -2,16 +2,16 @@ package io.tenure.core.handover;
 
 import io.tenure.core.Settings;
 import io.tenure.core.port.Probe;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.Errand;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Recall;
@@ -34,19 +34,19 @@ import java.util.concurrent.TimeUnit;
 public final class Heir implements SeatRecords.Inheritance {
   private final Probe probe;
   private final Settings settings;
-  private final Atlas atlas;
-  private final Courier courier;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
 
-  public Heir(Probe probe, Settings settings, Atlas atlas, Courier courier) {
+  public Heir(Probe probe, Settings settings, ConfigView configView, ClusterRpc rpc) {
     this.probe = probe;
     this.settings = settings;
-    this.atlas = atlas;
-    this.courier = courier;
+    this.configView = configView;
+    this.rpc = rpc;
   }
 
   /** How much longer a retired holder's standing, and so its owners, may last; 0 once outwaited. */
-  static long standingLeftNanos(Atlas atlas, Settings settings, Seat retired) {
-    long waited = atlas.group().heldForNanos(retired.getRemovedVersion());
+  static long standingLeftNanos(ConfigView configView, Settings settings, Seat retired) {
+    long waited = configView.group().heldForNanos(retired.getRemovedVersion());
     return Math.max(0, Settings.outwaitNanos(settings.standing()) - waited);
   }
 
@@ -71,9 +71,9 @@ public final class Heir implements SeatRecords.Inheritance {
       this.record = record;
       this.ifOwned = ifOwned;
       current = record.list();
-      earlier = atlas.unfinished(record.chain()).iterator();
+      earlier = configView.unfinished(record.chain()).iterator();
       without.add(current.getHolderSince());
-      finishedBelow = record.desk().mark(Desk.seatMark(record.seat())).getFinishedBelow();
+      finishedBelow = record.served().mark(ServedShard.seatMark(record.seat())).getFinishedBelow();
     }
 
     Async<Done> next() {
@@ -97,20 +97,22 @@ public final class Heir implements SeatRecords.Inheritance {
     private boolean isGivenUp(KeeperList list) {
       return list.getAbandoned()
           || (list.getMembersCount() == 1
-              && atlas.losses().forgot(Atlas.holder(list), record.desk().table(), record.id()));
+              && configView
+                  .losses()
+                  .forgot(ConfigView.holder(list), record.served().table(), record.id()));
     }
 
-    private Async<ErrandAnswer> read(KeeperList list) {
-      Seat holder = atlas.seat(Atlas.holder(list));
+    private Async<ClusterAnswer> read(KeeperList list) {
+      Seat holder = configView.seat(ConfigView.holder(list));
       // Only a seat's first holder grants, so a later one has no owners to outwait.
-      long leftNanos = list.getHolderSince() > 0 ? 0 : standingLeftNanos(atlas, settings, holder);
+      long leftNanos =
+          list.getHolderSince() > 0 ? 0 : standingLeftNanos(configView, settings, holder);
       var recall =
           Recall.newBuilder()
               .setIndex(list.getIndex())
               .setIfOwned(ifOwned)
               .setOutwaited(leftNanos == 0);
-      return courier
-          .ask(holder.getId(), errand().setRecall(recall))
+      return rpc.ask(holder.getId(), request().setRecall(recall))
           .handle(
               answer -> {
                 without.add(list.getHolderSince());
@@ -121,20 +123,20 @@ public final class Heir implements SeatRecords.Inheritance {
                   throw refusal;
                 }
                 if (list.getMembersCount() == 1) {
-                  throw courier.seemsDark(holder.getId()) ? stranded(holder) : refusal;
+                  throw rpc.seemsDark(holder.getId()) ? stranded(holder) : refusal;
                 }
                 if (leftNanos > 0) {
-                  throw courier.seemsDark(holder.getId()) ? outwaiting(holder, leftNanos) : refusal;
+                  throw rpc.seemsDark(holder.getId()) ? outwaiting(holder, leftNanos) : refusal;
                 }
                 return readStandbys(list, recall.build());
               });
     }
 
-    private Async<ErrandAnswer> readStandbys(KeeperList list, Recall recall) {
+    private Async<ClusterAnswer> readStandbys(KeeperList list, Recall recall) {
       probe.count("handover_from_standbys");
-      List<Async<ErrandAnswer>> copies =
-          Atlas.standbys(list).stream()
-              .map(standby -> courier.ask(standby, errand().setRecallCopy(recall)))
+      List<Async<ClusterAnswer>> copies =
+          ConfigView.standbys(list).stream()
+              .map(standby -> rpc.ask(standby, request().setRecallCopy(recall)))
               .toList();
       return Async.all(copies)
           .handle(
@@ -153,7 +155,7 @@ public final class Heir implements SeatRecords.Inheritance {
               });
     }
 
-    private Async<Done> take(ErrandAnswer answer) {
+    private Async<Done> take(ClusterAnswer answer) {
       finishedBelow = Math.max(finishedBelow, answer.getFinishedBelow());
       Head found = answer.getHead();
       if (found.getKind() == Head.Kind.NONE) {
@@ -171,8 +173,8 @@ public final class Heir implements SeatRecords.Inheritance {
       return record.change(inherited, answer.getBody());
     }
 
-    private Errand.Builder errand() {
-      return record.errand().setList(current.getIndex());
+    private ClusterRequest.Builder request() {
+      return record.request().setList(current.getIndex());
     }
   }
 

@@ -1,12 +1,12 @@
 package io.tenure.core.handover;
 
 import io.tenure.core.port.Scheduler;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Desk;
-import io.tenure.core.record.Desks;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Pace;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -23,28 +23,33 @@ public final class Housekeeper {
 
   private final Scheduler scheduler;
   private final Pace pace;
-  private final Atlas atlas;
+  private final ConfigView configView;
   private final Shards shards;
-  private final Desks desks;
+  private final ServedShards servedShards;
   private final Chores chores;
-  private final LinkedHashSet<Primary> due = new LinkedHashSet<>();
+  private final LinkedHashSet<PrimaryHandle> due = new LinkedHashSet<>();
   private List<List<Integer>> unfinished = List.of();
   private boolean sweeping;
 
   public Housekeeper(
-      Scheduler scheduler, Pace pace, Atlas atlas, Shards shards, Desks desks, Chores chores) {
+      Scheduler scheduler,
+      Pace pace,
+      ConfigView configView,
+      Shards shards,
+      ServedShards servedShards,
+      Chores chores) {
     this.scheduler = scheduler;
     this.pace = pace;
-    this.atlas = atlas;
+    this.configView = configView;
     this.shards = shards;
-    this.desks = desks;
+    this.servedShards = servedShards;
     this.chores = chores;
     shards.onServe(
         primary -> {
           due.add(primary);
           primary.onEnd(() -> due.remove(primary));
         });
-    atlas.group().onChange(this::noticeFinishedLists);
+    configView.group().onChange(this::noticeFinishedLists);
   }
 
   public void start() {
@@ -54,7 +59,7 @@ public final class Housekeeper {
 
   private void noticeFinishedLists() {
     List<List<Integer>> now =
-        atlas.unfinishedOfOurs().stream()
+        configView.unfinishedOfOurs().stream()
             .map(
                 it -> List.of(it.chain().getTable(), it.chain().getSubject(), it.list().getIndex()))
             .toList();
@@ -75,7 +80,7 @@ public final class Housekeeper {
       return;
     }
     sweeping = true;
-    Primary primary = due.removeFirst();
+    PrimaryHandle primary = due.removeFirst();
     Async.attempt(() -> sweep(primary))
         .always(
             () -> {
@@ -84,10 +89,10 @@ public final class Housekeeper {
             });
   }
 
-  private Async<Boolean> sweep(Primary primary) {
-    Desk desk = desks.at(primary.shard());
-    return desk == null
+  private Async<Boolean> sweep(PrimaryHandle primary) {
+    ServedShard served = servedShards.at(primary.shard());
+    return served == null
         ? Async.of(false)
-        : new Pass(pace, desk, chores.tidy(desk), () -> true).run();
+        : new Pass(pace, served, chores.tidy(served), () -> true).run();
   }
 }

@@ -3,17 +3,17 @@ package io.tenure.core.handover;
 import com.google.protobuf.ByteString;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.port.Ports;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.session.Sessions;
-import io.tenure.core.wire.Errand;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.IfOwned;
@@ -35,8 +35,8 @@ public final class LooseEnds {
   private static final int MAX_TRIES = 5;
 
   private final Ports ports;
-  private final Atlas atlas;
-  private final Courier courier;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
   private final Sessions sessions;
   private final SeatRecords records;
   private final Arrivals arrivals;
@@ -44,38 +44,40 @@ public final class LooseEnds {
   private int running;
   private boolean timerSet;
 
-  private record End(Desk desk, int seat, String id, long dueNanos, int tries) {}
+  private record End(ServedShard served, int seat, String id, long dueNanos, int tries) {}
 
   public LooseEnds(
       Ports ports,
-      Atlas atlas,
-      Courier courier,
+      ConfigView configView,
+      ClusterRpc rpc,
       Sessions sessions,
       SeatRecords records,
       Arrivals arrivals) {
     this.ports = ports;
-    this.atlas = atlas;
-    this.courier = courier;
+    this.configView = configView;
+    this.rpc = rpc;
     this.sessions = sessions;
     this.records = records;
     this.arrivals = arrivals;
-    records.onChange(record -> note(record.desk(), record.seat(), record.id(), record.head()));
-    courier.serve(Errand.KindCase.FORGET, this::forget);
+    records.onChange(record -> note(record.served(), record.seat(), record.id(), record.head()));
+    rpc.serve(ClusterRequest.KindCase.FORGET, this::forget);
   }
 
-  void note(Desk desk, int seat, String id, Head head) {
+  void note(ServedShard served, int seat, String id, Head head) {
     if (head.getCarrying() != Head.Kind.NONE || isForgettable(id, head)) {
-      enqueue(desk, seat, id, 0);
+      enqueue(served, seat, id, 0);
     }
   }
 
   private boolean isForgettable(String id, Head head) {
-    return head.getKind() == Head.Kind.DELETED && !head.getLost() && atlas.minted(id).isPresent();
+    return head.getKind() == Head.Kind.DELETED
+        && !head.getLost()
+        && configView.minted(id).isPresent();
   }
 
-  private void enqueue(Desk desk, int seat, String id, int tries) {
-    if (queue.size() < MAX_QUEUED && tries < MAX_TRIES && desk.serving()) {
-      queue.add(new End(desk, seat, id, ports.scheduler().nowNanos() + DELAY_NANOS, tries));
+  private void enqueue(ServedShard served, int seat, String id, int tries) {
+    if (queue.size() < MAX_QUEUED && tries < MAX_TRIES && served.serving()) {
+      queue.add(new End(served, seat, id, ports.scheduler().nowNanos() + DELAY_NANOS, tries));
       setTimer();
     }
   }
@@ -95,7 +97,7 @@ public final class LooseEnds {
       End end = queue.remove();
       running++;
       Async<Done> tied = Async.attempt(() -> tie(end));
-      tied.whenDone(done -> {}, refusal -> enqueue(end.desk, end.seat, end.id, end.tries + 1));
+      tied.whenDone(done -> {}, refusal -> enqueue(end.served, end.seat, end.id, end.tries + 1));
       tied.always(
           () -> {
             running--;
@@ -108,11 +110,11 @@ public final class LooseEnds {
 
   private Async<Done> tie(End end) {
     return records
-        .current(end.desk, end.seat, end.id, IfOwned.FAIL, record -> Async.of(record.head()))
+        .current(end.served, end.seat, end.id, IfOwned.FAIL, record -> Async.of(record.head()))
         .then(
             head -> {
               if (head.getCarrying() != Head.Kind.NONE) {
-                return ask(errand(end, head.getMovedTo()).setCollectFrom(end.seat));
+                return ask(request(end, head.getMovedTo()).setCollectFrom(end.seat));
               }
               if (!isForgettable(end.id, head)) {
                 return Async.DONE;
@@ -120,7 +122,7 @@ public final class LooseEnds {
               return forgetAlong(head.getTrailList(), end, head.getGeneration())
                   .then(
                       done ->
-                          records.current(end.desk, end.seat, end.id, IfOwned.FAIL, this::purge));
+                          records.current(end.served, end.seat, end.id, IfOwned.FAIL, this::purge));
             });
   }
 
@@ -130,22 +132,22 @@ public final class LooseEnds {
   private Async<Done> forgetAlong(List<Integer> trail, End end, long generation) {
     return trail.isEmpty()
         ? Async.DONE
-        : ask(errand(end, trail.getFirst()).setForget(generation))
+        : ask(request(end, trail.getFirst()).setForget(generation))
             .then(done -> forgetAlong(trail.subList(1, trail.size()), end, generation));
   }
 
-  private Async<ErrandAnswer> forget(Desk desk, Errand errand) {
+  private Async<ClusterAnswer> forget(ServedShard served, ClusterRequest remote) {
     return records.current(
-        desk,
-        errand,
+        served,
+        remote,
         record -> {
           Head head = record.head();
           var tombstone =
-              Head.newBuilder().setKind(Head.Kind.DELETED).setGeneration(errand.getForget());
+              Head.newBuilder().setKind(Head.Kind.DELETED).setGeneration(remote.getForget());
           boolean pointer =
-              head.getKind() == Head.Kind.MOVED && head.getGeneration() <= errand.getForget();
-          return (pointer ? record.change(tombstone, ByteString.EMPTY) : desk.confirm())
-              .map(done -> Courier.DONE);
+              head.getKind() == Head.Kind.MOVED && head.getGeneration() <= remote.getForget();
+          return (pointer ? record.change(tombstone, ByteString.EMPTY) : served.confirm())
+              .map(done -> ClusterRpc.DONE);
         });
   }
 
@@ -154,8 +156,8 @@ public final class LooseEnds {
     if (!isForgettable(record.id(), record.head()) || record.afterLoss()) {
       return Async.DONE;
     }
-    if (!atlas.unfinished(record.chain()).isEmpty()
-        || arrivals.isExpected(record.desk(), record.id())) {
+    if (!configView.unfinished(record.chain()).isEmpty()
+        || arrivals.isExpected(record.served(), record.id())) {
       throw Refusals.unavailable("an older copy of the object may still turn up");
     }
     return barMintingAgain(record)
@@ -171,25 +173,25 @@ public final class LooseEnds {
    * A late repeat of the mint would find no tombstone, so its session's mark refuses it instead.
    */
   private Async<Done> barMintingAgain(SeatRecord record) {
-    Ids.Minted minted = atlas.minted(record.id()).orElseThrow();
+    Ids.Minted minted = configView.minted(record.id()).orElseThrow();
     if (Ids.seatOf(minted.session()) != record.seat() || sessions.live(minted.session()) == null) {
       return Async.DONE;
     }
     return record
-        .desk()
+        .served()
         .raise(
-            Desk.sessionMark(minted.session()),
+            ServedShard.sessionMark(minted.session()),
             mark ->
                 Long.compareUnsigned(minted.request(), mark.getForgottenRequest()) >= 0
                     ? mark.setForgottenRequest(minted.request())
                     : mark);
   }
 
-  private static Errand.Builder errand(End end, int seat) {
-    return Courier.errand(end.desk.table(), seat, end.id);
+  private static ClusterRequest.Builder request(End end, int seat) {
+    return ClusterRpc.request(end.served.table(), seat, end.id);
   }
 
-  private Async<Done> ask(Errand.Builder errand) {
-    return courier.askHolder(errand).map(answer -> Done.DONE);
+  private Async<Done> ask(ClusterRequest.Builder remote) {
+    return rpc.askHolder(remote).map(answer -> Done.DONE);
   }
 }

@@ -1,10 +1,10 @@
 package io.tenure.core.handover;
 
 import io.tenure.core.ownership.Owners;
-import io.tenure.core.record.Desk;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Pace;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Head;
@@ -25,7 +25,7 @@ public final class Notices {
     this.owners = owners;
   }
 
-  Async<Boolean> give(Desk desk, Duty duty) {
+  Async<Boolean> give(ServedShard served, Duty duty) {
     var chore =
         new Pass.Chore() {
           @Override
@@ -35,17 +35,17 @@ public final class Notices {
 
           @Override
           public Async<Done> run(Key key, int bytes) {
-            return desk.read(key.bytes(), Head.getDefaultInstance()).getOwned()
-                ? tell(desk, key)
+            return served.read(key.bytes(), Head.getDefaultInstance()).getOwned()
+                ? tell(served, key)
                 : Async.DONE;
           }
         };
-    return new Pass(pace, desk, chore, () -> true).run();
+    return new Pass(pace, served, chore, () -> true).run();
   }
 
-  private Async<Done> tell(Desk desk, Key key) {
+  private Async<Done> tell(ServedShard served, Key key) {
     return records.left(
-        desk,
+        served,
         key,
         record -> {
           owners.obstacle(record, IfOwned.WAIT);

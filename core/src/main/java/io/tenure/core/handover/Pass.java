@@ -1,12 +1,12 @@
 package io.tenure.core.handover;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.record.Desk;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Pace;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,7 +39,7 @@ final class Pass {
   private static final int MAX_FAILED = 1024;
 
   private final Pace pace;
-  private final Primary.Scan scan;
+  private final PrimaryHandle.Scan scan;
   private final Chore chore;
   private final BooleanSupplier wanted;
   private final int batch;
@@ -47,12 +47,12 @@ final class Pass {
   private final List<Key> failed = new ArrayList<>();
   private boolean scanned;
 
-  Pass(Pace pace, Desk desk, Chore chore, BooleanSupplier wanted) {
+  Pass(Pace pace, ServedShard served, Chore chore, BooleanSupplier wanted) {
     this.pace = pace;
-    this.scan = desk.primary().scan();
+    this.scan = served.primary().scan();
     this.chore = chore;
-    this.wanted = () -> desk.serving() && wanted.getAsBoolean();
-    batch = desk.table() == ShardId.DIRECTORY ? BATCH_OF_NAMES : BATCH_OF_OBJECTS;
+    this.wanted = () -> served.serving() && wanted.getAsBoolean();
+    batch = served.table() == ShardId.DIRECTORY ? BATCH_OF_NAMES : BATCH_OF_OBJECTS;
   }
 
   /** True once every key's chore has succeeded. */

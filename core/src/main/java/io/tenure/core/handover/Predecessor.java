@@ -2,19 +2,19 @@ package io.tenure.core.handover;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.ownership.Owners;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.Errand;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -23,54 +23,55 @@ import io.tenure.protocol.wire.IfOwned;
 
 /** This cluster as a member of a superseded list, answering the {@link Heir}. */
 public final class Predecessor {
-  private final Atlas atlas;
+  private final ConfigView configView;
   private final SeatRecords records;
   private final Owners owners;
 
-  public Predecessor(Atlas atlas, SeatRecords records, Owners owners) {
-    this.atlas = atlas;
+  public Predecessor(ConfigView configView, SeatRecords records, Owners owners) {
+    this.configView = configView;
     this.records = records;
     this.owners = owners;
   }
 
-  public void serve(Courier courier) {
-    courier.serve(Errand.KindCase.RECALL, this::asHolder);
-    courier.serve(Errand.KindCase.RECALL_COPY, this::asStandby);
+  public void serve(ClusterRpc rpc) {
+    rpc.serve(ClusterRequest.KindCase.RECALL, this::asHolder);
+    rpc.serve(ClusterRequest.KindCase.RECALL_COPY, this::asStandby);
   }
 
-  private Async<ErrandAnswer> asHolder(Desk desk, Errand errand) {
-    Recall recall = errand.getRecall();
-    int since = recalled(desk, errand, recall).getHolderSince();
-    var key = new Key(Key.Kind.HOME, errand.getSubject(), since, errand.getId());
+  private Async<ClusterAnswer> asHolder(ServedShard served, ClusterRequest request) {
+    Recall recall = request.getRecall();
+    int since = recalled(served, request, recall).getHolderSince();
+    var key = new Key(Key.Kind.HOME, request.getSubject(), since, request.getId());
     // Once the shard is pinned, no primary of it will grant or move this record again.
-    return desk.pin(atlas.version())
+    return served
+        .pin(configView.version())
         .then(
             pinned ->
                 records.left(
-                    desk,
+                    served,
                     key,
                     record ->
-                        giveUp(record, errand, recall)
-                            .map(done -> answer(desk, errand, record.head(), record.body()))));
+                        giveUp(record, request, recall)
+                            .map(done -> answer(served, request, record.head(), record.body()))));
   }
 
-  private Async<Done> giveUp(SeatRecord record, Errand errand, Recall recall) {
-    recalled(record.desk(), errand, recall);
+  private Async<Done> giveUp(SeatRecord record, ClusterRequest request, Recall recall) {
+    recalled(record.served(), request, recall);
     Head head = record.head();
     if (head.getKind() == Head.Kind.NONE) {
-      return record.desk().confirm();
+      return record.served().confirm();
     }
-    KeeperList changedIn = Atlas.list(record.chain(), head.getList());
+    KeeperList changedIn = ConfigView.list(record.chain(), head.getList());
     boolean ownerHasStopped =
         recall.getOutwaited() && changedIn != null && changedIn.getMembersCount() > 1;
     if (!ownerHasStopped) {
       IfOwned urgency = recall.getIfOwned() == IfOwned.TAKE ? IfOwned.TAKE : IfOwned.WAIT;
       Refusal owned = owners.obstacle(record, urgency);
       if (owned != null) {
-        return record.desk().refuse(owned);
+        return record.served().refuse(owned);
       }
     }
-    int reader = Atlas.current(record.chain()).getHolderSince();
+    int reader = ConfigView.current(record.chain()).getHolderSince();
     Head.Builder given = head.toBuilder().clearOwned();
     if (!head.getReadByList().contains(reader)) {
       given.addReadBy(reader);
@@ -78,39 +79,42 @@ public final class Predecessor {
     return record.changeAtHome(given.build());
   }
 
-  private Async<ErrandAnswer> asStandby(Desk desk, Errand errand) {
-    Recall recall = errand.getRecallCopy();
-    int index = recalled(desk, errand, recall).getIndex();
-    ByteString key = new Key(Key.Kind.COPY, errand.getSubject(), index, errand.getId()).bytes();
-    return Standby.seal(desk, errand.getSubject(), index)
+  private Async<ClusterAnswer> asStandby(ServedShard served, ClusterRequest request) {
+    Recall recall = request.getRecallCopy();
+    int index = recalled(served, request, recall).getIndex();
+    ByteString key = new Key(Key.Kind.COPY, request.getSubject(), index, request.getId()).bytes();
+    return Standby.seal(served, request.getSubject(), index)
         .then(
             closed ->
-                desk.inTurn(
+                served.withKeyLock(
                     key,
                     () -> {
-                      recalled(desk, errand, recall);
-                      Head head = desk.read(key, Head.getDefaultInstance());
-                      ErrandAnswer answer = answer(desk, errand, head, desk.primary().body(key));
-                      return desk.confirm().map(confirmed -> answer);
+                      recalled(served, request, recall);
+                      Head head = served.read(key, Head.getDefaultInstance());
+                      ClusterAnswer answer =
+                          answer(served, request, head, served.primary().body(key));
+                      return served.confirm().map(confirmed -> answer);
                     }));
   }
 
   /** Only the current holder is answered: for an earlier one, the records may already be gone. */
-  private KeeperList recalled(Desk desk, Errand errand, Recall recall) {
-    ListChain chain = atlas.chain(errand.getTable(), errand.getSubject());
-    KeeperList list = Atlas.list(chain, recall.getIndex());
-    if (list == null || Atlas.current(chain).getIndex() != errand.getList()) {
+  private KeeperList recalled(ServedShard served, ClusterRequest request, Recall recall) {
+    ListChain chain = configView.chain(request.getTable(), request.getSubject());
+    KeeperList list = ConfigView.list(chain, recall.getIndex());
+    if (list == null || ConfigView.current(chain).getIndex() != request.getList()) {
       throw Refusals.superseded();
     }
-    atlas.losses().requireMemory(errand.getToSeat(), list, desk);
+    configView.losses().requireMemory(request.getToSeat(), list, served);
     return list;
   }
 
-  private static ErrandAnswer answer(Desk desk, Errand errand, Head head, ByteString body) {
-    return ErrandAnswer.newBuilder()
+  private static ClusterAnswer answer(
+      ServedShard served, ClusterRequest request, Head head, ByteString body) {
+    return ClusterAnswer.newBuilder()
         .setHead(head)
         .setBody(body)
-        .setFinishedBelow(desk.mark(Desk.seatMark(errand.getSubject())).getFinishedBelow())
+        .setFinishedBelow(
+            served.mark(ServedShard.seatMark(request.getSubject())).getFinishedBelow())
         .build();
   }
 }

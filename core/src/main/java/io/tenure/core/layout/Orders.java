@@ -1,7 +1,7 @@
 package io.tenure.core.layout;
 
 import io.tenure.core.controller.Controller;
-import io.tenure.core.controller.Ledger;
+import io.tenure.core.controller.StateMachine;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.LayoutCommand;
 import io.tenure.core.wire.LayoutOrders;
@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Function;
 
-/** The controller's ledger of drains and of the pace of repair. */
-final class Orders implements Ledger<LayoutCommand, LayoutOrders, LayoutOrders> {
+/** The controller's state machine of drains and of the pace of repair. */
+final class Orders implements StateMachine<LayoutCommand, LayoutOrders, LayoutOrders> {
   private static final long DEFAULT_BYTES_PER_SECOND = 32 << 20;
 
   private final Function<LayoutCommand, Async<LayoutOrders>> commit;

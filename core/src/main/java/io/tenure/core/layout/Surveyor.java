@@ -74,7 +74,7 @@ final class Surveyor {
     return survey.build();
   }
 
-  /** From any host; completes once this host's ledgers are as new as the survey. */
+  /** From any host; completes once this host's state machines are as new as the survey. */
   Async<HostSurvey> fetch() {
     Address leader = controller.leader();
     if (leader == null) {

@@ -34,7 +34,7 @@ final class TablePlan {
   private final BiPredicate<List<String>, List<String>> affordable;
   private final Predicate<String> mayReturn;
   private final Placer placer;
-  private final Primaries primaries;
+  private final PrimaryChooser primaries;
   private final List<ShardState> shards = new ArrayList<>();
   private final Map<Integer, ShardPlacement> changes = new TreeMap<>();
   private @Nullable String unmet;
@@ -59,7 +59,7 @@ final class TablePlan {
     this.mayReturn = mayReturn;
     placer = terrain.placer(table);
     List<ShardState> known = terrain.shards(table.number());
-    primaries = new Primaries(terrain, known);
+    primaries = new PrimaryChooser(terrain, known);
     for (int index = 0, next = 0; index < shardCount; index++) {
       boolean exists = next < known.size() && known.get(next).getPlacement().getIndex() == index;
       shards.add(exists ? known.get(next++) : unplaced(index));

@@ -4,10 +4,10 @@ import io.tenure.core.directory.Directory;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Waiters;
 import io.tenure.core.port.Ports;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Grant;
@@ -15,8 +15,8 @@ import io.tenure.protocol.wire.Grant;
 /** The entry to activation, and the parts that each {@link Search} works with. */
 public record Activations(
     Ports ports,
-    Atlas atlas,
-    Courier courier,
+    ConfigView configView,
+    ClusterRpc rpc,
     SeatRecords records,
     Waiters waiters,
     Grants grants,
@@ -25,9 +25,9 @@ public record Activations(
     Detours detours,
     Scouts scouts) {
 
-  public Async<Grant.Builder> activate(Desk desk, Activate claim) {
+  public Async<Grant.Builder> activate(ServedShard served, Activate claim) {
     scouts.earn();
     detours.earn();
-    return new Search(this, desk, claim, grants.admit(claim.getSession())).start();
+    return new Search(this, served, claim, grants.admit(claim.getSession())).start();
   }
 }

@@ -1,6 +1,9 @@
 package io.tenure.core.move;
 
-/** Holds the errands that a host can do without to one for each activation that it has served. */
+/**
+ * Holds the cluster requests that a host can do without to one for each activation that it has
+ * served.
+ */
 final class Allowance {
   /** Enough for the bursts of ordinary traffic. */
   private static final int MOST = 256;
@@ -11,20 +14,23 @@ final class Allowance {
     left = Math.min(left + 1, MOST);
   }
 
-  boolean trySpend(int errands) {
-    if (errands > left) {
+  boolean trySpend(int requests) {
+    if (requests > left) {
       return false;
     }
-    left -= errands;
+    left -= requests;
     return true;
   }
 
-  /** For errands that must go in the end, however many they are. Later ones wait out the debt. */
-  boolean tryOverspend(int errands) {
+  /**
+   * For cluster requests that must go in the end, however many they are. Later ones wait out the
+   * debt.
+   */
+  boolean tryOverspend(int requests) {
     if (left <= 0) {
       return false;
     }
-    left -= errands;
+    left -= requests;
     return true;
   }
 }

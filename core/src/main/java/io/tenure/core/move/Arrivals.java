@@ -2,15 +2,15 @@ package io.tenure.core.move;
 
 import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
 import io.tenure.protocol.wire.IfOwned;
@@ -24,8 +24,8 @@ import java.util.function.Supplier;
  */
 public final class Arrivals {
   private final Probe probe;
-  private final Atlas atlas;
-  private final Courier courier;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
   private final SeatRecords records;
   private final Directory directory;
   private final Map<Name, Integer> expected = new HashMap<>();
@@ -33,26 +33,30 @@ public final class Arrivals {
   private record Name(int table, String id) {}
 
   public Arrivals(
-      Probe probe, Atlas atlas, Courier courier, SeatRecords records, Directory directory) {
+      Probe probe,
+      ConfigView configView,
+      ClusterRpc rpc,
+      SeatRecords records,
+      Directory directory) {
     this.probe = probe;
-    this.atlas = atlas;
-    this.courier = courier;
+    this.configView = configView;
+    this.rpc = rpc;
     this.records = records;
     this.directory = directory;
-    courier.serve(
-        Errand.KindCase.COLLECT_FROM,
-        (desk, errand) ->
-            collect(desk, errand.getSubject(), errand.getId(), errand.getCollectFrom())
-                .map(done -> Courier.DONE));
+    rpc.serve(
+        ClusterRequest.KindCase.COLLECT_FROM,
+        (served, request) ->
+            collect(served, request.getSubject(), request.getId(), request.getCollectFrom())
+                .map(done -> ClusterRpc.DONE));
   }
 
   /** Whether a call that could bring the object here is open, so that its tombstone must stay. */
-  public boolean isExpected(Desk desk, String id) {
-    return expected.containsKey(new Name(desk.table(), id));
+  public boolean isExpected(ServedShard served, String id) {
+    return expected.containsKey(new Name(served.table(), id));
   }
 
-  <T> Async<T> expecting(Desk desk, String id, Supplier<Async<T>> calls) {
-    var name = new Name(desk.table(), id);
+  <T> Async<T> expecting(ServedShard served, String id, Supplier<Async<T>> calls) {
+    var name = new Name(served.table(), id);
     expected.merge(name, 1, Integer::sum);
     Async<T> result = Async.attempt(calls);
     result.always(() -> expected.computeIfPresent(name, (same, n) -> n == 1 ? null : n - 1));
@@ -60,32 +64,32 @@ public final class Arrivals {
   }
 
   /** Finishes a move whose claimant gave up: fetches what a seat is carrying for {@code seat}. */
-  Async<Done> collect(Desk desk, int seat, String id, int carrier) {
-    var errand =
-        Courier.errand(desk.table(), carrier, id).setFetch(Fetch.newBuilder().setForSeat(seat));
+  Async<Done> collect(ServedShard served, int seat, String id, int carrier) {
+    var request =
+        ClusterRpc.request(served.table(), carrier, id)
+            .setFetch(Fetch.newBuilder().setForSeat(seat));
     return expecting(
-        desk,
+        served,
         id,
         () ->
-            courier
-                .askHolder(errand)
+            rpc.askHolder(request)
                 .then(
                     answer -> {
                       Parcel parcel = Parcel.in(answer, carrier, seat);
                       return parcel == null
                           ? Async.DONE
                           : records.current(
-                              desk, seat, id, IfOwned.FAIL, record -> install(record, parcel));
+                              served, seat, id, IfOwned.FAIL, record -> install(record, parcel));
                     }));
   }
 
   /** Lets the carrier drop the state, and points the directory here. */
   void announce(SeatRecord record, int carrier) {
-    int table = record.desk().table();
+    int table = record.served().table();
     Head head = record.head();
-    courier.askHolder(
-        Courier.errand(table, carrier, record.id()).setReceived(head.getGeneration()));
-    if (atlas.minted(record.id()).isEmpty()) {
+    rpc.askHolder(
+        ClusterRpc.request(table, carrier, record.id()).setReceived(head.getGeneration()));
+    if (configView.minted(record.id()).isEmpty()) {
       directory.raiseHint(Directory.name(table, record.id()), record.seat(), head.getGeneration());
     }
   }

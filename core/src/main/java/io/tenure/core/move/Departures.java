@@ -4,16 +4,16 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.ownership.Waiters;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.Errand;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
 import io.tenure.protocol.wire.IfOwned;
@@ -26,7 +26,7 @@ public final class Departures {
   /** The claimant's own fetch may bring the state a second time, so a scout carries little. */
   private static final int MAX_SCOUTED_BYTES = 64 << 10;
 
-  private final Atlas atlas;
+  private final ConfigView configView;
   private final SeatRecords records;
   private final Grants grants;
   private final Owners owners;
@@ -35,14 +35,14 @@ public final class Departures {
   private final Salvage salvage;
 
   public Departures(
-      Atlas atlas,
+      ConfigView configView,
       SeatRecords records,
       Grants grants,
       Owners owners,
       Waiters waiters,
       Arrivals arrivals,
       Salvage salvage) {
-    this.atlas = atlas;
+    this.configView = configView;
     this.records = records;
     this.grants = grants;
     this.owners = owners;
@@ -51,89 +51,92 @@ public final class Departures {
     this.salvage = salvage;
   }
 
-  public void serve(Courier courier) {
-    courier.serve(Errand.KindCase.FETCH, this::fetch);
-    courier.serve(Errand.KindCase.SCOUT, this::scout);
-    courier.serve(Errand.KindCase.RECEIVED, this::received);
+  public void serve(ClusterRpc rpc) {
+    rpc.serve(ClusterRequest.KindCase.FETCH, this::fetch);
+    rpc.serve(ClusterRequest.KindCase.SCOUT, this::scout);
+    rpc.serve(ClusterRequest.KindCase.RECEIVED, this::received);
   }
 
   /**
    * A pointer led to a seat with no such generation. Only a deleted minted id is ever forgotten.
    */
-  static Refusal nothingArrived(Atlas atlas, String id) {
-    return atlas.minted(id).isPresent() ? Refusals.notFound() : Refusals.onItsWay();
+  static Refusal nothingArrived(ConfigView configView, String id) {
+    return configView.minted(id).isPresent() ? Refusals.notFound() : Refusals.onItsWay();
   }
 
-  private Async<ErrandAnswer> fetch(Desk desk, Errand errand) {
-    Fetch fetch = errand.getFetch();
-    return answer(desk, errand)
+  private Async<ClusterAnswer> fetch(ServedShard served, ClusterRequest request) {
+    Fetch fetch = request.getFetch();
+    return answer(served, request)
         .then(
             answer -> {
               if (answer.hasHead() || !fetch.hasClaim()) {
                 return Async.of(answer);
               }
-              if (salvage.applies(desk, errand)) {
-                return salvage.locate(desk, errand).then(found -> orAgain(found, desk, errand));
+              if (salvage.applies(served, request)) {
+                return salvage
+                    .locate(served, request)
+                    .then(found -> orAgain(found, served, request));
               }
               if (fetch.getCarrier() == 0) {
-                return desk.refuse(nothingArrived(atlas, errand.getId()));
+                return served.refuse(nothingArrived(configView, request.getId()));
               }
               return arrivals
-                  .collect(desk, errand.getSubject(), errand.getId(), fetch.getCarrier())
-                  .then(collected -> orAgain(Courier.DONE, desk, errand));
+                  .collect(served, request.getSubject(), request.getId(), fetch.getCarrier())
+                  .then(collected -> orAgain(ClusterRpc.DONE, served, request));
             });
   }
 
-  private Async<ErrandAnswer> scout(Desk desk, Errand errand) {
+  private Async<ClusterAnswer> scout(ServedShard served, ClusterRequest request) {
     return records.current(
-        desk,
-        errand,
+        served,
+        request,
         record ->
             record.head().getKind() == Head.Kind.HELD
                     && owners.of(record) == null
                     && record.body().size() <= MAX_SCOUTED_BYTES
-                ? depart(record, errand.getScout()).map(ErrandAnswer.Builder::build)
-                : Async.of(Courier.DONE));
+                ? depart(record, request.getScout()).map(ClusterAnswer.Builder::build)
+                : Async.of(ClusterRpc.DONE));
   }
 
-  private Async<ErrandAnswer> orAgain(ErrandAnswer found, Desk desk, Errand errand) {
+  private Async<ClusterAnswer> orAgain(
+      ClusterAnswer found, ServedShard served, ClusterRequest request) {
     return found.hasHead()
         ? Async.of(found)
-        : answer(desk, errand)
+        : answer(served, request)
             .then(
                 answer ->
                     answer.hasHead()
                         ? Async.of(answer)
-                        : desk.refuse(nothingArrived(atlas, errand.getId())));
+                        : served.refuse(nothingArrived(configView, request.getId())));
   }
 
   /** The answer has no head if this seat lacks the generation that the claimant was promised. */
-  private Async<ErrandAnswer> answer(Desk desk, Errand errand) {
+  private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest request) {
     return waiters.claim(
-        desk,
-        errand.getSubject(),
-        errand.getFetch().getClaim(),
+        served,
+        request.getSubject(),
+        request.getFetch().getClaim(),
         (ifOwned, waited) ->
             records
                 .current(
-                    desk,
-                    errand.getSubject(),
-                    errand.getId(),
+                    served,
+                    request.getSubject(),
+                    request.getId(),
                     ifOwned,
-                    record -> decide(record, errand.getFetch(), ifOwned))
+                    record -> decide(record, request.getFetch(), ifOwned))
                 .map(answer -> answer.setContended(waited).build()));
   }
 
-  private Async<ErrandAnswer.Builder> decide(SeatRecord record, Fetch fetch, IfOwned ifOwned) {
+  private Async<ClusterAnswer.Builder> decide(SeatRecord record, Fetch fetch, IfOwned ifOwned) {
     Head head = record.head();
     if (head.getGeneration() < fetch.getGeneration() || Salvage.mayBeLost(record)) {
-      return record.confirm().map(confirmed -> ErrandAnswer.newBuilder());
+      return record.confirm().map(confirmed -> ClusterAnswer.newBuilder());
     }
     if (head.getKind() == Head.Kind.MOVED) {
       return Async.of(pointer(record, fetch));
     }
     if (!fetch.hasClaim()) {
-      return Async.of(ErrandAnswer.newBuilder());
+      return Async.of(ClusterAnswer.newBuilder());
     }
     if (head.getKind() != Head.Kind.HELD) {
       Refusal bar = grants.barToCreating(head, fetch.getClaim());
@@ -142,8 +145,8 @@ public final class Departures {
     return owners.ifFree(record, ifOwned, () -> depart(record, fetch));
   }
 
-  private Async<ErrandAnswer.Builder> depart(SeatRecord record, Fetch fetch) {
-    if (atlas.seat(fetch.getForSeat()).getRemovedVersion() != 0) {
+  private Async<ClusterAnswer.Builder> depart(SeatRecord record, Fetch fetch) {
+    if (configView.seat(fetch.getForSeat()).getRemovedVersion() != 0) {
       throw Refusals.unavailable("the claimant's cluster has been retired");
     }
     grants.rememberLast(record);
@@ -156,7 +159,7 @@ public final class Departures {
             .setCarrying(head.getKind() == Head.Kind.HELD ? Head.Kind.HELD : Head.Kind.DELETED)
             .setVersion(head.getVersion())
             .setLost(head.getLost());
-    if (atlas.minted(record.id()).isPresent()) {
+    if (configView.minted(record.id()).isPresent()) {
       head.getTrailList().stream().filter(s -> s != fetch.getForSeat()).forEach(moved::addTrail);
       moved.addTrail(record.seat());
     }
@@ -165,26 +168,27 @@ public final class Departures {
         .map(done -> pointer(record, fetch).setTakenOver(head.getOwned()));
   }
 
-  private static ErrandAnswer.Builder pointer(SeatRecord record, Fetch fetch) {
-    var answer = ErrandAnswer.newBuilder().setHead(record.head());
+  private static ClusterAnswer.Builder pointer(SeatRecord record, Fetch fetch) {
+    var answer = ClusterAnswer.newBuilder().setHead(record.head());
     return record.head().getMovedTo() == fetch.getForSeat()
         ? answer.setBody(record.body())
         : answer;
   }
 
-  private Async<ErrandAnswer> received(Desk desk, Errand errand) {
+  private Async<ClusterAnswer> received(ServedShard served, ClusterRequest request) {
     return records.current(
-        desk,
-        errand,
+        served,
+        request,
         record -> {
           Head head = record.head();
-          if (head.getCarrying() == Head.Kind.NONE || head.getGeneration() > errand.getReceived()) {
-            return Async.of(Courier.DONE);
+          if (head.getCarrying() == Head.Kind.NONE
+              || head.getGeneration() > request.getReceived()) {
+            return Async.of(ClusterRpc.DONE);
           }
           return record
               .change(
                   head.toBuilder().clearCarrying().clearVersion().clearTrail(), ByteString.EMPTY)
-              .map(done -> Courier.DONE);
+              .map(done -> ClusterRpc.DONE);
         });
   }
 }

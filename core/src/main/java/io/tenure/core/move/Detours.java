@@ -26,7 +26,9 @@ public final class Detours {
   /** For how long a way round waits for a claimant that is slow to repeat. */
   private static final long KEPT_NANOS = Duration.ofMinutes(5).toNanos();
 
-  /** The line also moves on a host that serves nothing else, by one errand in so much time. */
+  /**
+   * The line also moves on a host that serves nothing else, by one cluster request in so much time.
+   */
   private static final long IDLE_EARNING_NANOS = Duration.ofMillis(5).toNanos();
 
   private static final int MAX_NAMES = 50_000;
@@ -122,7 +124,7 @@ public final class Detours {
   }
 
   private boolean mayAsk(Name name) {
-    return allowance.tryOverspend(survey.errands(name.table()));
+    return allowance.tryOverspend(survey.requests(name.table()));
   }
 
   private Async<Finding> ask(Name name, Block block) {

@@ -1,7 +1,7 @@
 package io.tenure.core.move;
 
 import io.tenure.core.directory.Directory;
-import io.tenure.core.record.Atlas;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Peek;
 import java.util.List;
@@ -12,11 +12,11 @@ import java.util.List;
  * each keeps a record of every name that has been there.
  */
 public final class LostEntries implements Directory.Finder {
-  private final Atlas atlas;
+  private final ConfigView configView;
   private final Survey survey;
 
-  public LostEntries(Atlas atlas, Survey survey) {
-    this.atlas = atlas;
+  public LostEntries(ConfigView configView, Survey survey) {
+    this.configView = configView;
     this.survey = survey;
   }
 
@@ -28,7 +28,8 @@ public final class LostEntries implements Directory.Finder {
             sightings -> {
               List<Survey.Sighting> earlier =
                   sightings.all().stream()
-                      .filter(each -> atlas.seat(each.seat()).getJoinedVersion() < lostInVersion)
+                      .filter(
+                          each -> configView.seat(each.seat()).getJoinedVersion() < lostInVersion)
                       .toList();
               return new Survey.Sightings(earlier)
                   .latest()
@@ -44,7 +45,7 @@ public final class LostEntries implements Directory.Finder {
       if (blank.refusal() != null) {
         throw blank.refusal();
       }
-      if (atlas.losses().ofOnlyCopy(table, blank.seat(), id) != null) {
+      if (configView.losses().ofOnlyCopy(table, blank.seat(), id) != null) {
         seat = Math.max(seat, blank.seat());
       }
     }

@@ -1,7 +1,7 @@
 package io.tenure.core.move;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Head;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Parcel(int from, Head head, ByteString state) {
   /** Null unless the answer from a seat carries the object to {@code receiver}. */
-  static @Nullable Parcel in(ErrandAnswer answer, int from, int receiver) {
+  static @Nullable Parcel in(ClusterAnswer answer, int from, int receiver) {
     Head moved = answer.getHead();
     if (moved.getMovedTo() != receiver || moved.getCarrying() == Head.Kind.NONE) {
       return null;

@@ -4,18 +4,18 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.Settings;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.ClusterSessions;
-import io.tenure.core.wire.Errand;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.protocol.wire.ErrorCode;
@@ -28,15 +28,15 @@ import java.time.Duration;
  */
 public final class Salvage {
   private final Probe probe;
-  private final Atlas atlas;
+  private final ConfigView configView;
   private final SeatRecords records;
   private final Directory directory;
   private final Survey survey;
 
   public Salvage(
-      Probe probe, Atlas atlas, SeatRecords records, Directory directory, Survey survey) {
+      Probe probe, ConfigView configView, SeatRecords records, Directory directory, Survey survey) {
     this.probe = probe;
-    this.atlas = atlas;
+    this.configView = configView;
     this.records = records;
     this.directory = directory;
     this.survey = survey;
@@ -47,15 +47,15 @@ public final class Salvage {
     return record.head().getKind() == Head.Kind.NONE && record.afterLoss();
   }
 
-  boolean applies(Desk desk, Errand errand) {
-    return atlas.losses().mayHaveTaken(desk.table(), errand.getSubject(), errand.getId());
+  boolean applies(ServedShard served, ClusterRequest request) {
+    return configView.losses().mayHaveTaken(served.table(), request.getSubject(), request.getId());
   }
 
   /** A pointer to follow, or no head once this seat has marked the name as lost. */
-  Async<ErrandAnswer> locate(Desk desk, Errand errand) {
-    long version = atlas.version();
+  Async<ClusterAnswer> locate(ServedShard served, ClusterRequest request) {
+    long version = configView.version();
     return survey
-        .ask(desk.table(), errand.getId())
+        .ask(served.table(), request.getId())
         .then(
             sightings -> {
               for (Survey.Sighting sighting : sightings.all()) {
@@ -71,26 +71,27 @@ public final class Salvage {
               }
               return sightings.latest().isPresent()
                   ? Async.of(sightings.lead())
-                  : directory.firstHome(desk.table(), errand.getId()).map(Lead::firstHome);
+                  : directory.firstHome(served.table(), request.getId()).map(Lead::firstHome);
             })
         .then(
             lead ->
-                lead.seat() == errand.getSubject()
-                    ? markLost(desk, errand, lead, version)
+                lead.seat() == request.getSubject()
+                    ? markLost(served, request, lead, version)
                     : Async.of(pointer(lead)));
   }
 
-  private Async<ErrandAnswer> markLost(Desk desk, Errand errand, Lead lead, long version) {
+  private Async<ClusterAnswer> markLost(
+      ServedShard served, ClusterRequest request, Lead lead, long version) {
     return records.current(
-        desk,
-        errand,
+        served,
+        request,
         record -> {
-          if (atlas.version() != version) {
+          if (configView.version() != version) {
             throw Refusals.superseded();
           }
           // Another claimant may have got here first.
           if (record.head().getGeneration() >= Math.max(1, lead.generation())) {
-            return Async.of(Courier.DONE);
+            return Async.of(ClusterRpc.DONE);
           }
           requireOwnerStopped(record);
           probe.count("object_marked_lost");
@@ -98,23 +99,26 @@ public final class Salvage {
               Head.newBuilder()
                   .setKind(Head.Kind.DELETED)
                   .setLost(true)
-                  .setGeneration(Epochs.generationOfEra(atlas.group().configuration().getEra()));
-          return record.change(tombstone, ByteString.EMPTY).map(done -> Courier.DONE);
+                  .setGeneration(
+                      Epochs.generationOfEra(configView.group().configuration().getEra()));
+          return record.change(tombstone, ByteString.EMPTY).map(done -> ClusterRpc.DONE);
         });
   }
 
   /** A lost shard cannot say who owned its objects, so every session of its seat is outwaited. */
   private void requireOwnerStopped(SeatRecord record) {
-    ShardLoss loss = atlas.losses().ofOnlyCopy(record.desk().table(), record.seat(), record.id());
+    ShardLoss loss =
+        configView.losses().ofOnlyCopy(record.served().table(), record.seat(), record.id());
     if (loss == null) {
       return;
     }
     Duration lastLeaseEnds =
-        Duration.ofMillis(atlas.group().configuration().getLeases().getSessionTtlMs())
+        Duration.ofMillis(configView.group().configuration().getLeases().getSessionTtlMs())
             .plusNanos(ClusterSessions.RETIREMENT_GRACE_NANOS);
     Duration left =
         Duration.ofNanos(
-            Settings.outwaitNanos(lastLeaseEnds) - atlas.group().heldForNanos(loss.getVersion()));
+            Settings.outwaitNanos(lastLeaseEnds)
+                - configView.group().heldForNanos(loss.getVersion()));
     if (left.isPositive()) {
       throw new Refusal(
           ErrorCode.UNAVAILABLE,
@@ -124,12 +128,12 @@ public final class Salvage {
     }
   }
 
-  private static ErrandAnswer pointer(Lead lead) {
+  private static ClusterAnswer pointer(Lead lead) {
     var moved =
         Head.newBuilder()
             .setKind(Head.Kind.MOVED)
             .setMovedTo(lead.seat())
             .setGeneration(lead.generation());
-    return ErrandAnswer.newBuilder().setHead(moved).setCarrier(lead.carrier()).build();
+    return ClusterAnswer.newBuilder().setHead(moved).setCarrier(lead.carrier()).build();
   }
 }

@@ -1,11 +1,11 @@
 package io.tenure.core.move;
 
 import io.tenure.core.port.Probe;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Seat;
 import java.util.List;
@@ -20,17 +20,17 @@ import java.util.List;
  */
 public final class Scouts {
   private final Probe probe;
-  private final Atlas atlas;
-  private final Courier courier;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
   private final Allowance allowance = new Allowance();
 
   /** The answer with which a seat sent the object. */
-  record Find(int seat, ErrandAnswer answer) {}
+  record Find(int seat, ClusterAnswer answer) {}
 
-  public Scouts(Probe probe, Atlas atlas, Courier courier) {
+  public Scouts(Probe probe, ConfigView configView, ClusterRpc rpc) {
     this.probe = probe;
-    this.atlas = atlas;
-    this.courier = courier;
+    this.configView = configView;
+    this.rpc = rpc;
   }
 
   void earn() {
@@ -38,10 +38,10 @@ public final class Scouts {
   }
 
   /** Completes only if one of them brings the object. */
-  Async<Find> send(Desk desk, int forSeat, String id) {
+  Async<Find> send(ServedShard served, int forSeat, String id) {
     var find = new Async<Find>();
     List<Integer> seats =
-        atlas.group().configuration().getSeatsList().stream()
+        configView.group().configuration().getSeatsList().stream()
             .filter(seat -> seat.getRemovedVersion() == 0 && seat.getId() != forSeat)
             .map(Seat::getId)
             .toList();
@@ -53,8 +53,8 @@ public final class Scouts {
     for (int seat : seats) {
       Async.attempt(
               () -> {
-                desk.primary().requireRules();
-                return courier.askHolder(Courier.errand(desk.table(), seat, id).setScout(fetch));
+                served.primary().requireRules();
+                return rpc.askHolder(ClusterRpc.request(served.table(), seat, id).setScout(fetch));
               })
           .whenDone(
               answer -> {

@@ -2,15 +2,15 @@ package io.tenure.core.move;
 
 import io.tenure.core.directory.Directory;
 import io.tenure.core.ownership.Grants;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
@@ -34,7 +34,7 @@ final class Search {
   private static final int MAX_HOPS = 32;
 
   private final Activations parts;
-  private final Desk desk;
+  private final ServedShard served;
   private final Activate claim;
   private final int seat;
   private final long beganNanos;
@@ -53,9 +53,9 @@ final class Search {
     }
   }
 
-  Search(Activations parts, Desk desk, Activate claim, int seat) {
+  Search(Activations parts, ServedShard served, Activate claim, int seat) {
     this.parts = parts;
-    this.desk = desk;
+    this.served = served;
     this.claim = claim;
     this.seat = seat;
     beganNanos = parts.ports().scheduler().nowNanos();
@@ -67,25 +67,25 @@ final class Search {
             visit ->
                 visit.grant() != null
                     ? Async.of(visit.grant())
-                    : parts.arrivals().expecting(desk, claim.getId(), () -> leave(visit.head())));
+                    : parts.arrivals().expecting(served, claim.getId(), () -> leave(visit.head())));
   }
 
   private Async<Grant.Builder> leave(Head own) {
-    var minted = parts.atlas().minted(claim.getId());
+    var minted = parts.configView().minted(claim.getId());
     Lead known = own.getKind() == Head.Kind.MOVED ? Lead.from(seat, own) : inherited();
     // Clients repeat a refused claim every half second, and only the blocked seat can have news.
-    Lead resumed = parts.detours().resumeAt(desk.table(), claim.getId());
+    Lead resumed = parts.detours().resumeAt(served.table(), claim.getId());
     if (resumed != null && resumed.seat() != 0) {
       return follow(resumed.orLater(known));
     }
     if (minted.isPresent()) {
       int first = Ids.seatOf(minted.get().session());
-      if (parts.atlas().findChain(desk.table(), first) == null) {
-        throw parts.atlas().seatCount() < first ? Refusals.superseded() : Refusals.notFound();
+      if (parts.configView().findChain(served.table(), first) == null) {
+        throw parts.configView().seatCount() < first ? Refusals.superseded() : Refusals.notFound();
       }
       return follow(Lead.firstHome(first).orLater(known));
     }
-    String name = Directory.name(desk.table(), claim.getId());
+    String name = Directory.name(served.table(), claim.getId());
     if (!parts.directory().isAtHand(name)) {
       sendScouts();
     }
@@ -106,11 +106,11 @@ final class Search {
   /** The latest that the seats inherited by this cluster have on the name; saves the directory. */
   private Lead inherited() {
     Lead best = Lead.firstHome(0);
-    for (ListChain chain : parts.atlas().chains(desk.table())) {
-      KeeperList list = Atlas.current(chain);
-      if (Atlas.holder(list) == seat && chain.getSubject() != seat) {
+    for (ListChain chain : parts.configView().chains(served.table())) {
+      KeeperList list = ConfigView.current(chain);
+      if (ConfigView.holder(list) == seat && chain.getSubject() != seat) {
         var key = new Key(Key.Kind.HOME, chain.getSubject(), list.getHolderSince(), claim.getId());
-        Head head = desk.read(key.bytes(), Head.getDefaultInstance());
+        Head head = served.read(key.bytes(), Head.getDefaultInstance());
         if (!head.getUnconfirmed()) {
           best = best.orLater(Lead.from(chain.getSubject(), head));
         }
@@ -128,16 +128,16 @@ final class Search {
       return visitHome(lead.generation() == 0, null).then(visit -> goOn(visit, lead));
     }
     // A move is never undone, so an object sent to a shard that cannot save it would be trapped.
-    desk.primary().requireRules();
+    served.primary().requireRules();
     var fetch =
         Fetch.newBuilder()
             .setForSeat(seat)
             .setGeneration(lead.generation())
             .setCarrier(lead.carrier())
             .setClaim(claimNow());
-    var errand = Courier.errand(desk.table(), lead.seat(), claim.getId()).setFetch(fetch);
+    var request = ClusterRpc.request(served.table(), lead.seat(), claim.getId()).setFetch(fetch);
     return await(
-        parts.courier().askHolder(errand),
+        parts.rpc().askHolder(request),
         lead.seat(),
         answer -> receive(lead.seat(), answer),
         refusal -> detour(lead, refusal));
@@ -145,7 +145,7 @@ final class Search {
 
   private void sendScouts() {
     if (scouted == null) {
-      scouted = parts.scouts().send(desk, seat, claim.getId());
+      scouted = parts.scouts().send(served, seat, claim.getId());
     }
   }
 
@@ -181,7 +181,7 @@ final class Search {
     return way.then(Supplier::get);
   }
 
-  private Async<Grant.Builder> receive(int from, ErrandAnswer answer) {
+  private Async<Grant.Builder> receive(int from, ClusterAnswer answer) {
     contended |= answer.getContended();
     Lead next = Lead.from(from, answer.getHead());
     Parcel parcel = Parcel.in(answer, from, seat);
@@ -206,7 +206,7 @@ final class Search {
     }
     return lead.carrier() != 0
         ? follow(new Lead(lead.carrier(), lead.generation(), 0))
-        : desk.refuse(Departures.nothingArrived(parts.atlas(), claim.getId()));
+        : served.refuse(Departures.nothingArrived(parts.configView(), claim.getId()));
   }
 
   private Lead orHint(Lead lead) {
@@ -230,7 +230,7 @@ final class Search {
     }
     return parts
         .detours()
-        .around(desk.table(), claim.getId(), blocked, refusal)
+        .around(served.table(), claim.getId(), blocked, refusal)
         .handle(
             found -> follow(found.orLater(hint)),
             reason ->
@@ -241,7 +241,7 @@ final class Search {
     return parts
         .waiters()
         .claim(
-            desk,
+            served,
             seat,
             claimNow(),
             (ifOwned, waited) -> {
@@ -249,7 +249,7 @@ final class Search {
               return parts
                   .records()
                   .current(
-                      desk,
+                      served,
                       seat,
                       claim.getId(),
                       ifOwned,

@@ -1,8 +1,8 @@
 package io.tenure.core.move;
 
 import io.tenure.core.ownership.Owners;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -10,8 +10,8 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.wire.Errand;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.HostNote;
 import io.tenure.core.wire.Peek;
@@ -29,13 +29,13 @@ public final class Survey {
       Comparator.comparingLong(Head::getGeneration)
           .thenComparing(head -> head.getKind() != Head.Kind.MOVED);
 
-  private final Atlas atlas;
-  private final Courier courier;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
   private final Owners owners;
   private final Function<ShardId, Async<List<HostNote>>> placement;
 
   /** One seat's answer, or why there is none. */
-  public record Sighting(int seat, ErrandAnswer answer, @Nullable Refusal refusal) {
+  public record Sighting(int seat, ClusterAnswer answer, @Nullable Refusal refusal) {
     public Head head() {
       return answer.getHead();
     }
@@ -72,19 +72,19 @@ public final class Survey {
    * @param placement says where a shard's replicas are, and why
    */
   public Survey(
-      Atlas atlas,
-      Courier courier,
+      ConfigView configView,
+      ClusterRpc rpc,
       SeatRecords records,
       Owners owners,
       Function<ShardId, Async<List<HostNote>>> placement) {
-    this.atlas = atlas;
-    this.courier = courier;
+    this.configView = configView;
+    this.rpc = rpc;
     this.owners = owners;
     this.placement = placement;
-    courier.serve(
-        Errand.KindCase.PEEK,
-        (desk, errand) ->
-            records.current(desk, errand, record -> answer(record, errand.getPeek())));
+    rpc.serve(
+        ClusterRequest.KindCase.PEEK,
+        (served, request) ->
+            records.current(served, request, record -> answer(record, request.getPeek())));
   }
 
   public Async<Sightings> ask(int table, String id, Peek peek) {
@@ -106,8 +106,8 @@ public final class Survey {
   }
 
   /** What a survey of the class costs. */
-  int errands(int table) {
-    return atlas.chains(table).size();
+  int requests(int table) {
+    return configView.chains(table).size();
   }
 
   /**
@@ -124,37 +124,36 @@ public final class Survey {
 
   private Async<Sightings> ask(int table, String id, Peek peek, IntPredicate seats) {
     return Async.all(
-            atlas.chains(table).stream()
+            configView.chains(table).stream()
                 .filter(chain -> seats.test(chain.getSubject()))
-                .map(chain -> ask(Courier.errand(table, chain.getSubject(), id).setPeek(peek)))
+                .map(chain -> ask(ClusterRpc.request(table, chain.getSubject(), id).setPeek(peek)))
                 .toList())
         .map(Sightings::new);
   }
 
-  private Async<Sighting> ask(Errand.Builder errand) {
-    int seat = errand.getSubject();
-    return courier
-        .askHolder(errand)
+  private Async<Sighting> ask(ClusterRequest.Builder request) {
+    int seat = request.getSubject();
+    return rpc.askHolder(request)
         .handle(
             answer -> Async.of(new Sighting(seat, answer, null)),
-            refusal -> Async.of(new Sighting(seat, Courier.DONE, refusal)));
+            refusal -> Async.of(new Sighting(seat, ClusterRpc.DONE, refusal)));
   }
 
-  private Async<ErrandAnswer> answer(SeatRecord record, Peek peek) {
+  private Async<ClusterAnswer> answer(SeatRecord record, Peek peek) {
     Sessions.Session owner = owners.of(record);
     var answer =
-        ErrandAnswer.newBuilder()
+        ClusterAnswer.newBuilder()
             .setHead(record.head().toBuilder().setOwned(owner != null))
             .setOwnerLabel(owner == null ? "" : owner.label())
-            .setVersion(atlas.version());
+            .setVersion(configView.version());
     if (peek.getState()) {
       answer.setBody(record.body());
     }
     Async<List<HostNote>> notes =
         peek.getPlacement() && record.head().getKind() == Head.Kind.HELD
-            ? placement.apply(record.desk().primary().shard())
+            ? placement.apply(record.served().primary().shard())
             : Async.of(List.of());
-    return (peek.getGlance() ? Async.DONE : record.desk().confirm())
+    return (peek.getGlance() ? Async.DONE : record.served().confirm())
         .then(confirmed -> notes)
         .map(all -> answer.addAllPlacement(all).build());
   }

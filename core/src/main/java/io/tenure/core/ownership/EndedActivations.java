@@ -1,6 +1,6 @@
 package io.tenure.core.ownership;
 
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ServedShard;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -19,24 +19,24 @@ final class EndedActivations {
   private LongSet newer = new LongOpenHashSet();
   private LongSet older = new LongOpenHashSet();
 
-  void add(Desk desk, String id, long session, long request) {
+  void add(ServedShard served, String id, long session, long request) {
     if (newer.size() >= GENERATION) {
       LongSet oldest = older;
       oldest.clear();
       older = newer;
       newer = oldest;
     }
-    newer.add(fingerprint(desk, id, session, request));
+    newer.add(fingerprint(served, id, session, request));
   }
 
-  boolean contains(Desk desk, String id, long session, long request) {
-    long fingerprint = fingerprint(desk, id, session, request);
+  boolean contains(ServedShard served, String id, long session, long request) {
+    long fingerprint = fingerprint(served, id, session, request);
     return newer.contains(fingerprint) || older.contains(fingerprint);
   }
 
   /** Matches by chance less than once in 10^14 claims, and the claimant then takes a new number. */
-  private static long fingerprint(Desk desk, String id, long session, long request) {
-    long name = (long) desk.table() << 32 ^ id.hashCode();
+  private static long fingerprint(ServedShard served, String id, long session, long request) {
+    long name = (long) served.table() << 32 ^ id.hashCode();
     return HashCommon.murmurHash3(
         HashCommon.murmurHash3(HashCommon.murmurHash3(session) + request) + name);
   }

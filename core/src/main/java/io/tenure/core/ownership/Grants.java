@@ -1,12 +1,12 @@
 package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Done;
@@ -23,15 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a session the owner of an object at this cluster's own seat. */
 public final class Grants {
-  private final Atlas atlas;
+  private final ConfigView configView;
   private final Sessions sessions;
   private final SeatRecords records;
   private final Owners owners;
   private final EndedActivations endedActivations = new EndedActivations();
   private final ByteBudget granting = new ByteBudget(16, "states being granted");
 
-  public Grants(Atlas atlas, Sessions sessions, SeatRecords records, Owners owners) {
-    this.atlas = atlas;
+  public Grants(ConfigView configView, Sessions sessions, SeatRecords records, Owners owners) {
+    this.configView = configView;
     this.sessions = sessions;
     this.records = records;
     this.owners = owners;
@@ -42,16 +42,18 @@ public final class Grants {
     if (tombstone.getLost()) {
       return claim.getAcceptLoss() ? null : Refusals.lost();
     }
-    return claim.getCreate() && atlas.minted(claim.getId()).isEmpty() ? null : Refusals.notFound();
+    return claim.getCreate() && configView.minted(claim.getId()).isEmpty()
+        ? null
+        : Refusals.notFound();
   }
 
   /** Checks a claim against the configuration, and returns the seat under which it is made. */
   public int admit(long session) {
-    int seat = atlas.ownSeat();
+    int seat = configView.ownSeat();
     if (Ids.seatOf(session) != seat || sessions.live(session) == null) {
       throw Refusals.sessionExpired();
     }
-    if (!atlas.group().active()) {
+    if (!configView.group().active()) {
       throw Refusals.unavailable(
           "this host may not grant: it has lost touch with its controller, or its cluster with the"
               + " other clusters");
@@ -60,8 +62,8 @@ public final class Grants {
   }
 
   /** Refuses a late copy of an activation that is known to be over. */
-  public void requireOpen(Desk desk, Activate claim) {
-    if (endedActivations.contains(desk, claim.getId(), claim.getSession(), claim.getRequest())) {
+  public void requireOpen(ServedShard served, Activate claim) {
+    if (endedActivations.contains(served, claim.getId(), claim.getSession(), claim.getRequest())) {
       throw ended();
     }
   }
@@ -70,20 +72,20 @@ public final class Grants {
   public void rememberLast(SeatRecord record) {
     Head head = record.head();
     if (head.getSession() != 0) {
-      endedActivations.add(record.desk(), record.id(), head.getSession(), head.getRequest());
+      endedActivations.add(record.served(), record.id(), head.getSession(), head.getRequest());
     }
   }
 
   /** Ends an activation that its client has given up. Shows the grant, if it already has one. */
-  public Async<Grant.Builder> withdraw(Desk desk, Activate claim) {
+  public Async<Grant.Builder> withdraw(ServedShard served, Activate claim) {
     return records.current(
-        desk,
+        served,
         admit(claim.getSession()),
         claim.getId(),
         IfOwned.FAIL,
         record -> {
-          endedActivations.add(desk, claim.getId(), claim.getSession(), claim.getRequest());
-          return isRepeat(record.head(), claim) ? repeat(record) : desk.refuse(ended());
+          endedActivations.add(served, claim.getId(), claim.getSession(), claim.getRequest());
+          return isRepeat(record.head(), claim) ? repeat(record) : served.refuse(ended());
         });
   }
 
@@ -92,7 +94,7 @@ public final class Grants {
     if (isRepeat(record.head(), claim)) {
       return repeat(record);
     }
-    requireOpen(record.desk(), claim);
+    requireOpen(record.served(), claim);
     if (mayReplace(record.head(), claim)) {
       return follows(record.head(), claim) ? grantFree(record, claim) : Async.refused(ended());
     }
@@ -121,7 +123,7 @@ public final class Grants {
   /** Installs an object that has just arrived and grants it, in one commit. */
   public Async<Grant.Builder> install(
       SeatRecord record, Head arrived, ByteString state, Activate claim) {
-    requireOpen(record.desk(), claim);
+    requireOpen(record.served(), claim);
     rememberLast(record);
     return record
         .change(ownedBy(arrived.toBuilder(), claim), state)
@@ -131,16 +133,16 @@ public final class Grants {
   /** Starts an object afresh, at a tombstone or at its first home, if the claim allows. */
   public Async<Grant.Builder> create(SeatRecord record, Head tombstone, Activate claim) {
     if (isRepeat(tombstone, claim)) {
-      return record.desk().refuse(ended());
+      return record.served().refuse(ended());
     }
     Refusal bar = barToCreating(tombstone, claim);
     return bar == null ? start(record, tombstone, claim) : record.refuse(bar);
   }
 
   /** Creates the object whose id derives from the claim's session and request. */
-  public Async<Grant.Builder> mint(Desk desk, Activate claim) {
+  public Async<Grant.Builder> mint(ServedShard served, Activate claim) {
     return records.current(
-        desk,
+        served,
         admit(claim.getSession()),
         claim.getId(),
         IfOwned.FAIL,
@@ -148,9 +150,9 @@ public final class Grants {
           admit(claim.getSession());
           Head head = record.head();
           if (head.getKind() != Head.Kind.NONE) {
-            return isRepeat(head, claim) ? repeat(record) : desk.refuse(ended());
+            return isRepeat(head, claim) ? repeat(record) : served.refuse(ended());
           }
-          ShardMark mark = desk.mark(Desk.sessionMark(claim.getSession()));
+          ShardMark mark = served.mark(ServedShard.sessionMark(claim.getSession()));
           if (mark.hasForgottenRequest()
               && Long.compareUnsigned(claim.getRequest(), mark.getForgottenRequest()) <= 0) {
             throw new Refusal(
@@ -175,10 +177,10 @@ public final class Grants {
 
   private Async<Grant.Builder> repeat(SeatRecord record) {
     if (owners.of(record) == null) {
-      return record.desk().refuse(ended());
+      return record.served().refuse(ended());
     }
     Grant.Builder same = describe(record.head(), record.body());
-    return record.desk().confirm().map(confirmed -> same);
+    return record.served().confirm().map(confirmed -> same);
   }
 
   private static boolean isRepeat(Head head, Activate claim) {

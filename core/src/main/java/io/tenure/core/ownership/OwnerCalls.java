@@ -1,18 +1,18 @@
 package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
-import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.Head;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Contents;
@@ -24,35 +24,36 @@ import java.util.function.Function;
 
 /** What an owner may do with its object. Each call proves its epoch against the record. */
 public final class OwnerCalls {
-  private final Atlas atlas;
+  private final ConfigView configView;
   private final Sessions sessions;
   private final SeatRecords records;
   private final Waiters waiters;
   private final ByteBudget reading = new ByteBudget(32, "states being read");
 
-  public OwnerCalls(Atlas atlas, Sessions sessions, SeatRecords records, Waiters waiters) {
-    this.atlas = atlas;
+  public OwnerCalls(
+      ConfigView configView, Sessions sessions, SeatRecords records, Waiters waiters) {
+    this.configView = configView;
     this.sessions = sessions;
     this.records = records;
     this.waiters = waiters;
   }
 
-  public Async<Written> write(Desk desk, Write write) {
+  public Async<Written> write(ServedShard served, Write write) {
     return asOwner(
-        desk,
+        served,
         write.getHold(),
         record -> {
           long version = write.getVersion();
           long last = record.head().getVersion();
           boolean repeat = version == last && record.body().equals(write.getState());
           if (version != last + 1 && !repeat) {
-            return desk.refuse(
+            return served.refuse(
                 new Refusal(
                     ErrorCode.WRONG_VERSION,
                     "the object is at version " + last + ", so the next write is " + (last + 1)));
           }
           requireMaySave();
-          Primary primary = desk.primary();
+          PrimaryHandle primary = served.primary();
           // A repeat is committed again: the first try may have reached too few replicas to count.
           return record
               .change(record.head().toBuilder().setVersion(version), write.getState())
@@ -65,9 +66,9 @@ public final class OwnerCalls {
         });
   }
 
-  public Async<Contents> read(Desk desk, Hold hold) {
+  public Async<Contents> read(ServedShard served, Hold hold) {
     return asOwner(
-        desk,
+        served,
         hold,
         record -> {
           requireMaySave();
@@ -79,19 +80,19 @@ public final class OwnerCalls {
         });
   }
 
-  public Async<Done> release(Desk desk, Hold hold) {
+  public Async<Done> release(ServedShard served, Hold hold) {
     return atEpoch(
-        desk,
+        served,
         hold,
         record ->
             record.head().getOwned()
                 ? letGo(record, record.changeAtHome(record.head().toBuilder().clearOwned().build()))
-                : desk.confirm());
+                : served.confirm());
   }
 
-  public Async<Done> delete(Desk desk, Hold hold) {
+  public Async<Done> delete(ServedShard served, Hold hold) {
     return atEpoch(
-        desk,
+        served,
         hold,
         record -> {
           Head head = record.head();
@@ -99,7 +100,7 @@ public final class OwnerCalls {
             return Async.DONE;
           }
           if (!head.getOwned()) {
-            return desk.refuse(stale());
+            return served.refuse(stale());
           }
           requireMaySave();
           var tombstone = head.toBuilder().setKind(Head.Kind.DELETED);
@@ -112,24 +113,26 @@ public final class OwnerCalls {
 
   /** Wakes the first waiter now, so that its turn comes right after the commit. */
   private Async<Done> letGo(SeatRecord record, Async<Done> commit) {
-    waiters.freed(record.desk(), record.seat(), record.id());
+    waiters.freed(record.served(), record.seat(), record.id());
     return commit;
   }
 
-  private <T> Async<T> asOwner(Desk desk, Hold hold, Function<SeatRecord, Async<T>> work) {
+  private <T> Async<T> asOwner(ServedShard served, Hold hold, Function<SeatRecord, Async<T>> work) {
     return atEpoch(
-        desk, hold, record -> record.head().getOwned() ? work.apply(record) : desk.refuse(stale()));
+        served,
+        hold,
+        record -> record.head().getOwned() ? work.apply(record) : served.refuse(stale()));
   }
 
-  private <T> Async<T> atEpoch(Desk desk, Hold hold, Function<SeatRecord, Async<T>> work) {
+  private <T> Async<T> atEpoch(ServedShard served, Hold hold, Function<SeatRecord, Async<T>> work) {
     return records.granted(
-        desk,
+        served,
         Ids.seatOf(hold.getSession()),
         hold.getId(),
         record -> {
           Head head = record.head();
           if (head.getSession() != hold.getSession() || Epochs.of(head) != hold.getEpoch()) {
-            return desk.refuse(stale());
+            return served.refuse(stale());
           }
           // The session may have died while this call waited for its turn.
           if (sessions.live(hold.getSession()) == null) {
@@ -140,7 +143,7 @@ public final class OwnerCalls {
   }
 
   private void requireMaySave() {
-    if (!atlas.group().maySave()) {
+    if (!configView.group().maySave()) {
       throw Refusals.unavailable(
           "this host reads and saves nothing until its cluster is back in touch with the others");
     }

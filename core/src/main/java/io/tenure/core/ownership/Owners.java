@@ -1,7 +1,7 @@
 package io.tenure.core.ownership;
 
 import io.tenure.core.port.Ports;
-import io.tenure.core.record.Atlas;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
@@ -33,7 +33,7 @@ public final class Owners {
   private static final int MAX_DISPUTES = 100_000;
 
   private final Ports ports;
-  private final Atlas atlas;
+  private final ConfigView configView;
   private final Sessions sessions;
   private final Map<Long, Predicate<Tenancy>> connections = new HashMap<>();
   private final LinkedHashMap<Tenancy, Dispute> disputes = new LinkedHashMap<>();
@@ -55,9 +55,9 @@ public final class Owners {
     }
   }
 
-  public Owners(Ports ports, Atlas atlas, Sessions sessions) {
+  public Owners(Ports ports, ConfigView configView, Sessions sessions) {
     this.ports = ports;
-    this.atlas = atlas;
+    this.configView = configView;
     this.sessions = sessions;
     sessions.onDeath(() -> connections.keySet().removeIf(id -> sessions.live(id) == null));
   }
@@ -95,7 +95,7 @@ public final class Owners {
     if (owned == null) {
       return serve.get();
     }
-    return ifOwned == IfOwned.FAIL ? record.desk().refuse(owned) : Async.refused(owned);
+    return ifOwned == IfOwned.FAIL ? record.served().refuse(owned) : Async.refused(owned);
   }
 
   /**
@@ -169,7 +169,7 @@ public final class Owners {
 
   private Tenancy tenancy(SeatRecord record) {
     return Tenancy.newBuilder()
-        .setClassName(atlas.objectClass(record.desk().table()).getName())
+        .setClassName(configView.objectClass(record.served().table()).getName())
         .setId(record.id())
         .setEpoch(Epochs.of(record.head()))
         .setSession(record.head().getSession())

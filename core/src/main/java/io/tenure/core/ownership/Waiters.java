@@ -1,7 +1,7 @@
 package io.tenure.core.ownership;
 
 import io.tenure.core.port.Scheduler;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Limits;
@@ -39,7 +39,7 @@ public final class Waiters {
   }
 
   /** Tries at once, and then as the claim's {@code ifOwned} and {@code waitMs} say. */
-  public <T> Async<T> claim(Desk desk, int seat, Activate claim, Attempt<T> attempt) {
+  public <T> Async<T> claim(ServedShard served, int seat, Activate claim, Attempt<T> attempt) {
     if (claim.getIfOwned() == IfOwned.FAIL) {
       return attempt.run(IfOwned.FAIL, false);
     }
@@ -48,13 +48,13 @@ public final class Waiters {
         .recover(
             refusal ->
                 refusal.code() == ErrorCode.OWNED
-                    ? join(new Name(desk.table(), seat, claim.getId()), claim, attempt)
+                    ? join(new Name(served.table(), seat, claim.getId()), claim, attempt)
                     : Async.refused(refusal));
   }
 
   /** The owner is letting go. */
-  public void freed(Desk desk, int seat, String id) {
-    Line line = lines.isEmpty() ? null : lines.get(new Name(desk.table(), seat, id));
+  public void freed(ServedShard served, int seat, String id) {
+    Line line = lines.isEmpty() ? null : lines.get(new Name(served.table(), seat, id));
     if (line != null) {
       line.advance();
     }

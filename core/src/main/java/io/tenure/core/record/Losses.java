@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
  * shard that was given up reopens empty, and its silence about a name proves nothing.
  */
 public final class Losses {
-  private final Atlas atlas;
+  private final ConfigView configView;
 
-  Losses(Atlas atlas) {
-    this.atlas = atlas;
+  Losses(ConfigView configView) {
+    this.configView = configView;
   }
 
   /** Whether the seat may have had a record of the name that is gone for good. */
   public boolean mayHaveTaken(int table, int seat, String id) {
-    return Atlas.current(atlas.chain(table, seat)).getAfterLoss()
+    return ConfigView.current(configView.chain(table, seat)).getAfterLoss()
         || ofOnlyCopy(table, seat, id) != null;
   }
 
@@ -32,7 +32,7 @@ public final class Losses {
    * @param subject a seat; in the directory, a slot
    */
   public @Nullable ShardLoss ofOnlyCopy(int table, int subject, String id) {
-    for (ShardLoss loss : atlas.group().configuration().getLossesList().reversed()) {
+    for (ShardLoss loss : configView.group().configuration().getLossesList().reversed()) {
       if (has(loss, table, index(loss, id), lost -> lost.getKeptAloneList().contains(subject))) {
         return loss;
       }
@@ -46,10 +46,10 @@ public final class Losses {
   }
 
   /**
-   * Whether this cluster, as a member of the list, must keep silent about the desk's shard, so that
-   * the other members are asked instead. If the list cannot do without it, it says that it has
-   * nothing: a lone keeper's records are known to be {@linkplain #ofOnlyCopy lost}, and the other
-   * of two directory members has every entry.
+   * Whether this cluster, as a member of the list, must keep silent about the served shard's shard,
+   * so that the other members are asked instead. If the list cannot do without it, it says that it
+   * has nothing: a lone keeper's records are known to be {@linkplain #ofOnlyCopy lost}, and the
+   * other of two directory members has every entry.
    */
   public boolean abstains(int member, KeeperList list, ShardId shard) {
     return list.getMembersCount() > (shard.table() == ShardId.DIRECTORY ? 2 : 1)
@@ -57,15 +57,15 @@ public final class Losses {
   }
 
   /** Refuses if this cluster {@link #abstains}. */
-  public void requireMemory(int member, KeeperList list, Desk desk) {
-    if (abstains(member, list, desk.primary().shard())) {
+  public void requireMemory(int member, KeeperList list, ServedShard served) {
+    if (abstains(member, list, served.primary().shard())) {
       throw Refusals.unavailable("the shard that kept this record was lost and given up");
     }
   }
 
   private boolean anyOf(int member, Predicate<ShardLoss> test) {
-    for (ShardLoss loss : atlas.group().configuration().getLossesList()) {
-      Seat seat = atlas.seat(member);
+    for (ShardLoss loss : configView.group().configuration().getLossesList()) {
+      Seat seat = configView.seat(member);
       if (seat.getClusterId() == loss.getClusterId()
           && seat.getJoinedVersion() < loss.getVersion()
           && test.test(loss)) {

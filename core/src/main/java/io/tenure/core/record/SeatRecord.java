@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.Errand;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -26,13 +26,13 @@ public final class SeatRecord {
     /** An owner's call, which a retired holder still takes. */
     OWNER,
     OTHER_CALL,
-    /** A sweep, whose errands go in bundles. */
+    /** A sweep, whose cluster requests go in bundles. */
     BACKGROUND
   }
 
-  private final Atlas atlas;
-  private final Courier courier;
-  private final Desk desk;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
+  private final ServedShard served;
   private final Key key;
   private final ByteString keyBytes;
   private final Purpose purpose;
@@ -41,18 +41,23 @@ public final class SeatRecord {
   private boolean confirmationUnsaved;
 
   SeatRecord(
-      Atlas atlas, Courier courier, Desk desk, Key key, ByteString keyBytes, Purpose purpose) {
-    this.atlas = atlas;
-    this.courier = courier;
-    this.desk = desk;
+      ConfigView configView,
+      ClusterRpc rpc,
+      ServedShard served,
+      Key key,
+      ByteString keyBytes,
+      Purpose purpose) {
+    this.configView = configView;
+    this.rpc = rpc;
+    this.served = served;
     this.key = key;
     this.keyBytes = keyBytes;
     this.purpose = purpose;
-    head = desk.read(keyBytes, Head.getDefaultInstance());
+    head = served.read(keyBytes, Head.getDefaultInstance());
   }
 
-  public Desk desk() {
-    return desk;
+  public ServedShard served() {
+    return served;
   }
 
   public int seat() {
@@ -69,16 +74,16 @@ public final class SeatRecord {
   }
 
   public ByteString body() {
-    return desk.primary().body(keyBytes);
+    return served.primary().body(keyBytes);
   }
 
   /** Whether the seat may have lost records of the name, so that an absence proves nothing. */
   public boolean afterLoss() {
-    return atlas.losses().mayHaveTaken(desk.table(), seat(), id());
+    return configView.losses().mayHaveTaken(served.table(), seat(), id());
   }
 
   public ListChain chain() {
-    return atlas.chain(desk.table(), seat());
+    return configView.chain(served.table(), seat());
   }
 
   /**
@@ -87,10 +92,10 @@ public final class SeatRecord {
    */
   public KeeperList list() {
     ListChain chain = chain();
-    KeeperList list = Atlas.lastOfHolder(chain, key.list());
+    KeeperList list = ConfigView.lastOfHolder(chain, key.list());
     if (list == null
         || list.getIndex() < head.getList()
-        || !(purpose == Purpose.OWNER || list.getIndex() == Atlas.current(chain).getIndex())) {
+        || !(purpose == Purpose.OWNER || list.getIndex() == ConfigView.current(chain).getIndex())) {
       throw Refusals.superseded();
     }
     return list;
@@ -100,13 +105,13 @@ public final class SeatRecord {
    * Commits a grant or a release, which standbys need not know: their heir raises the generation.
    */
   public Async<Done> changeAtHome(Head next) {
-    return desk.primary().amend(keyBytes, next.toByteString()).map(done -> committed(next));
+    return served.primary().amend(keyBytes, next.toByteString()).map(done -> committed(next));
   }
 
   /** Commits a new head and state. */
   public Async<Done> change(Head.Builder draft, ByteString body) {
     Head next = number(draft);
-    return replicate(desk.commit(keyBytes, next, body), next, body);
+    return replicate(served.commit(keyBytes, next, body), next, body);
   }
 
   /** Commits a new head over the state that is there. */
@@ -116,14 +121,15 @@ public final class SeatRecord {
     }
     Head next = number(draft);
     ByteString body = next.getUnconfirmed() ? body() : ByteString.EMPTY;
-    return replicate(desk.primary().amend(keyBytes, next.toByteString()), next, body);
+    return replicate(served.primary().amend(keyBytes, next.toByteString()), next, body);
   }
 
   /** Completes if no other primary, and no heir, can have changed the record by now. */
   public Async<Done> confirm() {
-    List<Async<ErrandAnswer>> standbys =
-        askStandbys(errand().setCheckOpen(Empty.getDefaultInstance()), list().getIndex());
-    return desk.confirm()
+    List<Async<ClusterAnswer>> standbys =
+        askStandbys(request().setCheckOpen(Empty.getDefaultInstance()), list().getIndex());
+    return served
+        .confirm()
         .then(here -> Async.first(Math.min(1, standbys.size()), standbys))
         .map(there -> Done.DONE);
   }
@@ -139,19 +145,21 @@ public final class SeatRecord {
   public Async<Done> purge() {
     int index = list().getIndex();
     return Async.all(askStandbys(copy(head, ByteString.EMPTY), index))
-        .then(told -> Async.all(askStandbys(errand().setPurge(desk.nextStamp()), index)))
+        .then(told -> Async.all(askStandbys(request().setPurge(served.nextStamp()), index)))
         .then(
             dropped ->
-                desk.raise(
-                    Desk.seatMark(seat()),
+                served.raise(
+                    ServedShard.seatMark(seat()),
                     mark -> mark.setFinishedBelow(Math.max(mark.getFinishedBelow(), index))))
-        .then(marked -> desk.primary().remove(keyBytes));
+        .then(marked -> served.primary().remove(keyBytes));
   }
 
-  /** The start of an errand about this record, as urgent as the turn is. */
-  public Errand.Builder errand() {
-    Errand.Builder errand = Courier.errand(desk.table(), seat(), id());
-    return purpose == Purpose.BACKGROUND ? errand.setPriority(Errand.Priority.FOLLOW_UP) : errand;
+  /** The start of a cluster request about this record, as urgent as the turn is. */
+  public ClusterRequest.Builder request() {
+    ClusterRequest.Builder request = ClusterRpc.request(served.table(), seat(), id());
+    return purpose == Purpose.BACKGROUND
+        ? request.setPriority(ClusterRequest.Priority.FOLLOW_UP)
+        : request;
   }
 
   /** Finishes a change that was cut short before a standby had it. */
@@ -171,7 +179,7 @@ public final class SeatRecord {
   private Head number(Head.Builder draft) {
     KeeperList list = list();
     boolean hasStandbys = list.getMembersCount() > 1;
-    if (hasStandbys && Atlas.standbys(list).stream().allMatch(courier::seemsDark)) {
+    if (hasStandbys && ConfigView.standbys(list).stream().allMatch(rpc::seemsDark)) {
       throw Refusals.unavailable("no standby cluster of this object can be reached");
     }
     return draft
@@ -210,17 +218,18 @@ public final class SeatRecord {
     return Done.DONE;
   }
 
-  private Errand.Builder copy(Head copied, ByteString body) {
-    return errand()
-        .setCopy(StandbyCopy.newBuilder().setHead(copied).setBody(body).setStamp(desk.nextStamp()));
+  private ClusterRequest.Builder copy(Head copied, ByteString body) {
+    return request()
+        .setCopy(
+            StandbyCopy.newBuilder().setHead(copied).setBody(body).setStamp(served.nextStamp()));
   }
 
-  private List<Async<ErrandAnswer>> askStandbys(Errand.Builder errand, int index) {
-    KeeperList list = Atlas.list(chain(), index);
+  private List<Async<ClusterAnswer>> askStandbys(ClusterRequest.Builder request, int index) {
+    KeeperList list = ConfigView.list(chain(), index);
     if (list == null) {
       throw Refusals.superseded();
     }
-    errand.setList(index);
-    return Atlas.standbys(list).stream().map(standby -> courier.ask(standby, errand)).toList();
+    request.setList(index);
+    return ConfigView.standbys(list).stream().map(standby -> rpc.ask(standby, request)).toList();
   }
 }

@@ -5,7 +5,7 @@ import io.tenure.core.record.SeatRecord.Purpose;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.protocol.wire.ErrorCode;
@@ -20,14 +20,14 @@ public final class SeatRecords {
     Async<Done> inherit(SeatRecord missing, IfOwned ifOwned);
   }
 
-  private final Atlas atlas;
-  private final Courier courier;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
   private final Inheritance inheritance;
   private Consumer<SeatRecord> changeListener = record -> {};
 
-  public SeatRecords(Atlas atlas, Courier courier, Inheritance inheritance) {
-    this.atlas = atlas;
-    this.courier = courier;
+  public SeatRecords(ConfigView configView, ClusterRpc rpc, Inheritance inheritance) {
+    this.configView = configView;
+    this.rpc = rpc;
     this.inheritance = inheritance;
   }
 
@@ -43,29 +43,33 @@ public final class SeatRecords {
    * @param ifOwned what to do about an owner that a retired holder still has
    */
   public <T> Async<T> current(
-      Desk desk, int seat, String id, IfOwned ifOwned, Function<SeatRecord, Async<T>> work) {
-    return current(desk, seat, id, ifOwned, Purpose.OTHER_CALL, work);
+      ServedShard served,
+      int seat,
+      String id,
+      IfOwned ifOwned,
+      Function<SeatRecord, Async<T>> work) {
+    return current(served, seat, id, ifOwned, Purpose.OTHER_CALL, work);
   }
 
   /** The true record, for a sweep. */
   public <T> Async<T> inBackground(
-      Desk desk, int seat, String id, Function<SeatRecord, Async<T>> work) {
-    return current(desk, seat, id, IfOwned.FAIL, Purpose.BACKGROUND, work);
+      ServedShard served, int seat, String id, Function<SeatRecord, Async<T>> work) {
+    return current(served, seat, id, IfOwned.FAIL, Purpose.BACKGROUND, work);
   }
 
   private <T> Async<T> current(
-      Desk desk,
+      ServedShard served,
       int seat,
       String id,
       IfOwned ifOwned,
       Purpose purpose,
       Function<SeatRecord, Async<T>> work) {
-    KeeperList list = Atlas.current(atlas.chain(desk.table(), seat));
-    if (!atlas.isOurs(Atlas.holder(list))) {
+    KeeperList list = ConfigView.current(configView.chain(served.table(), seat));
+    if (!configView.isOurs(ConfigView.holder(list))) {
       throw Refusals.superseded();
     }
     return inTurn(
-        desk,
+        served,
         new Key(Key.Kind.HOME, seat, list.getHolderSince(), id),
         purpose,
         record -> {
@@ -82,47 +86,49 @@ public final class SeatRecords {
         });
   }
 
-  /** The true record of the name that an errand is about, waiting for no owner. */
-  public <T> Async<T> current(Desk desk, Errand errand, Function<SeatRecord, Async<T>> work) {
-    return current(desk, errand.getSubject(), errand.getId(), IfOwned.FAIL, work);
+  /** The true record of the name that a cluster request is about, waiting for no owner. */
+  public <T> Async<T> current(
+      ServedShard served, ClusterRequest request, Function<SeatRecord, Async<T>> work) {
+    return current(served, request.getSubject(), request.getId(), IfOwned.FAIL, work);
   }
 
   /** For an owner's calls. Objects are granted only by a seat's first holder, retired or not. */
-  public <T> Async<T> granted(Desk desk, int seat, String id, Function<SeatRecord, Async<T>> work) {
+  public <T> Async<T> granted(
+      ServedShard served, int seat, String id, Function<SeatRecord, Async<T>> work) {
     // The shard's disk may have turned up after all, but the heir will not ask it about owners.
-    if (atlas.losses().forgot(seat, desk.table(), id)) {
+    if (configView.losses().forgot(seat, served.table(), id)) {
       throw new Refusal(ErrorCode.STALE_EPOCH, "the object's shard was lost and given up");
     }
     return inTurn(
-        desk,
+        served,
         new Key(Key.Kind.HOME, seat, 0, id),
         Purpose.OWNER,
         record -> record.settle().then(done -> work.apply(record)));
   }
 
   /** For a holder that has been superseded: the record just as it lies here. */
-  public <T> Async<T> left(Desk desk, Key key, Function<SeatRecord, Async<T>> work) {
-    return inTurn(desk, key, Purpose.OTHER_CALL, work);
+  public <T> Async<T> left(ServedShard served, Key key, Function<SeatRecord, Async<T>> work) {
+    return inTurn(served, key, Purpose.OTHER_CALL, work);
   }
 
   /** The result is handed out as soon as it is known, though the turn may last a little longer. */
   private <T> Async<T> inTurn(
-      Desk desk, Key key, Purpose purpose, Function<SeatRecord, Async<T>> work) {
+      ServedShard served, Key key, Purpose purpose, Function<SeatRecord, Async<T>> work) {
     ByteString bytes = key.bytes();
-    return desk.take(
+    return served.lock(
         bytes,
         () -> {
           SeatRecord record;
           try {
-            record = new SeatRecord(atlas, courier, desk, key, bytes, purpose);
+            record = new SeatRecord(configView, rpc, served, key, bytes, purpose);
           } catch (Refusal unreadable) {
-            desk.passOn(bytes);
+            served.unlock(bytes);
             return Async.refused(unreadable);
           }
           Async<T> outcome = Async.attempt(() -> work.apply(record));
           outcome.always(
               () -> {
-                record.close().always(() -> desk.passOn(bytes));
+                record.close().always(() -> served.unlock(bytes));
                 if (record.wasChanged()) {
                   changeListener.accept(record);
                 }

@@ -3,8 +3,8 @@ package io.tenure.core.record;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.wire.Errand;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.SendStamp;
 import io.tenure.core.wire.ShardMark;
@@ -17,53 +17,54 @@ public final class Standby {
   private static final Comparator<SendStamp> SEND_ORDER =
       Comparator.comparingLong(SendStamp::getTerm).thenComparingLong(SendStamp::getCount);
 
-  private final Atlas atlas;
+  private final ConfigView configView;
 
-  public Standby(Atlas atlas) {
-    this.atlas = atlas;
+  public Standby(ConfigView configView) {
+    this.configView = configView;
   }
 
-  public void serve(Courier courier) {
-    courier.serve(Errand.KindCase.COPY, this::keep);
-    courier.serve(Errand.KindCase.PURGE, this::purge);
-    courier.serve(
-        Errand.KindCase.CHECK_OPEN,
-        (desk, errand) -> desk.confirm().map(done -> requireOpen(desk, errand)));
+  public void serve(ClusterRpc rpc) {
+    rpc.serve(ClusterRequest.KindCase.COPY, this::keep);
+    rpc.serve(ClusterRequest.KindCase.PURGE, this::purge);
+    rpc.serve(
+        ClusterRequest.KindCase.CHECK_OPEN,
+        (served, request) -> served.confirm().map(done -> requireOpen(served, request)));
   }
 
   /** From now on the shard acknowledges no copy for this list of the seat, or an earlier one. */
-  public static Async<Done> seal(Desk desk, int seat, int index) {
-    return desk.raise(
-        Desk.seatMark(seat), mark -> mark.setOpenFrom(Math.max(mark.getOpenFrom(), index + 1)));
+  public static Async<Done> seal(ServedShard served, int seat, int index) {
+    return served.raise(
+        ServedShard.seatMark(seat),
+        mark -> mark.setOpenFrom(Math.max(mark.getOpenFrom(), index + 1)));
   }
 
-  private Async<ErrandAnswer> keep(Desk desk, Errand errand) {
-    ByteString key = key(errand);
-    StandbyCopy copy = errand.getCopy();
-    return desk.inTurn(
+  private Async<ClusterAnswer> keep(ServedShard served, ClusterRequest request) {
+    ByteString key = key(request);
+    StandbyCopy copy = request.getCopy();
+    return served.withKeyLock(
         key,
         () -> {
-          requireOpen(desk, errand);
-          Head kept = desk.read(key, Head.getDefaultInstance());
+          requireOpen(served, request);
+          Head kept = served.read(key, Head.getDefaultInstance());
           if (kept.getSequence() > copy.getHead().getSequence()
-              || (kept.getKind() == Head.Kind.NONE && mayBePurged(desk, errand))) {
+              || (kept.getKind() == Head.Kind.NONE && mayBePurged(served, request))) {
             throw Refusals.unavailable("the copy was overtaken on its way");
           }
           // A repeat is committed again: the first try may have reached too few replicas to count.
-          Async<Done> saved = desk.commit(key, copy.getHead(), copy.getBody());
+          Async<Done> saved = served.commit(key, copy.getHead(), copy.getBody());
           // A seal that was under way commits first, and whoever made it may have missed this copy.
-          return saved.map(done -> requireOpen(desk, errand));
+          return saved.map(done -> requireOpen(served, request));
         });
   }
 
   /**
    * With no tombstone left to outrank it, a late copy is told by having been sent before a purge.
    */
-  private boolean mayBePurged(Desk desk, Errand errand) {
-    ShardMark mark = desk.mark(Desk.seatMark(errand.getSubject()));
-    return atlas.minted(errand.getId()).isPresent()
-        && mark.getFinishedBelow() == errand.getList()
-        && precedesPurge(mark.getPurgesList(), errand.getCopy().getStamp());
+  private boolean mayBePurged(ServedShard served, ClusterRequest request) {
+    ShardMark mark = served.mark(ServedShard.seatMark(request.getSubject()));
+    return configView.minted(request.getId()).isPresent()
+        && mark.getFinishedBelow() == request.getList()
+        && precedesPurge(mark.getPurgesList(), request.getCopy().getStamp());
   }
 
   private static boolean precedesPurge(List<SendStamp> purges, SendStamp stamp) {
@@ -71,28 +72,29 @@ public final class Standby {
         .anyMatch(p -> p.getShard() == stamp.getShard() && SEND_ORDER.compare(stamp, p) <= 0);
   }
 
-  private Async<ErrandAnswer> purge(Desk desk, Errand errand) {
-    ByteString key = key(errand);
-    return desk.inTurn(
+  private Async<ClusterAnswer> purge(ServedShard served, ClusterRequest request) {
+    ByteString key = key(request);
+    return served.withKeyLock(
         key,
         () -> {
-          requireOpen(desk, errand);
-          return desk.raise(Desk.seatMark(errand.getSubject()), mark -> notePurge(mark, errand))
+          requireOpen(served, request);
+          return served
+              .raise(ServedShard.seatMark(request.getSubject()), mark -> notePurge(mark, request))
               .then(
                   noted ->
-                      desk.primary().head(key) == null
-                          ? desk.confirm()
-                          : desk.primary().remove(key))
-              .map(removed -> requireOpen(desk, errand));
+                      served.primary().head(key) == null
+                          ? served.confirm()
+                          : served.primary().remove(key))
+              .map(removed -> requireOpen(served, request));
         });
   }
 
-  private static ShardMark.Builder notePurge(ShardMark.Builder mark, Errand errand) {
-    if (errand.getList() > mark.getFinishedBelow()) {
-      mark.setFinishedBelow(errand.getList()).clearPurges();
+  private static ShardMark.Builder notePurge(ShardMark.Builder mark, ClusterRequest request) {
+    if (request.getList() > mark.getFinishedBelow()) {
+      mark.setFinishedBelow(request.getList()).clearPurges();
     }
-    SendStamp stamp = errand.getPurge();
-    if (errand.getList() < mark.getFinishedBelow() || precedesPurge(mark.getPurgesList(), stamp)) {
+    SendStamp stamp = request.getPurge();
+    if (request.getList() < mark.getFinishedBelow() || precedesPurge(mark.getPurgesList(), stamp)) {
       return mark;
     }
     List<SendStamp> others =
@@ -100,20 +102,20 @@ public final class Standby {
     return mark.clearPurges().addAllPurges(others).addPurges(stamp);
   }
 
-  private ErrandAnswer requireOpen(Desk desk, Errand errand) {
-    var chain = atlas.chain(errand.getTable(), errand.getSubject());
-    var list = Atlas.list(chain, errand.getList());
-    ShardMark mark = desk.mark(Desk.seatMark(errand.getSubject()));
+  private ClusterAnswer requireOpen(ServedShard served, ClusterRequest request) {
+    var chain = configView.chain(request.getTable(), request.getSubject());
+    var list = ConfigView.list(chain, request.getList());
+    ShardMark mark = served.mark(ServedShard.seatMark(request.getSubject()));
     if (list == null
-        || errand.getList() < Math.max(mark.getOpenFrom(), mark.getFinishedBelow())
-        || atlas.group().finished(chain, list)) {
+        || request.getList() < Math.max(mark.getOpenFrom(), mark.getFinishedBelow())
+        || configView.group().finished(chain, list)) {
       throw Refusals.unavailable("the object's records have been handed over");
     }
-    atlas.losses().requireMemory(errand.getToSeat(), list, desk);
-    return Courier.DONE;
+    configView.losses().requireMemory(request.getToSeat(), list, served);
+    return ClusterRpc.DONE;
   }
 
-  private static ByteString key(Errand errand) {
-    return new Key(Key.Kind.COPY, errand.getSubject(), errand.getList(), errand.getId()).bytes();
+  private static ByteString key(ClusterRequest request) {
+    return new Key(Key.Kind.COPY, request.getSubject(), request.getList(), request.getId()).bytes();
   }
 }

@@ -1,6 +1,6 @@
 package io.tenure.core.session;
 
-import io.tenure.core.controller.Ledger;
+import io.tenure.core.controller.StateMachine;
 import io.tenure.core.session.Sessions.Session;
 import io.tenure.core.wire.SessionCommand;
 import io.tenure.core.wire.SessionResult;
@@ -18,7 +18,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The live sessions and their revocations. An id is a log position, so it is never used again. */
-final class SessionTable implements Ledger<SessionCommand, SessionResult, SessionSnapshot> {
+final class SessionTable implements StateMachine<SessionCommand, SessionResult, SessionSnapshot> {
   static final int MAX_SESSIONS = 50_000;
 
   /** Per session, so that a renewal always fits in a frame. */

@@ -9,31 +9,31 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /** Gathers things to look at, each once, and hands them over together when the input is handled. */
-final class Backlog<T> {
+public final class Backlog<T> {
   private final Scheduler scheduler;
   private final int slice;
   private final Consumer<List<T>> handler;
   private final SequencedSet<T> items = new LinkedHashSet<>();
 
-  Backlog(Scheduler scheduler, Consumer<List<T>> handler) {
+  public Backlog(Scheduler scheduler, Consumer<List<T>> handler) {
     this(scheduler, Integer.MAX_VALUE, handler);
   }
 
   /** Hands over no more than a slice at a time, and lets other input in between. */
-  Backlog(Scheduler scheduler, int slice, Consumer<List<T>> handler) {
+  public Backlog(Scheduler scheduler, int slice, Consumer<List<T>> handler) {
     this.scheduler = scheduler;
     this.slice = slice;
     this.handler = handler;
   }
 
-  void add(T item) {
+  public void add(T item) {
     if (items.isEmpty()) {
       scheduler.soon(this::drain);
     }
     items.add(item);
   }
 
-  void addAll(Collection<T> more) {
+  public void addAll(Collection<T> more) {
     more.forEach(this::add);
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Outage(ShardId shard, boolean lost, String reason) {
   /** Null if the map and the roster show nothing wrong. */
-  static @Nullable String reason(@Nullable ShardState state, Roster roster) {
+  public static @Nullable String reason(@Nullable ShardState state, Roster roster) {
     if (state == null) {
       return "this host has not yet heard from its controller where the shard is";
     }

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param list ascending, with no two touching
  */
-record Ranges(List<PositionRange> list) {
-  static final Ranges NONE = new Ranges(List.of());
+public record Ranges(List<PositionRange> list) {
+  public static final Ranges NONE = new Ranges(List.of());
 
   /** Nearly all are empty, and the one {@link #NONE} stays in the processor's cache. */
-  static Ranges of(List<PositionRange> list) {
+  public static Ranges of(List<PositionRange> list) {
     return list.isEmpty() ? NONE : new Ranges(list);
   }
 
@@ -22,7 +22,7 @@ record Ranges(List<PositionRange> list) {
     return PositionRange.newBuilder().setAfter(after).setThrough(through).build();
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return list.isEmpty();
   }
 
@@ -39,7 +39,7 @@ record Ranges(List<PositionRange> list) {
     return list.isEmpty() ? null : list.getFirst();
   }
 
-  Ranges plus(long after, long through) {
+  public Ranges plus(long after, long through) {
     if (after >= through) {
       return this;
     }
@@ -78,7 +78,7 @@ record Ranges(List<PositionRange> list) {
     return of(result);
   }
 
-  Ranges minus(Ranges other) {
+  public Ranges minus(Ranges other) {
     Ranges result = this;
     for (PositionRange range : other.list) {
       result = result.minus(range.getAfter(), range.getThrough());

@@ -24,12 +24,12 @@ import org.slf4j.LoggerFactory;
  * <p>Tombstones up to the <i>horizon</i> are forgotten. A disk that missed one of them cannot learn
  * what to remove, so on meeting a later horizon it gives up everything below it.
  */
-final class Replica {
+public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final int FORMAT = 1;
   private static final int MAX_RANGES_ASKED = 256;
 
-  final ShardId id;
+  public final ShardId id;
   private final Store store;
   private final Probe probe;
   private Store.Replica disk;
@@ -59,26 +59,26 @@ final class Replica {
     }
   }
 
-  Store.Replica disk() {
+  public Store.Replica disk() {
     return disk;
   }
 
   /** The last term whose starting tail this disk took. */
-  long term() {
+  public long term() {
     return term;
   }
 
   /** Earlier terms are sealed here. It need not be durable: a restart seals them all. */
-  long promised() {
+  public long promised() {
     return promised;
   }
 
-  void promise(long later) {
+  public void promise(long later) {
     promised = later;
   }
 
   /** Whether it may lack entries of its {@link #term} that it acknowledged. */
-  boolean inDoubt() {
+  public boolean inDoubt() {
     return inDoubt;
   }
 
@@ -88,24 +88,24 @@ final class Replica {
     disk.setMeta(meta());
   }
 
-  long horizon() {
+  public long horizon() {
     return horizon;
   }
 
-  Ranges gaps() {
+  public Ranges gaps() {
     return gaps;
   }
 
-  boolean hasGaps() {
+  public boolean hasGaps() {
     return !gaps.isEmpty();
   }
 
   /** Whether the disk durably covers every committed position, with nothing damaged. */
-  boolean complete() {
+  public boolean complete() {
     return gaps.isEmpty() && unsyncedPages == 0 && disk.damaged().isEmpty();
   }
 
-  Ranges missing() {
+  public Ranges missing() {
     Ranges missing = gaps;
     for (long position : disk.damaged()) {
       missing = missing.plus(position - 1, position);
@@ -113,12 +113,12 @@ final class Replica {
     return missing;
   }
 
-  long bytesToCome() {
+  public long bytesToCome() {
     return Math.max(0, expectedBytes - disk.bytes());
   }
 
   /** Starts a term as its primary, whose own tail is the term's. */
-  TermStart lead(long newTerm) {
+  public TermStart lead(long newTerm) {
     promised = newTerm;
     term = newTerm;
     inDoubt = false;
@@ -136,7 +136,7 @@ final class Replica {
   /**
    * Joins the promised term: keeps what was committed and takes the primary's tail, in one step.
    */
-  void join(TermStart start, List<ShardEntry> tail) {
+  public void join(TermStart start, List<ShardEntry> tail) {
     var theirs = new History(start.getHistoryList());
     long agreed = history.agreement(theirs, Math.min(disk.last(), start.getLast()));
     if (agreed < disk.committed()) {
@@ -158,7 +158,7 @@ final class Replica {
     raiseHorizon(start.getHorizon());
   }
 
-  void raiseHorizon(long position) {
+  public void raiseHorizon(long position) {
     if (position <= horizon) {
       return;
     }
@@ -177,7 +177,7 @@ final class Replica {
     }
   }
 
-  CopyRequest copyRequest() {
+  public CopyRequest copyRequest() {
     List<PositionRange> missing = missing().list();
     return CopyRequest.newBuilder()
         .setShard(id.packed())
@@ -189,13 +189,13 @@ final class Replica {
   }
 
   /** How far this log, its tail included, holds what the asker knows to be committed. */
-  long agreement(CopyRequest request) {
+  public long agreement(CopyRequest request) {
     return history.agreement(
         new History(request.getHistoryList()), Math.min(disk.last(), request.getCommitted()));
   }
 
   /** The first stretch of what the asker lacks that this disk covers. */
-  CopyPage offer(CopyRequest request, int maxBytes) {
+  public CopyPage offer(CopyRequest request, int maxBytes) {
     long agreed = agreement(request);
     if (agreed < Math.min(disk.committed(), request.getCommitted())) {
       return CopyPage.getDefaultInstance();
@@ -221,7 +221,7 @@ final class Replica {
   }
 
   /** Merges a page, unless it answers a request that no longer describes this replica. */
-  boolean take(CopyRequest request, CopyPage page, Runnable synced) {
+  public boolean take(CopyRequest request, CopyPage page, Runnable synced) {
     if (!page.hasRange()
         || request.getHorizon() != horizon
         || page.getHorizon() > disk.committed()

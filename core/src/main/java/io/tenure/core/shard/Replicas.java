@@ -8,12 +8,12 @@ import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas on this host, by {@link ShardId#packed}. */
-final class Replicas {
+public final class Replicas {
   private final Store store;
   private final Probe probe;
   private final Long2ObjectMap<Replica> byId = new Long2ObjectLinkedOpenHashMap<>();
 
-  Replicas(Store store, Probe probe) {
+  public Replicas(Store store, Probe probe) {
     this.store = store;
     this.probe = probe;
     for (Store.Replica disk : store.replicas()) {
@@ -24,11 +24,11 @@ final class Replicas {
     }
   }
 
-  @Nullable Replica find(long shard) {
+  public @Nullable Replica find(long shard) {
     return byId.get(shard);
   }
 
-  Replica findOrCreate(long shard) {
+  public Replica findOrCreate(long shard) {
     Replica replica = byId.get(shard);
     if (replica == null) {
       replica = new Replica(store, store.replica(shard), probe);
@@ -37,11 +37,11 @@ final class Replicas {
     return replica;
   }
 
-  Collection<Replica> all() {
+  public Collection<Replica> all() {
     return byId.values();
   }
 
-  void drop(Replica replica) {
+  public void drop(Replica replica) {
     byId.remove(replica.id.packed());
     replica.disk().drop();
     probe.count("shard_copy_dropped");

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The cluster's durable store of opaque records, as the layers above see it from one host. */
 public interface Shards {
   /** Null unless this host serves the shard. */
-  @Nullable Primary primary(ShardId shard);
+  @Nullable PrimaryHandle primary(ShardId shard);
 
   /** Where the shard is served, or is about to be; null if nowhere. */
   @Nullable Address primaryAddress(ShardId shard);
@@ -19,7 +19,7 @@ public interface Shards {
    * Null unless the shard is between primaries: it has just lost one, or this host is about to
    * serve it. Otherwise completes when that is over, or after a second.
    */
-  @Nullable Async<Done> interregnum(ShardId shard);
+  @Nullable Async<Done> failover(ShardId shard);
 
   /** Why a shard has no primary, for an error message. */
   String whyUnavailable(ShardId shard);
@@ -36,8 +36,8 @@ public interface Shards {
   /** Whether at least so many of this host's changes wait for their replicas. */
   boolean behind(int changes);
 
-  List<Primary> primaries();
+  List<PrimaryHandle> primaries();
 
   /** Told of each shard that this host starts to serve. */
-  void onServe(Consumer<Primary> listener);
+  void onServe(Consumer<PrimaryHandle> listener);
 }

@@ -11,35 +11,35 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Small questions about terms and their members. */
-final class Terms {
+public final class Terms {
   private Terms() {}
 
   /** The last term issued, open or not. */
-  static ShardTerm latest(ShardState state) {
+  public static ShardTerm latest(ShardState state) {
     return state.hasNext() ? state.getNext() : state.getOpen();
   }
 
   /** The process that is to lead the shard; null before its first term, or after a recovery. */
-  static @Nullable ShardMember primary(ShardState state) {
+  public static @Nullable ShardMember primary(ShardState state) {
     ShardTerm term = state.getRecovering() ? state.getNext() : latest(state);
     return term.getMembersCount() == 0 ? null : term.getMembers(0);
   }
 
-  static List<String> hosts(ShardTerm term) {
+  public static List<String> hosts(ShardTerm term) {
     return term.getMembersList().stream().map(ShardMember::getHost).toList();
   }
 
-  static ShardMember member(Peer peer) {
+  public static ShardMember member(Peer peer) {
     return ShardMember.newBuilder().setHost(peer.name()).setIncarnation(peer.incarnation()).build();
   }
 
-  static boolean is(@Nullable ShardMember member, Peer peer) {
+  public static boolean is(@Nullable ShardMember member, Peer peer) {
     return member != null
         && member.getIncarnation() == peer.incarnation()
         && member.getHost().equals(peer.name());
   }
 
-  static boolean includes(ShardTerm term, Peer peer) {
+  public static boolean includes(ShardTerm term, Peer peer) {
     for (int at = 0; at < term.getMembersCount(); at++) {
       if (is(term.getMembers(at), peer)) {
         return true;
@@ -49,24 +49,24 @@ final class Terms {
   }
 
   /** Whether the open term can serve only once a former member has supplied what it lacks. */
-  static boolean lacksCompleteMember(ShardState state) {
+  public static boolean lacksCompleteMember(ShardState state) {
     return state.getPrimaryFilling() && state.getCompleteCount() == 0 && !state.hasNext();
   }
 
   /** Whether the shard was given up, and has committed nothing since. */
-  static boolean startsOver(ShardState state) {
+  public static boolean startsOver(ShardState state) {
     return state.getGivenUpIn() > 0 && !state.hasOpen() && !state.getRecovering();
   }
 
   /** Whether any of these hosts is placed, a member, or about to be one. */
-  static boolean involves(ShardState state, Set<String> hosts) {
+  public static boolean involves(ShardState state, Set<String> hosts) {
     return !Collections.disjoint(hosts, state.getPlacement().getHostsList())
         || !Collections.disjoint(hosts, hosts(state.getOpen()))
         || !Collections.disjoint(hosts, hosts(state.getNext()));
   }
 
   /** The member's process, if the roster has it as up and not restarted since. */
-  static @Nullable Peer running(@Nullable ShardMember member, Roster roster) {
+  public static @Nullable Peer running(@Nullable ShardMember member, Roster roster) {
     Roster.Host host = member == null ? null : roster.host(member.getHost());
     return host != null && host.up() && is(member, host.peer()) ? host.peer() : null;
   }

@@ -9,10 +9,11 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when to {@link Sweep}, and which segments to empty, so that disk and replay stay bounded.
+ * Decides when to {@link Compaction}, and which segments to empty, so that disk and replay stay
+ * bounded.
  */
 final class Compactor {
-  /** Garbage worth this many segments is never worth a sweep. */
+  /** Garbage worth this many segments is never worth a compaction. */
   private static final int SLACK_SEGMENTS = 4;
 
   private static final int REPLAY_SEGMENTS = 32;
@@ -20,7 +21,7 @@ final class Compactor {
   /** Checkpoints take at most one part in this many of what is written. */
   private static final int REPLAY_CHECKPOINTS = 4;
 
-  /** One part in this many of the free space may go to making sweeps cheaper. */
+  /** One part in this many of the free space may go to making compactions cheaper. */
   private static final int SPARE_ROOM_PARTS = 16;
 
   private final Ports ports;
@@ -30,12 +31,12 @@ final class Compactor {
 
   private LongUnaryOperator wantedFreeBytes = _ -> 0;
 
-  /** The segment after the last sweep. */
+  /** The segment after the last compaction. */
   private long sweptThrough;
 
-  private @Nullable Sweep sweep;
+  private @Nullable Compaction compaction;
 
-  /** What the sweep under way was expected to write in all. */
+  /** What the compaction under way was expected to write in all. */
   private long sweepBytes;
 
   private boolean wanted;
@@ -51,7 +52,7 @@ final class Compactor {
     sweptThrough = log.replayFrom();
   }
 
-  /** Whether more could be written and still leave what a sweep needs to free space. */
+  /** Whether more could be written and still leave what a compaction needs to free space. */
   boolean hasRoom() {
     return hasRoom;
   }
@@ -60,7 +61,7 @@ final class Compactor {
     wantedFreeBytes = wantedBytes;
   }
 
-  /** Asks for a sweep, so that no later replay has to cross damage. */
+  /** Asks for a compaction, so that no later replay has to cross damage. */
   void want() {
     wanted = true;
   }
@@ -90,20 +91,21 @@ final class Compactor {
     List<Segment> sealed = segments.all().stream().filter(s -> s.number() < newest).toList();
     long garbage = garbageBytes(sealed) - checkpoint;
     long kept = wantedFreeBytes.applyAsLong(room + garbage);
-    if (sweep != null) {
-      steer(sweep, room, kept);
+    if (compaction != null) {
+      steer(compaction, room, kept);
       return;
     }
-    // A sweep that may move less than this could never be worth its checkpoint.
+    // A compaction that may move less than this could never be worth its checkpoint.
     long leastMovable = Math.min(checkpoint / 2 + slack, (room - checkpoint) / 2);
     long live = segments.liveBytes();
-    long least = Sweep.withClientsBytes(checkpoint + Math.min(leastMovable, live));
-    // No sweep frees anything until there is this much more garbage, so that needs room as well.
+    long least = Compaction.withClientsBytes(checkpoint + Math.min(leastMovable, live));
+    // No compaction frees anything until there is this much more garbage, so that needs room as
+    // well.
     long unripe = Math.max(0, Math.min(slack + checkpoint / 4, live) - garbage);
     long held = kept == 0 ? 0 : least + unripe;
     segments.spares.hold(held);
     segments.spares.fill(segments.targetBytes(), kept);
-    // What garbage may take: the disk above the bound, less the next sweep's own room.
+    // What garbage may take: the disk above the bound, less the next compaction's own room.
     long usable = Math.max(0, room - kept - held);
     // As much garbage as data, unless the disk is short. A small store may have what it writes
     // between checkpoints, since freeing that sooner would only add passes over the index.
@@ -126,15 +128,17 @@ final class Compactor {
       if (due || garbageBytes(condemned) > wasteBytes(condemned, checkpoint)) {
         sweepBytes = writtenBytes(condemned, checkpoint);
         long clientsBytes = Math.min(stride, spareRoom) - sweepBytes;
-        Sweep begun = begin(condemned, (double) clientsBytes / sweepBytes);
+        Compaction begun = begin(condemned, (double) clientsBytes / sweepBytes);
         steer(begun, room, kept);
         begun.step();
       }
     }
   }
 
-  /** A sweep frees nothing until it ends, and what clients add meanwhile could pass the bound. */
-  private void steer(Sweep running, long room, long kept) {
+  /**
+   * A compaction frees nothing until it ends, and what clients add meanwhile could pass the bound.
+   */
+  private void steer(Compaction running, long room, long kept) {
     long left = Math.max(0, sweepBytes - running.writtenBytes());
     segments.spares.hold(kept == 0 ? 0 : left);
     // At its usual pace clients add as much as it has left to write, or more.
@@ -162,9 +166,9 @@ final class Compactor {
   }
 
   /**
-   * The most garbage that a sweep leaves of its own: its checkpoint, a page for each file that it
-   * fills, and the file that it cuts short. Unless it frees more, an idle store could sweep for
-   * ever.
+   * The most garbage that a compaction leaves of its own: its checkpoint, a page for each file that
+   * it fills, and the file that it cuts short. Unless it frees more, an idle store could compaction
+   * for ever.
    */
   private long wasteBytes(List<Segment> condemned, long checkpoint) {
     long segmentBytes = segments.targetBytes();
@@ -184,23 +188,23 @@ final class Compactor {
     return some.stream().mapToLong(Segment::garbageBytes).sum();
   }
 
-  private Sweep begin(List<Segment> condemned, double leisure) {
+  private Compaction begin(List<Segment> condemned, double leisure) {
     wanted = false;
     Runnable done =
         () -> {
-          sweep = null;
+          compaction = null;
           sweptThrough = Segment.numberOf(log.end());
           ports.probe().count("store_swept");
           consider();
         };
     var begun =
-        new Sweep(
+        new Compaction(
             ports.scheduler(), log, segments, List.copyOf(replicas), condemned, leisure, done);
-    sweep = begun;
+    compaction = begun;
     return begun;
   }
 
-  /** What a sweep writes even if it moves nothing. */
+  /** What a compaction writes even if it moves nothing. */
   private long checkpointBytes() {
     return 4L * FrameCodec.HEADER_BYTES * replicas.size() + segments.checkpointBytes();
   }

@@ -88,7 +88,8 @@ final class Index {
     if (row.isTombstone()) {
       tombstoneFloor = Math.min(tombstoneFloor, row.position());
     }
-    // Damage asks for a sweep, so a sweep that moves what is left of a record must not report it.
+    // Damage asks for a compaction, so a compaction that moves what is left of a record must not
+    // report it.
     if (row.isDamaged() && (old == null || !row.lacksTheSameAs(old))) {
       onDamage.run();
     }

@@ -18,7 +18,9 @@ final class Log {
   private static final int BATCH_BYTES = 4 << 20;
   private static final int SCRATCH_BYTES = 64 << 10;
 
-  /** Frames that nobody waits for, a sweep's above all, leave the disk free up to these bounds. */
+  /**
+   * Frames that nobody waits for, a compaction's above all, leave the disk free up to these bounds.
+   */
   private static final int UNAWAITED_BYTES = 128 << 10;
 
   private static final long UNAWAITED_NANOS = 50_000_000;

@@ -16,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds the replicas by replaying the log from the start of the last finished sweep. A replica
- * that may have lost a frame is given up: absent, it is copied again, while an older one could be
- * believed.
+ * Rebuilds the replicas by replaying the log from the start of the last finished compaction. A
+ * replica that may have lost a frame is given up: absent, it is copied again, while an older one
+ * could be believed.
  */
 final class Recovery implements SegmentReader.Visitor {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);

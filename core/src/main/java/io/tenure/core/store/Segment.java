@@ -13,7 +13,7 @@ final class Segment {
   /** What committed records still need of it. */
   long liveBytes;
 
-  /** The sweep under way is emptying it. */
+  /** The compaction under way is emptying it. */
   boolean condemned;
 
   Segment(String name, Disk.File file, SegmentHeader header) {

@@ -87,7 +87,9 @@ final class Segments {
     }
   }
 
-  /** Counts rows, metadata or tail entries that each sweep writes again; if negative, no more. */
+  /**
+   * Counts rows, metadata or tail entries that each compaction writes again; if negative, no more.
+   */
   void chargeCheckpoint(int bytes) {
     checkpointBytes += bytes;
   }
@@ -111,7 +113,7 @@ final class Segments {
     }
   }
 
-  /** After a restart: the files that the last sweep emptied still have their headers. */
+  /** After a restart: the files that the last compaction emptied still have their headers. */
   void releaseEmptyBefore(long number) {
     release(all().stream().filter(s -> s.number() < number && s.liveBytes == 0).toList());
   }

@@ -9,9 +9,9 @@ import java.util.Deque;
  * The log's files that hold nothing. They are kept because a sync that overwrites blocks costs a
  * third to a half of one that allocates them.
  *
- * <p>Some may be <i>held</i> for the next sweep, which must write before it can free. That room is
- * then missing from every reading of the disk, so no copy, neighbour or other program is promised
- * it, and the sweep itself lowers the free space no further.
+ * <p>Some may be <i>held</i> for the next compaction, which must write before it can free. That
+ * room is then missing from every reading of the disk, so no copy, neighbour or other program is
+ * promised it, and the compaction itself lowers the free space no further.
  */
 final class Spares {
   private static final String PREFIX = "log-";

@@ -8,7 +8,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Pressure;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -147,13 +147,13 @@ class IntakeTest {
   }
 
   @Test
-  void errandsTakeTheirTurnsTooAndOnlyTheDirectorysAreShed() {
-    var done = new ArrayList<Errand>();
-    Errand standby = Errand.newBuilder().setTable(1).build();
-    Errand directory = Errand.newBuilder().setId("n".repeat(4 << 10)).build();
-    for (Errand errand : List.of(standby, directory)) {
+  void clusterRequestsQueueTooAndOnlyTheDirectorysAreShed() {
+    var done = new ArrayList<ClusterRequest>();
+    ClusterRequest standby = ClusterRequest.newBuilder().setTable(1).build();
+    ClusterRequest directory = ClusterRequest.newBuilder().setId("n".repeat(4 << 10)).build();
+    for (ClusterRequest remote : List.of(standby, directory)) {
       for (int i = 0; i < 12_000; i++) {
-        intake.admit(errand, () -> Async.of(errand)).whenDone(done::add, refusals::add);
+        intake.admit(remote, () -> Async.of(remote)).whenDone(done::add, refusals::add);
       }
     }
     assertThat(done).hasSize(128);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One game server's connection, in the format of client.proto. It is read and written on the {@link
- * Reception}'s loop; {@link Caller}'s methods and {@link #answer} are called on the core's.
+ * ClientListener}'s loop; {@link Caller}'s methods and {@link #answer} are called on the core's.
  */
 final class ClientConnection extends Framed implements Caller {
   static final String FORMAT = "TNC1";
@@ -42,7 +42,7 @@ final class ClientConnection extends Framed implements Caller {
   private final Relay requests;
   private final Relay answers;
   private final Outbox outbox;
-  private final Gathering gathering;
+  private final RequestLimiter limiter;
   private final Channel channel;
   private final String principal;
   private int openRequests;
@@ -51,7 +51,7 @@ final class ClientConnection extends Framed implements Caller {
       Gateway gateway,
       Relay requests,
       Relay answers,
-      Gathering gathering,
+      RequestLimiter limiter,
       Outbox outbox,
       Channel channel,
       String principal) {
@@ -61,7 +61,7 @@ final class ClientConnection extends Framed implements Caller {
     this.outbox = outbox;
     this.channel = channel;
     this.principal = principal;
-    this.gathering = gathering;
+    this.limiter = limiter;
   }
 
   static Response failure(long id, Refusal refusal) {
@@ -70,7 +70,7 @@ final class ClientConnection extends Framed implements Caller {
 
   void start() {
     channel.config().setWriteBufferWaterMark(UNREAD);
-    channel.pipeline().addLast(new ReadTimeoutHandler(IDLE_SECONDS), gathering);
+    channel.pipeline().addLast(new ReadTimeoutHandler(IDLE_SECONDS), limiter);
     install(channel.pipeline(), Limits.FRAME_BYTES);
     outbox.attach(channel);
   }
@@ -91,7 +91,7 @@ final class ClientConnection extends Framed implements Caller {
 
   @Override
   void read(ByteBuf frame) throws InvalidProtocolBufferException {
-    gathering.completed();
+    limiter.completed();
     Request request = outbox.scratch().parse(Request.parser(), frame);
     Refusal refusal = objection(request, frame.readableBytes());
     if (refusal != null) {

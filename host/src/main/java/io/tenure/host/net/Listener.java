@@ -33,7 +33,7 @@ public final class Listener {
   private static final AttributeKey<Listener> LISTENER = AttributeKey.valueOf("listener");
 
   private final int maxCallers;
-  private final Gathering.Pool gathered = new Gathering.Pool();
+  private final RequestLimiter.Pool gathered = new RequestLimiter.Pool();
   private final ByteBudget unread = new ByteBudget(128, "answers that are not yet read");
   private final Probe probe;
   private final Channel socket;
@@ -102,8 +102,8 @@ public final class Listener {
   }
 
   /** A handler for one connection, whose bound is shared with the port's others on that loop. */
-  public Gathering gathering(Loop loop, Guard guard) {
-    return new Gathering(loop, guard, gathered);
+  public RequestLimiter limiter(Loop loop, Guard guard) {
+    return new RequestLimiter(loop, guard, gathered);
   }
 
   /** For the answers of connections that have no {@link Outbox}. */

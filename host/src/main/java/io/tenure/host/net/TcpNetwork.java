@@ -74,7 +74,7 @@ public final class TcpNetwork implements Network {
   }
 
   /** Takes both hosts and clients on the one port. */
-  public void serve(Listener listener, Reception reception) {
+  public void serve(Listener listener, ClientListener clientListener) {
     listener.accept(
         connection -> {
           var outbox = new Outbox(outboxes);
@@ -82,12 +82,12 @@ public final class TcpNetwork implements Network {
           connection
               .pipeline()
               .addLast(
-                  new Doorway(
+                  new ProtocolDetector(
                       loop,
                       guard,
                       outbox,
                       () -> attach(new Link(this, outbox, self, null, Lane.DATA), connection),
-                      reception));
+                      clientListener));
         });
   }
 

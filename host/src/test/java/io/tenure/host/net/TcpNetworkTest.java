@@ -106,7 +106,7 @@ class TcpNetworkTest {
             network.listen(this);
             network.serve(
                 listener,
-                new Reception(
+                new ClientListener(
                     loop,
                     clients,
                     Guard.NONE,

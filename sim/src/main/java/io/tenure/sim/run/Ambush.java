@@ -1,7 +1,7 @@
 package io.tenure.sim.run;
 
 import io.tenure.core.Node;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
@@ -40,9 +40,11 @@ final class Ambush {
     return seen.isEmpty() ? Void.class : dice.pick(List.copyOf(seen.keySet()));
   }
 
-  /** Errands share one message, and differ as much as other messages do. */
+  /** Cluster requests share one message, and differ as much as other messages do. */
   static Object typeOf(SimNetwork.Flight flight) {
-    return flight.body() instanceof Errand errand ? errand.getKindCase() : flight.body().getClass();
+    return flight.body() instanceof ClusterRequest request
+        ? request.getKindCase()
+        : flight.body().getClass();
   }
 
   private void saw(SimNetwork.Flight flight) {

@@ -1,8 +1,8 @@
 package io.tenure.sim.run;
 
 import io.tenure.core.Node;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
-import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.Seat;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -69,9 +69,9 @@ final class Faults {
     int spared = dice.between(0, plan.classes().size());
     network.drop(
         flight ->
-            flight.body() instanceof Errand errand
-                && errand.hasAdopt()
-                && errand.getTable() != spared);
+            flight.body() instanceof ClusterRequest request
+                && request.hasAdopt()
+                && request.getTable() != spared);
   }
 
   private void scheduleNext() {

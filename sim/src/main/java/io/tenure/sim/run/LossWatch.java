@@ -1,8 +1,8 @@
 package io.tenure.sim.run;
 
 import io.tenure.check.Call;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
-import io.tenure.core.wire.Errand;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.Ids;
@@ -37,12 +37,12 @@ final class LossWatch {
         .network()
         .watch(
             flight -> {
-              if (flight.body() instanceof Errand errand && errand.getFetch().hasClaim()) {
+              if (flight.body() instanceof ClusterRequest remote && remote.getFetch().hasClaim()) {
                 requests.add(
                     new Request(
-                        errand.getTable(),
-                        errand.getId(),
-                        errand.getFetch().getForSeat(),
+                        remote.getTable(),
+                        remote.getId(),
+                        remote.getFetch().getForSeat(),
                         group.world().nowNanos() / 1000));
               }
             });

@@ -6,12 +6,15 @@ import com.google.protobuf.ListValue;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
 import com.google.protobuf.Value;
-import io.tenure.core.controller.Ledger;
+import io.tenure.core.controller.StateMachine;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** A ledger that keeps every command, and holds each against what any other host applied there. */
-final class Diary implements Ledger<StringValue, UInt64Value, ListValue> {
+/**
+ * A state machine that keeps every command, and holds each against what any other host applied
+ * there.
+ */
+final class Diary implements StateMachine<StringValue, UInt64Value, ListValue> {
   static final String RECOVERED = "(recovered)";
 
   final NavigableMap<Long, String> lines = new TreeMap<>();

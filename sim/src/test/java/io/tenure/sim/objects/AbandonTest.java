@@ -6,7 +6,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
@@ -78,7 +78,7 @@ class AbandonTest {
   void anAbandonedHeirLosesOnlyWhatItHadTaken(boolean protectedMeanwhile) {
     stage.put("a", "inventory", "taken", "old");
     stage.put("a", "inventory", "untouched", "safe");
-    var slow = stage.drop(Errand.KindCase.ADOPT, (from, to) -> from.equals("a"));
+    var slow = stage.drop(ClusterRequest.KindCase.ADOPT, (from, to) -> from.equals("a"));
     stage.retire("c", "a", "b");
     stage.put("b", "inventory", "taken", "new");
     stage.darken("b");

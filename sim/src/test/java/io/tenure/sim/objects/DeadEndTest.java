@@ -7,7 +7,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.gateway.ObjectService;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimClient;
@@ -35,9 +35,9 @@ class DeadEndTest {
     stage.client("b").activate("inventory", "p", Claim.FAIL);
     stage.run(1);
 
-    List<Errand> errands = watchErrandsBetweenClusters();
+    List<ClusterRequest> requests = watchRequestsBetweenClusters();
     stage.run(3);
-    assertThat(errands).isEmpty();
+    assertThat(requests).isEmpty();
   }
 
   @Test
@@ -45,12 +45,12 @@ class DeadEndTest {
     List<String> ids = createAtA(600);
     stage.darken("a");
     stage.retire("b", "a", "b");
-    List<Errand> errands = watchErrandsBetweenClusters();
+    List<ClusterRequest> requests = watchRequestsBetweenClusters();
 
     List<Async<Holding>> claims = claimAtB(ids);
     stage.world.runFor(Duration.ofMillis(200));
 
-    assertThat(errands.stream().filter(Errand::hasPeek).count())
+    assertThat(requests.stream().filter(ClusterRequest::hasPeek).count())
         .as("one for each claim or repeat")
         .isBetween(1L, 600 + stage.world.probe("survey_put_off"));
     claims.forEach(claim -> assertThat(stage.refusal(claim)).isEqualTo(ErrorCode.STRANDED));
@@ -135,8 +135,8 @@ class DeadEndTest {
         .network()
         .drop(
             flight ->
-                flight.body() instanceof Errand errand
-                    && errand.getDirectory().getEntry().getHintSeat() != 0);
+                flight.body() instanceof ClusterRequest request
+                    && request.getDirectory().getEntry().getHintSeat() != 0);
   }
 
   private List<Async<Holding>> claimAtB(List<String> ids) {
@@ -147,18 +147,18 @@ class DeadEndTest {
     return stage.group.node("b").objects();
   }
 
-  private List<Errand> watchErrandsBetweenClusters() {
-    var errands = new ArrayList<Errand>();
+  private List<ClusterRequest> watchRequestsBetweenClusters() {
+    var requests = new ArrayList<ClusterRequest>();
     stage
         .world
         .network()
         .watch(
             flight -> {
-              if (flight.body() instanceof Errand errand
+              if (flight.body() instanceof ClusterRequest request
                   && !flight.from().cluster().equals(flight.to().cluster())) {
-                errands.add(errand);
+                requests.add(request);
               }
             });
-    return errands;
+    return requests;
   }
 }

@@ -6,7 +6,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -72,7 +72,7 @@ class HandoverTest {
   void theHeirOfADarkClusterServesAWriteThatOneStandbyHad() {
     stage.put("a", "escrow", "e", "old");
     String missed = stage.keepers("a", "escrow").get(1);
-    var lost = stage.drop(Errand.KindCase.COPY, (from, to) -> to.equals(missed));
+    var lost = stage.drop(ClusterRequest.KindCase.COPY, (from, to) -> to.equals(missed));
     Holding owner = stage.hold("a", "escrow", "e");
     stage.await(stage.client("a").write(owner, "new"));
     stage.darken("a");
@@ -116,7 +116,7 @@ class HandoverTest {
   void anHeirRetiredInItsTurnPassesOnBothWhatItTookAndWhatItHadNot(String className) {
     stage.put("a", className, "touched", "1");
     stage.put("a", className, "untouched", "2");
-    var slow = stage.drop(Errand.KindCase.ADOPT, (from, to) -> true);
+    var slow = stage.drop(ClusterRequest.KindCase.ADOPT, (from, to) -> true);
     stage.retire("c", "a", "b");
     stage.put("b", className, "touched", "3");
     stage.retire("c", "b", "c");
@@ -142,7 +142,7 @@ class HandoverTest {
   void abandoningLosesOnlyWhatLivedThere() {
     stage.put("a", "inventory", "stayed", "1");
     stage.put("a", "inventory", "left", "2");
-    var noHints = stage.drop(Errand.KindCase.DIRECTORY, (from, to) -> from.equals("d"));
+    var noHints = stage.drop(ClusterRequest.KindCase.DIRECTORY, (from, to) -> from.equals("d"));
     stage.get("c", "inventory", "left");
     noHints.heal();
     stage.darken("a");

@@ -8,7 +8,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
@@ -117,8 +117,8 @@ class LateMessagesTest {
             .network()
             .hold(
                 flight ->
-                    flight.body() instanceof Errand errand
-                        && errand.getCopy().getHead().getKind() == Head.Kind.HELD
+                    flight.body() instanceof ClusterRequest remote
+                        && remote.getCopy().getHead().getKind() == Head.Kind.HELD
                         && flight.to().cluster().equals("b"));
     for (int trade = 0; trade < 8; trade++) {
       stage.await(stage.client("a").delete(stage.await(stage.client("a").mint("escrow"))));

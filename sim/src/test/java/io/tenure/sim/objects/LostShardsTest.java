@@ -13,7 +13,7 @@ import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardState;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
@@ -137,7 +137,9 @@ class LostShardsTest {
     SimNetwork.Fault unheard =
         world
             .network()
-            .drop(flight -> flight.body() instanceof Errand && flight.to().cluster().equals("c"));
+            .drop(
+                flight ->
+                    flight.body() instanceof ClusterRequest && flight.to().cluster().equals("c"));
     put("b", "inventory", id, "sword");
     world.runFor(Duration.ofSeconds(10));
     unheard.heal();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.wire.ErrandAnswer;
+import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
@@ -115,7 +115,7 @@ class MoveTest {
             .network()
             .drop(
                 flight ->
-                    flight.body() instanceof ErrandAnswer answer && !answer.getBody().isEmpty());
+                    flight.body() instanceof ClusterAnswer answer && !answer.getBody().isEmpty());
     SimClient claimant = stage.group.client("b");
     claimant.activate("inventory", "p", Claim.FAIL);
     stage.run(1);

@@ -12,8 +12,8 @@ import io.tenure.core.config.change.Change;
 import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.shard.Primary;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
@@ -187,13 +187,13 @@ final class Stage {
                 .setState(ByteString.copyFromUtf8(state)));
   }
 
-  SimNetwork.Fault drop(Errand.KindCase kind, BiPredicate<String, String> between) {
+  SimNetwork.Fault drop(ClusterRequest.KindCase kind, BiPredicate<String, String> between) {
     return world
         .network()
         .drop(
             flight ->
-                flight.body() instanceof Errand errand
-                    && errand.getKindCase() == kind
+                flight.body() instanceof ClusterRequest remote
+                    && remote.getKindCase() == kind
                     && between.test(flight.from().cluster(), flight.to().cluster()));
   }
 
@@ -227,8 +227,8 @@ final class Stage {
   List<Key> records(String cluster) {
     var keys = new ArrayList<Key>();
     for (Machine<Node> host : group.hosts(cluster)) {
-      for (Primary primary : host.get().shards().primaries()) {
-        Primary.Scan scan = primary.scan();
+      for (PrimaryHandle primary : host.get().shards().primaries()) {
+        PrimaryHandle.Scan scan = primary.scan();
         for (List<ByteString> some = scan.next(64); !some.isEmpty(); some = scan.next(64)) {
           some.stream()
               .map(Key::parse)

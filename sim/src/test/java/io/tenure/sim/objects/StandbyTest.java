@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Holding;
 import io.tenure.core.config.change.Change;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardsDrained;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Hold;
@@ -30,8 +30,8 @@ class StandbyTest {
   @Test
   void aRetiredHolderThatStillReachesItsStandbysIsRefusedOnceTheHeirHasReadThem() {
     Hold proof = stage.holdDeaf("a", "escrow", "e");
-    stage.drop(Errand.KindCase.RECALL, (from, to) -> true);
-    stage.drop(Errand.KindCase.ADOPT, (from, to) -> true);
+    stage.drop(ClusterRequest.KindCase.RECALL, (from, to) -> true);
+    stage.drop(ClusterRequest.KindCase.ADOPT, (from, to) -> true);
     stage.retire("b", "a", "b");
     stage.run(23);
     stage.hold("c", "escrow", "e");
@@ -43,7 +43,7 @@ class StandbyTest {
   @Test
   void aStandbyThatIsRetiredStillGivesUpTheWriteThatOnlyItHad() {
     stage.put("a", "escrow", "e", "old");
-    stage.drop(Errand.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(second));
+    stage.drop(ClusterRequest.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(second));
     stage.put("a", "escrow", "e", "new");
     stage.darken("a");
     stage.group.change(second, new Change.Retire(List.of("a", first), true, second));
@@ -54,7 +54,7 @@ class StandbyTest {
   @Test
   void aStandbyIsNotSafeToSwitchOffUntilTheHolderHasCopiedItsRecordsElsewhere() {
     stage.put("a", "escrow", "e", "offer");
-    var stuck = stage.drop(Errand.KindCase.COPY, (from, to) -> from.equals("a"));
+    var stuck = stage.drop(ClusterRequest.KindCase.COPY, (from, to) -> from.equals("a"));
     stage.retire(second, first, second);
     stage.run(60);
     assertThat(safeToSwitchOff()).isEmpty();
@@ -73,7 +73,7 @@ class StandbyTest {
   void theLaterOfAHoldersListsWins() {
     stage.put("a", "escrow", "e", "old");
     stage.world.network().drop(flight -> flight.body() instanceof ShardsDrained);
-    stage.drop(Errand.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(first));
+    stage.drop(ClusterRequest.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(first));
     stage.retire(second, first, second);
     stage.run(1);
     stage.put("a", "escrow", "e", "new");
@@ -89,7 +89,7 @@ class StandbyTest {
   void aCopyThatReachedTooFewReplicasIsNotAcknowledgedWhenRepeated(String down) {
     List<Holding> held =
         IntStream.range(0, 8).mapToObj(n -> stage.hold("a", "escrow", "e" + n)).toList();
-    stage.drop(Errand.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(second));
+    stage.drop(ClusterRequest.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(second));
     stage
         .world
         .network()

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -68,11 +68,11 @@ class TripsTest {
 
   @Test
   void withoutScoutsAHintOvertakesAStalePointer() {
-    stage.drop(Errand.KindCase.SCOUT, (from, to) -> true);
+    stage.drop(ClusterRequest.KindCase.SCOUT, (from, to) -> true);
     for (String cluster : List.of("a", "b", "c", "d")) {
       NAMES.forEach(name -> visit(cluster, "inventory", name));
     }
-    stage.drop(Errand.KindCase.FETCH, (from, to) -> to.equals("b"));
+    stage.drop(ClusterRequest.KindCase.FETCH, (from, to) -> to.equals("b"));
 
     assertThat(NAMES.stream().map(name -> visit("a", "inventory", name))).containsOnly(1L, 2L);
   }
@@ -133,7 +133,9 @@ class TripsTest {
   }
 
   private static boolean isScout(SimNetwork.Flight flight) {
-    return flight.body() instanceof Errand errand && errand.hasScout() && !errand.getForwarded();
+    return flight.body() instanceof ClusterRequest request
+        && request.hasScout()
+        && !request.getForwarded();
   }
 
   private static List<String> names(int count) {

@@ -9,7 +9,7 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.wire.Errand;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -62,12 +62,12 @@ class QuietHandoverTest {
   @Test
   void bundlesAreCutToFitAReceiverWithMoreShards() {
     populate(3, 2, 16);
-    int[] errands = {0};
-    world.network().watch(flight -> errands[0] += flight.body() instanceof Errand ? 1 : 0);
+    int[] requests = {0};
+    world.network().watch(flight -> requests[0] += flight.body() instanceof ClusterRequest ? 1 : 0);
     retire();
 
     assertThat(world.pollWithin(Duration.ofMinutes(3), this::handedOver)).isTrue();
-    assertThat(errands[0]).isLessThan(3 * OBJECTS);
+    assertThat(requests[0]).isLessThan(3 * OBJECTS);
     everyObjectIsThere();
   }
 
@@ -79,10 +79,10 @@ class QuietHandoverTest {
         .network()
         .watch(
             flight -> {
-              if (flight.body() instanceof Errand errand
-                  && errand.hasDirectory()
+              if (flight.body() instanceof ClusterRequest request
+                  && request.hasDirectory()
                   && !flight.from().cluster().equals(flight.to().cluster())) {
-                offers[0] += 1 + errand.getRidersCount();
+                offers[0] += 1 + request.getRidersCount();
               }
             });
     retire();
@@ -126,8 +126,8 @@ class QuietHandoverTest {
         .network()
         .drop(
             flight ->
-                flight.body() instanceof Errand errand
-                    && errand.getPriority() == Errand.Priority.SWEEP);
+                flight.body() instanceof ClusterRequest request
+                    && request.getPriority() == ClusterRequest.Priority.SWEEP);
     retire();
     long ballots = world.probe("directory_classic_ballot");
 

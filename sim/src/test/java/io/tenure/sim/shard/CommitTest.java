@@ -10,7 +10,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.protocol.wire.ErrorCode;
@@ -70,7 +70,7 @@ class CommitTest extends OnSpareHosts {
 
   @Test
   void tooMuchInFlightIsRefusedAtOnceAndTheRestCommits() {
-    Primary primary = cluster.primary();
+    PrimaryHandle primary = cluster.primary();
     ByteString body = ByteString.copyFrom(new byte[4 << 20]);
     List<Async<Done>> saves =
         IntStream.range(0, 5)
@@ -117,7 +117,7 @@ class CommitTest extends OnSpareHosts {
 
   @Test
   void aSaveThatEndsUpWithTwoCopiesIsNotAcknowledged() {
-    Primary spell = cluster.primary();
+    PrimaryHandle spell = cluster.primary();
     cluster.machine(c).powerOff();
     assertThat(outcome(cluster.startSave("k", "one"))).isEqualTo(ErrorCode.UNKNOWN);
     assertThat(spell.serving()).isFalse();
@@ -130,7 +130,7 @@ class CommitTest extends OnSpareHosts {
   void aDeposedPrimaryNeitherCommitsNorConfirms() {
     cluster.substituting = true;
     cluster.save("k", "one");
-    Primary old = cluster.primary();
+    PrimaryHandle old = cluster.primary();
     var cut = cluster.isolate(a);
     cluster.until(() -> cluster.primary().firstTerm() > old.firstTerm());
     cluster.save("k", "two");

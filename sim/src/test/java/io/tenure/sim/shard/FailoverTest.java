@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
@@ -79,7 +79,7 @@ class FailoverTest {
     cluster.machine(other).powerOff();
     var held = new ArrayList<Async<Done>>();
     for (ShardHost host : cluster.running()) {
-      for (Primary primary : host.shards.primaries()) {
+      for (PrimaryHandle primary : host.shards.primaries()) {
         held.add(primary.save(bytes("k"), bytes("h"), bytes("held")));
         held.add(primary.confirm());
       }
@@ -113,11 +113,11 @@ class FailoverTest {
   /** Tries each new spell of each shard, as a client would, until one acknowledges. */
   private void writeToEveryShard() {
     Set<ShardId> saved = new HashSet<>();
-    Set<Primary> trying = new HashSet<>();
+    Set<PrimaryHandle> trying = new HashSet<>();
     cluster.until(
         () -> {
           for (ShardHost host : cluster.running()) {
-            for (Primary primary : host.shards.primaries()) {
+            for (PrimaryHandle primary : host.shards.primaries()) {
               if (!saved.contains(primary.shard()) && trying.add(primary)) {
                 primary
                     .save(bytes("k"), bytes("h"), bytes("b"))

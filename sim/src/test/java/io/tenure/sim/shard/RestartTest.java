@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.Outage;
-import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.ShardBatch;
@@ -26,7 +26,7 @@ class RestartTest extends OnSpareHosts {
     cluster.place(a, b);
     cluster.settle();
     cluster.substituting = true;
-    Primary old = cluster.primary();
+    PrimaryHandle old = cluster.primary();
     var beforeTheSeal = cluster.machine(b).disk().snapshot();
     cluster.isolate(a);
     cluster.until(() -> cluster.primary().firstTerm() > old.firstTerm());

@@ -8,7 +8,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.HostHealth;
-import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardPlacement;
@@ -136,15 +136,15 @@ final class ShardCluster {
   }
 
   /** The latest spell on any running host. */
-  @Nullable Primary primary(ShardId shard) {
+  @Nullable PrimaryHandle primary(ShardId shard) {
     return running().stream()
         .map(host -> host.shards.primary(shard))
         .filter(Objects::nonNull)
-        .max(Comparator.comparingLong(Primary::firstTerm))
+        .max(Comparator.comparingLong(PrimaryHandle::firstTerm))
         .orElse(null);
   }
 
-  Primary primary() {
+  PrimaryHandle primary() {
     until(() -> primary(SHARD) != null);
     return Objects.requireNonNull(primary(SHARD));
   }
@@ -162,7 +162,7 @@ final class ShardCluster {
     var found = new ArrayList<@Nullable String>();
     retry(
         () -> {
-          Primary primary = primary();
+          PrimaryHandle primary = primary();
           found.clear();
           found.add(
               primary.head(bytes(key)) == null ? null : primary.body(bytes(key)).toStringUtf8());

@@ -9,7 +9,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Pressure;
 import io.tenure.core.shard.HostPolicy;
-import io.tenure.core.shard.Replication;
+import io.tenure.core.shard.service.ShardService;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
@@ -23,7 +23,7 @@ final class ShardHost implements HostPolicy {
   final ClusterController controller;
   final LogStore store;
   final Pressure pressure;
-  final Replication shards;
+  final ShardService shards;
   private final BooleanSupplier mayCopy;
   @Nullable String objection;
   int reservations;
@@ -35,7 +35,7 @@ final class ShardHost implements HostPolicy {
         new ClusterController(ports, Settings.DEFAULTS, messenger, Map.of("rack", rack), seeds);
     store = new LogStore(ports);
     pressure = new Pressure(ports.scheduler());
-    shards = new Replication(ports, messenger, pressure, controller, controller.roster(), store);
+    shards = new ShardService(ports, messenger, pressure, controller, controller.roster(), store);
     shards.setPolicy(this);
   }
 

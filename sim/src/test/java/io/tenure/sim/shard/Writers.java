@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
@@ -28,7 +28,7 @@ final class Writers {
 
   private record Key(ShardId shard, ByteString name) {}
 
-  private record Slot(Primary primary, Key key) {}
+  private record Slot(PrimaryHandle primary, Key key) {}
 
   /** One change. Its head is its index in the key's list; the first is the key's absence. */
   private static final class Value {
@@ -96,7 +96,7 @@ final class Writers {
       for (ShardHost host : cluster.running()) {
         // Mostly recent keys, so that old records are left to depend on copying.
         Key key = keys.get(keys.size() - 1 - random.nextInt(random.nextInt(keys.size()) + 1));
-        Primary primary = host.shards.primary(key.shard());
+        PrimaryHandle primary = host.shards.primary(key.shard());
         if (primary != null && busy.add(new Slot(primary, key))) {
           (random.nextInt(4) == 0 ? read(primary, key) : change(primary, key))
               .always(() -> busy.remove(new Slot(primary, key)));
@@ -113,7 +113,7 @@ final class Writers {
     }
   }
 
-  private Async<Done> read(Primary primary, Key key) {
+  private Async<Done> read(PrimaryHandle primary, Key key) {
     Chain chain = chain(key);
     int knownAtStart = chain.known;
     ByteString head = primary.head(key.name());
@@ -133,7 +133,7 @@ final class Writers {
             });
   }
 
-  private Async<Done> change(Primary primary, Key key) {
+  private Async<Done> change(PrimaryHandle primary, Key key) {
     Chain chain = chain(key);
     int knownAtStart = chain.known;
     ByteString head = primary.head(key.name());

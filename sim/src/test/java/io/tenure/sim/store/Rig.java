@@ -11,7 +11,7 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.Random;
 
-/** One store on a simulated disk. A small disk makes small segments, and so many sweeps. */
+/** One store on a simulated disk. A small disk makes small segments, and so many compactions. */
 final class Rig {
   final World world;
   final Machine<Store> machine;

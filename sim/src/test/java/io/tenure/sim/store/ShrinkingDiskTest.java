@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Something else takes most of the disk, at various points between and within sweeps. */
+/** Something else takes most of the disk, at various points between and within compactions. */
 class ShrinkingDiskTest {
   private static final int RECORDS = 50_000;
   private static final int BODY_BYTES = 200;
@@ -58,10 +58,10 @@ class ShrinkingDiskTest {
       small.restart();
       bind.run();
     }
-    long sweeps = small.world.probe("store_swept");
+    long compactions = small.world.probe("store_swept");
     var free = new LongSummaryStatistics();
     small.machine.disk().watch(_ -> free.accept(small.machine.disk().freeBytes()));
-    for (; small.world.probe("store_swept") < sweeps + 8; next += 1000) {
+    for (; small.world.probe("store_swept") < compactions + 8; next += 1000) {
       writeRound.accept(next);
     }
     assertThat(free.getMin()).isGreaterThan(bound);

@@ -19,7 +19,7 @@ class StoreModelTest {
 
   @Test
   void aCrashLeavesTheStoreAsItWasAfterSomeCallSinceTheLastSync() {
-    long sweeps = 0;
+    long compactions = 0;
     long torn = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       var rig = new Rig(seed, 4L << (20 + seed % 4));
@@ -42,10 +42,10 @@ class StoreModelTest {
           .as("seed %d sweeps on", seed)
           .isEqualTo(sweptWhenIdle);
       assertThat(rig.world.probe("store_log_gap")).as("torn writes taken for damage").isZero();
-      sweeps += rig.world.probe("store_swept");
+      compactions += rig.world.probe("store_swept");
       torn += rig.world.probe("store_torn_write");
     }
-    assertThat(sweeps).isGreaterThan(SEEDS);
+    assertThat(compactions).isGreaterThan(SEEDS);
     assertThat(torn).isGreaterThan(SEEDS / 2);
   }
 

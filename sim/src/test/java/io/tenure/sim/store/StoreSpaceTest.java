@@ -61,10 +61,10 @@ class StoreSpaceTest {
     }
     large.sync();
     large.world.runFor(Duration.ofSeconds(5));
-    long sweeps = large.world.probe("store_swept");
+    long compactions = large.world.probe("store_swept");
     large.machine.disk().bandwidth(1 << 20);
     large.replica(1).drop();
-    while (large.world.probe("store_swept") == sweeps) {
+    while (large.world.probe("store_swept") == compactions) {
       large.world.runFor(Duration.ofMillis(100));
       long began = large.world.nowNanos();
       large.put(2, 0, 100);

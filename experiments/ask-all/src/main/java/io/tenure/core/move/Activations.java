@@ -4,12 +4,12 @@ import io.tenure.core.directory.Directory;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Waiters;
 import io.tenure.core.port.Ports;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
-import io.tenure.core.record.Desk;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Head;
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** Asks every cluster. The one that has the object sends it with its answer, so one round does. */
 public record Activations(
     Ports ports,
-    Atlas atlas,
-    Courier courier,
+    ConfigView configView,
+    ClusterRpc rpc,
     SeatRecords records,
     Waiters waiters,
     Grants grants,
@@ -35,26 +35,26 @@ public record Activations(
     Scouts scouts) {
 
   public Activations {
-    Poll.INSTANCE.use(atlas, courier);
+    Poll.INSTANCE.use(configView, rpc);
   }
 
-  public Async<Grant.Builder> activate(Desk desk, Activate claim) {
+  public Async<Grant.Builder> activate(ServedShard served, Activate claim) {
     int seat = grants.admit(claim.getSession());
     Poll.Pending pending = Poll.INSTANCE.begin(claim);
     Async<Grant.Builder> grant =
         arrivals.expecting(
-            desk,
+            served,
             claim.getId(),
             () ->
                 Poll.INSTANCE
                     .askAll(claim)
-                    .then(votes -> conclude(desk, seat, claim, votes, pending)));
+                    .then(votes -> conclude(served, seat, claim, votes, pending)));
     grant.always(() -> Poll.INSTANCE.end(claim));
     return grant;
   }
 
   private Async<Grant.Builder> conclude(
-      Desk desk, int seat, Activate claim, List<PollAnswer> votes, Poll.Pending pending) {
+      ServedShard served, int seat, Activate claim, List<PollAnswer> votes, Poll.Pending pending) {
     for (PollAnswer vote : votes) {
       if (vote.hasRefusal()) {
         throw new Refusal(vote.getRefusal());
@@ -69,13 +69,13 @@ public record Activations(
     boolean known = votes.stream().anyMatch(PollAnswer::getKnown);
     boolean queued = votes.stream().anyMatch(vote -> vote.getSent().getContended());
     return waiters.claim(
-        desk,
+        served,
         seat,
         claim,
         (ifOwned, waited) ->
             records
                 .current(
-                    desk,
+                    served,
                     seat,
                     claim.getId(),
                     ifOwned,
@@ -93,8 +93,8 @@ public record Activations(
               : grants.create(record, parcel.head(), claim);
       return installed.map(
           grant -> {
-            var errand = Courier.errand(record.desk().table(), parcel.from(), record.id());
-            courier.askHolder(errand.setReceived(record.head().getGeneration()));
+            var request = ClusterRpc.request(record.served().table(), parcel.from(), record.id());
+            rpc.askHolder(request.setReceived(record.head().getGeneration()));
             return grant.setRoamed(true);
           });
     }

@@ -4,13 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.core.Node;
 import io.tenure.core.port.Address;
-import io.tenure.core.record.Atlas;
-import io.tenure.core.record.Courier;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.shard.Primary;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
@@ -45,8 +45,8 @@ public final class Poll {
   private final Map<List<String>, Pending> pending = new HashMap<>();
   private long tickets;
   private Node node;
-  private Atlas atlas;
-  private Courier courier;
+  private ConfigView configView;
+  private ClusterRpc rpc;
 
   /** This cluster's open claims on a name. Of two that race to create it, the lower seat wins. */
   static final class Pending {
@@ -64,9 +64,9 @@ public final class Poll {
     }
   }
 
-  void use(Atlas atlas, Courier courier) {
-    this.atlas = atlas;
-    this.courier = courier;
+  void use(ConfigView configView, ClusterRpc rpc) {
+    this.configView = configView;
+    this.rpc = rpc;
   }
 
   Pending begin(Activate claim) {
@@ -83,7 +83,7 @@ public final class Poll {
     var question =
         PollQuestion.newBuilder()
             .setAsker(node.ports().self().address().text())
-            .setFromSeat(atlas.ownSeat())
+            .setFromSeat(configView.ownSeat())
             .setClaim(claim);
     var answers = new ArrayList<Async<PollAnswer>>();
     long first = tickets + 1;
@@ -127,10 +127,10 @@ public final class Poll {
 
   private Async<PollQuestion> consider(PollQuestion question) {
     Activate claim = question.getClaim();
-    int table = atlas.objectClass(claim.getClassName()).getTable();
+    int table = configView.objectClass(claim.getClassName()).getTable();
     var shard =
         new ShardId(table, Ids.shard(Ids.hash(claim.getId()), node.controller().shardCount()));
-    Primary primary = node.shards().primary(shard);
+    PrimaryHandle primary = node.shards().primary(shard);
     Address elsewhere = node.shards().primaryAddress(shard);
     if (primary != null) {
       answer(question, table, primary);
@@ -140,9 +140,9 @@ public final class Poll {
     return Async.of(question);
   }
 
-  private void answer(PollQuestion question, int table, Primary primary) {
+  private void answer(PollQuestion question, int table, PrimaryHandle primary) {
     Activate claim = question.getClaim();
-    int seat = atlas.ownSeat();
+    int seat = configView.ownSeat();
     var asker = new Address(question.getAsker());
     Head head = parse(primary.head(new Key(Key.Kind.HOME, seat, 0, claim.getId()).bytes()));
     Pending ours = pending.get(name(claim));
@@ -162,8 +162,7 @@ public final class Poll {
       return;
     }
     var fetch = Fetch.newBuilder().setForSeat(question.getFromSeat()).setClaim(claim);
-    courier
-        .askHolder(Courier.errand(table, seat, claim.getId()).setFetch(fetch))
+    rpc.askHolder(ClusterRpc.request(table, seat, claim.getId()).setFetch(fetch))
         .whenDone(
             sent -> batchFor(asker).addAnswers(answer.setSent(sent)),
             refusal -> batchFor(asker).addAnswers(answer.setRefusal(refusal.failure())));

@@ -27,7 +27,7 @@ public final class ClassRoutes implements RouteSet {
    * @param review null from a host of release 0.2
    */
   public record Applied(
-      ConfigView configuration, List<ClassEffect> placement, @Nullable ClassReview review) {}
+      ConfigDocument configuration, List<ClassEffect> placement, @Nullable ClassReview review) {}
 
   /**
    * {@code POST /v1/classes}.

@@ -23,11 +23,12 @@ public final class ConfigRoutes implements RouteSet {
     router.get(
         "/v1/config",
         Role.ANYONE,
-        call -> group.operator().current().map(held -> ConfigView.of(held, group.settled())));
+        call -> group.operator().current().map(held -> ConfigDocument.of(held, group.settled())));
     router.get(
         "/v1/config/history",
         Role.OPERATOR,
-        call -> group.operator().current().map(held -> ConfigView.history(held, group.settled())));
+        call ->
+            group.operator().current().map(held -> ConfigDocument.history(held, group.settled())));
     router.get("/v1/config/status", Role.OPERATOR, call -> group.operator().status());
     router.post(
         "/v1/config",
@@ -80,11 +81,11 @@ public final class ConfigRoutes implements RouteSet {
     return new ChangeRequest(change, body.after(), comment, call.principal(), dryRun);
   }
 
-  static ConfigView view(GroupMember group, ChangeOutcome outcome, boolean dryRun) {
-    return ConfigView.of(outcome, dryRun, !dryRun && group.settled());
+  static ConfigDocument view(GroupMember group, ChangeOutcome outcome, boolean dryRun) {
+    return ConfigDocument.of(outcome, dryRun, !dryRun && group.settled());
   }
 
-  private static Async<ConfigView> answer(
+  private static Async<ConfigDocument> answer(
       GroupMember group, Call call, ChangeBodies.Body body, Change change) {
     return group
         .operator()

@@ -1,0 +1,144 @@
+package io.tenure.core.config;
+
+import io.tenure.core.controller.StateMachine;
+import io.tenure.core.wire.ConfigBallot;
+import io.tenure.core.wire.ConfigVote;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.VoteAnswer;
+import io.tenure.core.wire.VoteAnswer.Outcome;
+import io.tenure.core.wire.VoteCommand;
+import io.tenure.core.wire.VoteState;
+import java.util.Comparator;
+
+/**
+ * The cluster as a Paxos acceptor for the version after its own. It keeps that version whole: it
+ * forgets its vote on learning the outcome, so it must be able to tell others what that was.
+ */
+final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteState> {
+  static final Comparator<ConfigBallot> BALLOTS =
+      Comparator.comparingLong(ConfigBallot::getRound).thenComparingLong(ConfigBallot::getAttempt);
+
+  private final Runnable onChange;
+  private VoteState state = VoteState.getDefaultInstance();
+
+  VoteMachine(Runnable onChange) {
+    this.onChange = onChange;
+  }
+
+  @Override
+  public VoteAnswer apply(long position, VoteCommand command) {
+    VoteState before = state;
+    Outcome outcome =
+        switch (command.getStepCase()) {
+          case LEARN -> learn(command.getLearn());
+          case PREPARE -> prepare(command.getPrepare());
+          case ACCEPT -> accept(command.getAccept());
+          case RELEARN -> relearn(command.getRelearn());
+          case WITHDRAW -> withdraw(command.getWithdraw());
+          case STEP_NOT_SET -> Outcome.ABSTAINS;
+        };
+    if (!state.equals(before)) {
+      onChange.run();
+    }
+    var answer =
+        VoteAnswer.newBuilder()
+            .setOutcome(outcome)
+            .setVersion(version())
+            .setPromised(state.getPromised());
+    return (command.hasPrepare() && state.hasVote() ? answer.setVote(state.getVote()) : answer)
+        .build();
+  }
+
+  @Override
+  public VoteState snapshot() {
+    return state;
+  }
+
+  @Override
+  public void restore(VoteState snapshot) {
+    state = snapshot;
+    onChange.run();
+  }
+
+  @Override
+  public void recovered(long position) {
+    restore(state.toBuilder().setDoubtful(true).clearRelearned().build());
+  }
+
+  boolean abstains() {
+    return state.getDoubtful() && state.getRelearned() != version() + 1;
+  }
+
+  private long version() {
+    return state.getConfiguration().getVersion();
+  }
+
+  private Outcome learn(Configuration decided) {
+    long group = state.getConfiguration().getGroup();
+    if (group != 0 && group != decided.getGroup()) {
+      return Outcome.OTHER_GROUP;
+    }
+    if (decided.getVersion() > version()) {
+      state = state.toBuilder().setConfiguration(decided).clearPromised().clearVote().build();
+    } else if (group == 0) {
+      state = state.toBuilder().setConfiguration(decided).build();
+    }
+    return Outcome.AGREED;
+  }
+
+  private Outcome prepare(VoteCommand.Prepare prepare) {
+    Configuration base = prepare.getBase();
+    learn(base);
+    Outcome outcome = admit(base.getGroup(), base.getVersion() + 1, prepare.getBallot());
+    if (outcome == Outcome.AGREED) {
+      state = state.toBuilder().setPromised(prepare.getBallot()).build();
+    }
+    return outcome;
+  }
+
+  private Outcome accept(ConfigVote vote) {
+    Configuration value = vote.getValue();
+    Outcome outcome = admit(value.getGroup(), value.getVersion(), vote.getBallot());
+    if (outcome == Outcome.AGREED) {
+      state = state.toBuilder().setPromised(vote.getBallot()).setVote(vote).build();
+    }
+    return outcome;
+  }
+
+  private Outcome admit(long group, long version, ConfigBallot ballot) {
+    if (group != state.getConfiguration().getGroup()) {
+      return Outcome.OTHER_GROUP;
+    }
+    if (version != version() + 1) {
+      return Outcome.OTHER_VERSION;
+    }
+    if (abstains()) {
+      return Outcome.ABSTAINS;
+    }
+    return BALLOTS.compare(ballot, state.getPromised()) < 0 ? Outcome.OUTBID : Outcome.AGREED;
+  }
+
+  /** If some cluster has voted, the version may be decided, and the doubt extends to the next. */
+  private Outcome relearn(VoteCommand.Relearn others) {
+    if (others.getVersion() != version() + 1 || !abstains()) {
+      return Outcome.OTHER_VERSION;
+    }
+    VoteState.Builder next = state.toBuilder();
+    if (BALLOTS.compare(others.getPromised(), state.getPromised()) > 0) {
+      next.setPromised(others.getPromised());
+    }
+    if (BALLOTS.compare(others.getVote().getBallot(), state.getVote().getBallot()) > 0) {
+      next.setVote(others.getVote());
+    }
+    state = next.setDoubtful(others.hasVote()).setRelearned(others.getVersion()).build();
+    return Outcome.AGREED;
+  }
+
+  private Outcome withdraw(long group) {
+    if (version() > 0 || state.hasVote() || group != state.getConfiguration().getGroup()) {
+      return Outcome.OTHER_VERSION;
+    }
+    state = state.toBuilder().clearConfiguration().build();
+    return Outcome.AGREED;
+  }
+}

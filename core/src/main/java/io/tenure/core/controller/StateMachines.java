@@ -1,0 +1,212 @@
+package io.tenure.core.controller;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.tenure.core.controller.raft.Formats;
+import io.tenure.core.controller.raft.Machine;
+import io.tenure.core.controller.raft.Marks;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ControlBatch;
+import io.tenure.core.wire.ControlCommand;
+import io.tenure.core.wire.ControlEntry;
+import io.tenure.core.wire.ControlFounding;
+import io.tenure.core.wire.ControlImage;
+import io.tenure.core.wire.ControlMark;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This host's copy of the controller's state. Committed entries reach it from its own voter and
+ * from the leader; whichever brings one first is applied, so the position never goes back.
+ */
+final class StateMachines implements Machine {
+  /** Far more commands than a recovered controller can have forgotten. */
+  private static final long RECOVERY_SKIP = 1L << 28;
+
+  private static final long CATCH_UP_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private record Registered<C extends Message, S extends Message>(
+      StateMachine<C, ?, S> machine, Parser<C> commands, Parser<S> snapshots) {
+    ByteString apply(long position, ByteString command) {
+      return machine.apply(position, Formats.parse(commands, command)).toByteString();
+    }
+
+    void restore(ByteString snapshot) {
+      machine.restore(Formats.parse(snapshots, snapshot));
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final ReleaseFloor floor;
+  private final Map<String, Registered<?, ?>> machines = new LinkedHashMap<>();
+  private final TreeMap<Long, List<Async<Done>>> waiters = new TreeMap<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private final RecentEntries recent = new RecentEntries();
+  private long era;
+  private int term;
+  private long index;
+  private long position;
+  private int shardCount;
+
+  StateMachines(Scheduler scheduler, ReleaseFloor floor) {
+    this.floor = floor;
+    this.scheduler = scheduler;
+  }
+
+  @SuppressWarnings("unchecked") // A generated message's parser makes messages of its own class.
+  static <M extends Message> Parser<M> parserOf(M sample) {
+    return (Parser<M>) sample.getParserForType();
+  }
+
+  <C extends Message, S extends Message> void add(
+      String name, StateMachine<C, ?, S> machine, C commandSample, S snapshotSample) {
+    var registered = new Registered<>(machine, parserOf(commandSample), parserOf(snapshotSample));
+    if (index != 0 || machines.put(name, registered) != null) {
+      throw new IllegalStateException(
+          "the state machine " + name + " is registered late, or twice");
+    }
+  }
+
+  /** Called after each entry or image. */
+  void onApplied(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  long index() {
+    return index;
+  }
+
+  long position() {
+    return position;
+  }
+
+  int shardCount() {
+    return shardCount;
+  }
+
+  RecentEntries recent() {
+    return recent;
+  }
+
+  Async<Done> catchUp(long wanted) {
+    if (wanted <= position) {
+      return Async.DONE;
+    }
+    var waiter = new Async<Done>();
+    waiters.computeIfAbsent(wanted, this::newWaiters).add(waiter);
+    return waiter;
+  }
+
+  private List<Async<Done>> newWaiters(long wanted) {
+    scheduler.after(
+        CATCH_UP_NANOS,
+        () -> {
+          List<Async<Done>> late = waiters.remove(wanted);
+          if (late != null) {
+            var behind =
+                new Refusal(ErrorCode.UNAVAILABLE, "this host is behind its controller", 200);
+            late.forEach(waiter -> waiter.refuse(behind));
+          }
+        });
+    return new ArrayList<>();
+  }
+
+  @Override
+  public ControlMark applied() {
+    return Marks.of(era, term, index);
+  }
+
+  @Override
+  public @Nullable List<ByteString> apply(ControlEntry entry) {
+    if (entry.getIndex() <= index) {
+      return null;
+    }
+    recent.add(entry);
+    index = entry.getIndex();
+    ControlBatch batch = entry.getBatch();
+    var results = new ArrayList<ByteString>(batch.getCommandsCount());
+    for (ControlCommand command : batch.getCommandsList()) {
+      results.add(named(command.getMachine()).apply(++position, command.getBody()));
+    }
+    if (batch.getNewTerm() != 0) {
+      term = batch.getNewTerm();
+    }
+    if (batch.hasFounding()) {
+      begin(batch.getFounding());
+    }
+    advanced();
+    return results;
+  }
+
+  private void begin(ControlFounding founding) {
+    era = founding.getEra();
+    if (founding.getShardCount() != 0) {
+      shardCount = founding.getShardCount();
+    } else {
+      position += RECOVERY_SKIP;
+      machines.values().forEach(registered -> registered.machine().recovered(position));
+    }
+  }
+
+  @Override
+  public ControlImage image() {
+    var image =
+        ControlImage.newBuilder()
+            .setMark(applied())
+            .setPosition(position)
+            .setShardCount(shardCount);
+    machines.forEach(
+        (name, registered) -> {
+          if (floor.get().atLeast(registered.machine().since())) {
+            image.addSnapshots(
+                ControlCommand.newBuilder()
+                    .setMachine(name)
+                    .setBody(registered.machine().snapshot().toByteString()));
+          }
+        });
+    return image.build();
+  }
+
+  @Override
+  public void install(ControlImage image) {
+    if (image.getMark().getIndex() > index) {
+      era = image.getMark().getEra();
+      term = image.getMark().getTerm();
+      index = image.getMark().getIndex();
+      position = image.getPosition();
+      shardCount = image.getShardCount();
+      recent.restartAfter(index);
+      image.getSnapshotsList().forEach(part -> named(part.getMachine()).restore(part.getBody()));
+      advanced();
+    }
+    image.getTailList().forEach(this::apply);
+  }
+
+  private Registered<?, ?> named(String name) {
+    Registered<?, ?> registered = machines.get(name);
+    if (registered == null) {
+      throw new IllegalStateException(
+          "the controller's log names a state machine, "
+              + name
+              + ", that this release does not have");
+    }
+    return registered;
+  }
+
+  private void advanced() {
+    listeners.forEach(Runnable::run);
+    while (!waiters.isEmpty() && waiters.firstKey() <= position) {
+      waiters.pollFirstEntry().getValue().forEach(waiter -> waiter.complete(Done.DONE));
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.wire.ShardState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Chooses which host leads each shard of a table: evenly, and with as few changes as may be. */
+final class PrimaryChooser {
+  private final Terrain terrain;
+  private final Map<String, Integer> led = new HashMap<>();
+  private final Comparator<String> fittest;
+
+  PrimaryChooser(Terrain terrain, List<ShardState> shards) {
+    this.terrain = terrain;
+    fittest = Comparator.comparing(terrain::draining).thenComparingInt(this::count);
+    shards.forEach(shard -> moved(List.of(), shard.getPlacement().getHostsList()));
+  }
+
+  /** A shard's new hosts, led by whoever leads it now, or else by one that can start at once. */
+  List<String> order(ShardState shard, List<String> hosts) {
+    List<String> placed = shard.getPlacement().getHostsList();
+    List<String> members = Progress.hosts(shard.getOpen());
+    for (List<String> earlier : List.of(placed, members)) {
+      if (!earlier.isEmpty() && hosts.contains(earlier.getFirst())) {
+        return ledBy(earlier.getFirst(), hosts);
+      }
+    }
+    Comparator<String> complete = Comparator.comparing(h -> !shard.getCompleteList().contains(h));
+    return hosts.stream()
+        .min(complete.thenComparing(fittest))
+        .map(h -> ledBy(h, hosts))
+        .orElse(hosts);
+  }
+
+  /** The same hosts, under another primary if that evens things out. */
+  List<String> evened(List<String> hosts) {
+    String now = hosts.getFirst();
+    String best = hosts.stream().min(fittest).orElse(now);
+    boolean better =
+        terrain.draining(now) != terrain.draining(best) || count(now) > count(best) + 1;
+    return better ? ledBy(best, hosts) : hosts;
+  }
+
+  void moved(List<String> from, List<String> to) {
+    if (!from.isEmpty()) {
+      led.merge(from.getFirst(), -1, Integer::sum);
+    }
+    if (!to.isEmpty()) {
+      led.merge(to.getFirst(), 1, Integer::sum);
+    }
+  }
+
+  private int count(String host) {
+    return led.getOrDefault(host, 0);
+  }
+
+  private static List<String> ledBy(String primary, List<String> hosts) {
+    var ordered = new ArrayList<>(hosts);
+    ordered.remove(primary);
+    ordered.addFirst(primary);
+    return ordered;
+  }
+}

@@ -1,0 +1,184 @@
+package io.tenure.core.record;
+
+import io.tenure.core.config.Group;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Seat;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a cluster request to the host that serves its name in a seat's cluster: through a contact
+ * there, which passes it on. Cluster requests are safe to repeat and grant nothing, so none fails
+ * as {@code UNKNOWN}.
+ */
+public final class ClusterRpc {
+  public static final ClusterAnswer DONE = ClusterAnswer.getDefaultInstance();
+
+  /** Time for the far cluster's own work, which may be a commit on a distant standby. */
+  private static final int WORK_MS = 2_000;
+
+  private final Scheduler scheduler;
+  private final Messenger messenger;
+  private final ConfigView configView;
+  private final Group group;
+  private final ServedShards servedShards;
+  private final Bundles bundles;
+  private final Map<
+          ClusterRequest.KindCase, BiFunction<ServedShard, ClusterRequest, Async<ClusterAnswer>>>
+      handlers = new EnumMap<>(ClusterRequest.KindCase.class);
+
+  /** Starts a cluster request from another host when this one has time for it, or refuses it. */
+  public interface Gate {
+    Async<ClusterAnswer> admit(ClusterRequest request, Supplier<Async<ClusterAnswer>> work);
+  }
+
+  public ClusterRpc(
+      Scheduler scheduler,
+      Messenger messenger,
+      ConfigView configView,
+      ServedShards servedShards,
+      Pace pace,
+      Gate gate) {
+    this.scheduler = scheduler;
+    this.messenger = messenger;
+    this.configView = configView;
+    this.group = configView.group();
+    this.servedShards = servedShards;
+    bundles = new Bundles(scheduler, pace, servedShards, this::carry);
+    messenger.serve(
+        ClusterRequest.class,
+        Messenger.Scope.GROUP,
+        (from, request) -> gate.admit(request, () -> receive(request)));
+  }
+
+  public static ClusterRequest.Builder request(int table, int subject, String id) {
+    return ClusterRequest.newBuilder().setTable(table).setSubject(subject).setId(id);
+  }
+
+  /** The handler runs under the sender's configuration or a later one. */
+  public void serve(
+      ClusterRequest.KindCase kind,
+      BiFunction<ServedShard, ClusterRequest, Async<ClusterAnswer>> handler) {
+    handlers.put(kind, handler);
+  }
+
+  /** Asks the cluster that holds the cluster request's seat now. */
+  public Async<ClusterAnswer> askHolder(ClusterRequest.Builder request) {
+    return Async.attempt(
+        () ->
+            ask(
+                ConfigView.holder(
+                    ConfigView.current(configView.chain(request.getTable(), request.getSubject()))),
+                request));
+  }
+
+  public Async<ClusterAnswer> ask(int seatId, ClusterRequest.Builder draft) {
+    return Async.attempt(
+        () -> {
+          Seat seat = configView.seat(seatId);
+          long roundTripMs = TimeUnit.NANOSECONDS.toMillis(group.roundTripNanos(seat));
+          int waitMs =
+              draft.getPriority() == ClusterRequest.Priority.SWEEP
+                  ? Pace.PATIENCE_MS
+                  : draft.getFetch().getClaim().getWaitMs();
+          ClusterRequest request =
+              draft
+                  .setToSeat(seatId)
+                  .setVersion(configView.version())
+                  .setTimeoutMs((int) (WORK_MS + 2 * roundTripMs) + waitMs)
+                  .build();
+          return isBackground(request) ? bundles.send(request) : carry(request);
+        });
+  }
+
+  public boolean seemsDark(int seat) {
+    return !configView.isOurs(seat) && group.seemsDark(configView.seat(seat));
+  }
+
+  static boolean isBackground(ClusterRequest request) {
+    return request.getPriority() != ClusterRequest.Priority.FOREGROUND;
+  }
+
+  private Async<ClusterAnswer> carry(ClusterRequest request) {
+    int seat = request.getToSeat();
+    return configView.isOurs(seat) ? receive(request) : send(configView.seat(seat), request, null);
+  }
+
+  private Async<ClusterAnswer> send(Seat seat, ClusterRequest request, @Nullable Address failed) {
+    Address contact = group.contact(seat);
+    if (contact == null || contact.equals(failed) || group.seemsDark(seat)) {
+      throw Refusals.unavailable("cluster " + seat.getCluster() + " cannot be reached");
+    }
+    // The contact's own call gives up first, so that silence here means the contact is silent.
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.getTimeoutMs() + WORK_MS / 4L);
+    Async<ClusterAnswer> call = messenger.call(contact, request, ClusterAnswer.class, timeoutNanos);
+    return (request.getFetch().getClaim().getWaitMs() > 0
+            ? Watch.over(scheduler, call, () -> group.seemsDark(seat))
+            : call)
+        .handle(
+            answer -> {
+              group.contacted(seat, contact, true);
+              return Async.of(answer);
+            },
+            refusal -> {
+              boolean silent = refusal.code() == ErrorCode.UNKNOWN;
+              group.contacted(seat, contact, !silent);
+              // A scout that came so late could only fetch an object that nobody is waiting for.
+              return silent && failed == null && !request.hasScout()
+                  ? send(seat, request, contact)
+                  : Refusals.harmless(Async.refused(refusal));
+            });
+  }
+
+  private Async<ClusterAnswer> receive(ClusterRequest request) {
+    return Refusals.harmless(
+        group.catchUp(request.getVersion()).then(caughtUp -> deliver(request)));
+  }
+
+  private Async<ClusterAnswer> deliver(ClusterRequest request) {
+    if (!configView.isOurs(request.getToSeat())) {
+      throw misdirected();
+    }
+    long hash = request.hasPage() ? request.getPage().getHash() : Ids.hash(request.getId());
+    ShardId shard = servedShards.shardOf(request.getTable(), hash);
+    ServedShard served = servedShards.at(shard);
+    if (served != null) {
+      return isBackground(request)
+          ? bundles.open(served, request, each -> handle(served, each))
+          : handle(served, request);
+    }
+    ClusterRequest onward = request.toBuilder().setForwarded(true).build();
+    int timeoutMs = request.getTimeoutMs();
+    // A sweep may wait long and is in no hurry, so watching it would cost more than it saves.
+    return request.getPriority() == ClusterRequest.Priority.SWEEP
+        ? servedShards.forwardUnwatched(
+            shard, request.getForwarded(), onward, ClusterAnswer.class, timeoutMs)
+        : servedShards.forward(
+            shard, request.getForwarded(), onward, ClusterAnswer.class, timeoutMs);
+  }
+
+  private Async<ClusterAnswer> handle(ServedShard served, ClusterRequest request) {
+    var handler = handlers.get(request.getKindCase());
+    if (handler == null) {
+      throw misdirected();
+    }
+    return handler.apply(served, request);
+  }
+
+  private static Refusal misdirected() {
+    return Refusals.unavailable("the request reached a host that it was not meant for");
+  }
+}

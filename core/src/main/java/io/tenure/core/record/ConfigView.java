@@ -1,0 +1,222 @@
+package io.tenure.core.record;
+
+import io.tenure.core.config.Group;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.Seat;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Look-ups in this host's configuration: who keeps which records, and who kept them before. */
+public final class ConfigView {
+  private final Group group;
+  private final Controller controller;
+  private final String cluster;
+  private final Long2ObjectOpenHashMap<ListChain> chains = new Long2ObjectOpenHashMap<>();
+  private final IdentityHashMap<ListChain, List<KeeperList>> unfinished = new IdentityHashMap<>();
+  private final Losses losses = new Losses(this);
+  private long indexedVersion;
+  private int slots;
+  private long oursAsCluster;
+  private @Nullable List<Superseded> ours;
+
+  /** An earlier list, with its chain. */
+  public record Superseded(ListChain chain, KeeperList list) {}
+
+  public ConfigView(Group group, Controller controller, String cluster) {
+    this.group = group;
+    this.controller = controller;
+    this.cluster = cluster;
+    group.onChange(this::forgetUnfinished);
+  }
+
+  public static KeeperList current(ListChain chain) {
+    return chain.getLists(chain.getListsCount() - 1);
+  }
+
+  public static int holder(KeeperList list) {
+    return list.getMembers(0);
+  }
+
+  public static List<Integer> standbys(KeeperList list) {
+    return list.getMembersList().subList(1, list.getMembersCount());
+  }
+
+  /** Null once the configuration has dropped the list as finished. */
+  public static @Nullable KeeperList list(ListChain chain, int index) {
+    return chain.getListsList().stream().filter(l -> l.getIndex() == index).findAny().orElse(null);
+  }
+
+  /** The last list of the holder that began with list {@code since}; null if all are dropped. */
+  public static @Nullable KeeperList lastOfHolder(ListChain chain, int since) {
+    for (int i = chain.getListsCount() - 1; i >= 0; i--) {
+      if (chain.getLists(i).getHolderSince() == since) {
+        return chain.getLists(i);
+      }
+    }
+    return null;
+  }
+
+  public Group group() {
+    return group;
+  }
+
+  public Losses losses() {
+    return losses;
+  }
+
+  public long version() {
+    return group.configuration().getVersion();
+  }
+
+  public ObjectClass objectClass(String name) {
+    for (ObjectClass candidate : group.configuration().getClassesList()) {
+      if (candidate.getName().equals(name)) {
+        return candidate;
+      }
+    }
+    throw version() == 0
+        ? notJoined()
+        : new Refusal(ErrorCode.INVALID, "there is no such class; `tenure class list` shows them");
+  }
+
+  public ObjectClass objectClass(int table) {
+    return group.configuration().getClassesList().stream()
+        .filter(candidate -> candidate.getTable() == table)
+        .findAny()
+        .orElseThrow(Refusals::superseded);
+  }
+
+  public String mintPrefix(long session) {
+    return Ids.mintPrefix(group.configuration().getGroup(), session);
+  }
+
+  /** Empty for a name, which is any id that this group did not mint. */
+  public Optional<Ids.Minted> minted(String id) {
+    return Ids.minted(group.configuration().getGroup(), id);
+  }
+
+  public int seatCount() {
+    return group.configuration().getSeatsCount();
+  }
+
+  public Seat seat(int id) {
+    if (id < 1 || id > seatCount()) {
+      throw Refusals.unavailable("this host's configuration has no seat " + id);
+    }
+    return group.configuration().getSeats(id - 1);
+  }
+
+  /** This cluster's seat; refuses while it has none. */
+  public int ownSeat() {
+    Seat seat = group.seat();
+    if (seat == null) {
+      throw notJoined();
+    }
+    return seat.getId();
+  }
+
+  public void requireJoined() {
+    ownSeat();
+  }
+
+  /** Whether a seat, present or past, is this very cluster's. */
+  public boolean isOurs(int id) {
+    Seat seat = seat(id);
+    return seat.getClusterId() == controller.clusterId() && seat.getCluster().equals(cluster);
+  }
+
+  /** Null for a seat that was retired before the class was made, and so has none of its records. */
+  public @Nullable ListChain findChain(int table, int subject) {
+    index();
+    return chains.get(chainKey(table, subject));
+  }
+
+  public ListChain chain(int table, int subject) {
+    ListChain chain = findChain(table, subject);
+    if (chain == null) {
+      throw Refusals.unavailable("this host's configuration has no keepers for seat " + subject);
+    }
+    return chain;
+  }
+
+  /** The chains of a table, in the configuration's order. */
+  public List<ListChain> chains(int table) {
+    return group.configuration().getChainsList().stream()
+        .filter(chain -> chain.getTable() == table)
+        .toList();
+  }
+
+  /** The directory slot of a hash. It uses the low bits, as shards use the high ones. */
+  public int slot(long hash) {
+    index();
+    return (int) (hash % slots);
+  }
+
+  /** The earlier lists that may still have records which the current one lacks, newest first. */
+  public List<KeeperList> unfinished(ListChain chain) {
+    if (chain.getListsCount() == 1) {
+      return List.of();
+    }
+    return unfinished.computeIfAbsent(
+        chain,
+        _ ->
+            chain.getListsList().reversed().stream()
+                .skip(1)
+                .filter(list -> list.getAbandoned() || !group.finished(chain, list))
+                .toList());
+  }
+
+  /** The unfinished lists that this cluster is on, and has not given up. */
+  public List<Superseded> unfinishedOfOurs() {
+    if (ours == null || oursAsCluster != controller.clusterId()) {
+      oursAsCluster = controller.clusterId();
+      ours = new ArrayList<>();
+      for (ListChain chain : group.configuration().getChainsList()) {
+        for (KeeperList list : unfinished(chain)) {
+          if (!list.getAbandoned() && list.getMembersList().stream().anyMatch(this::isOurs)) {
+            ours.add(new Superseded(chain, list));
+          }
+        }
+      }
+    }
+    return ours;
+  }
+
+  private void forgetUnfinished() {
+    unfinished.clear();
+    ours = null;
+  }
+
+  private Refusal notJoined() {
+    return new Refusal(
+        ErrorCode.NOT_JOINED, "cluster " + cluster + " is not joined; use a cluster that is");
+  }
+
+  private void index() {
+    Configuration configuration = group.configuration();
+    if (configuration.getVersion() != indexedVersion) {
+      indexedVersion = configuration.getVersion();
+      chains.clear();
+      for (ListChain chain : configuration.getChainsList()) {
+        chains.put(chainKey(chain.getTable(), chain.getSubject()), chain);
+      }
+      slots = chains(ShardId.DIRECTORY).size();
+    }
+  }
+
+  private static long chainKey(int table, int subject) {
+    return (long) table << 32 | subject;
+  }
+}

@@ -1,0 +1,174 @@
+package io.tenure.core.record;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.SendStamp;
+import io.tenure.core.wire.ShardMark;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One shard while this host serves it. Work on one key takes turns; other keys go on meanwhile. */
+public final class ServedShard {
+  private static final int MAX_WAITING_FOR_A_KEY = 1024;
+  private static final Key SHARD_MARK = seatMark(0);
+
+  private final PrimaryHandle primary;
+  private final Scheduler scheduler;
+
+  /** The keys that are taken, each with the work that waits for it, if any has come. */
+  private final Map<ByteString, @Nullable ArrayDeque<Runnable>> locks = new HashMap<>();
+
+  private final int table;
+  private final long leastVersion;
+  private long stamps;
+
+  ServedShard(PrimaryHandle primary, Scheduler scheduler, long givenUpIn) {
+    this.primary = primary;
+    this.scheduler = scheduler;
+    table = primary.shard().table();
+    // Under an earlier configuration, an emptied shard would be believed to have had nothing.
+    leastVersion = Math.max(givenUpIn, mark(SHARD_MARK).getVersion());
+  }
+
+  public static Key seatMark(int seat) {
+    return new Key(Key.Kind.MARK, seat, 0, "");
+  }
+
+  public static Key sessionMark(long session) {
+    return new Key(Key.Kind.MARK, 0, 0, Long.toString(session));
+  }
+
+  /** Refuses once the handle is over, so that work which was waiting does not go on. */
+  public PrimaryHandle primary() {
+    if (!primary.serving()) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE, "shard " + primary.shard() + " is changing its primary");
+    }
+    return primary;
+  }
+
+  public boolean serving() {
+    return primary.serving();
+  }
+
+  public int table() {
+    return table;
+  }
+
+  public int index() {
+    return primary.shard().index();
+  }
+
+  /** The head under a key, or {@code absent}, which also gives its type. */
+  @SuppressWarnings("unchecked") // A message's parser yields its own type.
+  public <M extends Message> M read(ByteString key, M absent) {
+    ByteString head = primary().head(key);
+    try {
+      return head == null ? absent : (M) absent.getParserForType().parseFrom(head);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a record passed its checksum but does not parse", e);
+    }
+  }
+
+  /** Runs the work when the key is free, and keeps the key until its result is in. */
+  public <T> Async<T> withKeyLock(ByteString key, Supplier<Async<T>> work) {
+    return lock(
+        key,
+        () -> {
+          Async<T> result = Async.attempt(work);
+          result.always(() -> unlock(key));
+          return result;
+        });
+  }
+
+  /** Runs the work when the key is free. It must throw no refusal, and must {@link #unlock}. */
+  <T> Async<T> lock(ByteString key, Supplier<Async<T>> work) {
+    if (!locks.containsKey(key)) {
+      locks.put(key, null);
+      return work.get();
+    }
+    var line = locks.computeIfAbsent(key, _ -> new ArrayDeque<>(1));
+    if (line.size() >= MAX_WAITING_FOR_A_KEY) {
+      return Async.refused(
+          new Refusal(ErrorCode.OVERLOADED, "too many calls are queued for this object", 100));
+    }
+    var result = new Async<T>();
+    line.add(() -> work.get().forwardTo(result));
+    return result;
+  }
+
+  /** Commits an object's record. Only one that holds a state needs the class's rules to be met. */
+  Async<Done> commit(ByteString key, Head head, ByteString body) {
+    return head.getKind() == Head.Kind.HELD || !body.isEmpty()
+        ? primary().save(key, head.toByteString(), body)
+        : primary().note(key, head.toByteString());
+  }
+
+  public ShardMark mark(Key key) {
+    return read(key.bytes(), ShardMark.getDefaultInstance());
+  }
+
+  /** Commits a change to a mark, unless it changes nothing. */
+  public Async<Done> raise(Key key, UnaryOperator<ShardMark.Builder> change) {
+    if (change.apply(mark(key).toBuilder()).build().equals(mark(key))) {
+      return Async.DONE;
+    }
+    return withKeyLock(
+        key.bytes(),
+        () -> {
+          ShardMark before = mark(key);
+          ShardMark after = change.apply(before.toBuilder()).build();
+          return after.equals(before)
+              ? Async.DONE
+              : primary().note(key.bytes(), after.toByteString());
+        });
+  }
+
+  /** Makes sure that no later primary of the shard acts under an earlier configuration. */
+  public Async<Done> pin(long version) {
+    return raise(SHARD_MARK, mark -> mark.setVersion(Math.max(mark.getVersion(), version)));
+  }
+
+  /**
+   * Fails with the refusal, but only once it is certain that this host still speaks for the shard.
+   */
+  public <T> Async<T> refuse(Refusal refusal) {
+    return confirm().then(confirmed -> Async.refused(refusal));
+  }
+
+  public Async<Done> confirm() {
+    return Refusals.harmless(primary().confirm());
+  }
+
+  public SendStamp nextStamp() {
+    return SendStamp.newBuilder()
+        .setShard(index())
+        .setTerm(primary.firstTerm())
+        .setCount(++stamps)
+        .build();
+  }
+
+  long leastVersion() {
+    return leastVersion;
+  }
+
+  void unlock(ByteString key) {
+    var line = locks.remove(key);
+    if (line != null && !line.isEmpty()) {
+      locks.put(key, line);
+      scheduler.soon(line.remove());
+    }
+  }
+}

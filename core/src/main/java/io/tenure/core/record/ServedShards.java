@@ -1,0 +1,97 @@
+package io.tenure.core.record;
+
+import com.google.protobuf.Message;
+import io.tenure.core.config.Group;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Shards;
+import io.tenure.protocol.Ids;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the shard of a name: its served shard if this host serves it, else the host that does. */
+public final class ServedShards {
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Group group;
+  private final Shards shards;
+  private final Long2ObjectMap<ServedShard> servedShards = new Long2ObjectOpenHashMap<>();
+
+  public ServedShards(
+      Ports ports, Messenger messenger, Controller controller, Group group, Shards shards) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.controller = controller;
+    this.group = group;
+    this.shards = shards;
+  }
+
+  public ShardId shardOf(int table, long hash) {
+    return new ShardId(table, Ids.shard(hash, controller.shardCount()));
+  }
+
+  public int shardCount() {
+    return controller.shardCount();
+  }
+
+  /** See {@link Shards#failover}. */
+  public @Nullable Async<Done> failover(ShardId shard) {
+    return shards.failover(shard);
+  }
+
+  /** Null unless this host serves the shard. */
+  public @Nullable ServedShard at(ShardId shard) {
+    ServedShard served = servedShards.get(shard.packed());
+    if (served == null || !served.serving()) {
+      PrimaryHandle primary = shards.primary(shard);
+      if (primary == null) {
+        return null;
+      }
+      var opened = new ServedShard(primary, ports.scheduler(), shards.givenUpIn(shard));
+      servedShards.put(shard.packed(), opened);
+      primary.onEnd(() -> servedShards.remove(shard.packed(), opened));
+      served = opened;
+    }
+    if (served.leastVersion() > group.configuration().getVersion()) {
+      group.catchUp(served.leastVersion());
+      throw Refusals.unavailable("this host is catching up with the configuration");
+    }
+    return served;
+  }
+
+  /**
+   * Passes a request on to the shard's primary. It is {@code UNKNOWN} as soon as another host is.
+   *
+   * @param forwarded whether it was passed on already, in which case it is refused
+   */
+  public <R extends Message> Async<R> forward(
+      ShardId shard, boolean forwarded, Message request, Class<R> replyType, int timeoutMs) {
+    Address address = shards.primaryAddress(shard);
+    return Watch.over(
+        ports.scheduler(),
+        forwardUnwatched(shard, forwarded, request, replyType, timeoutMs),
+        () -> !Objects.equals(address, shards.primaryAddress(shard)));
+  }
+
+  <R extends Message> Async<R> forwardUnwatched(
+      ShardId shard, boolean forwarded, Message request, Class<R> replyType, int timeoutMs) {
+    Address address = shards.primaryAddress(shard);
+    if (address == null) {
+      throw Refusals.unavailable(shards.whyUnavailable(shard));
+    }
+    if (forwarded || address.equals(ports.self().address())) {
+      throw Refusals.unavailable("shard " + shard + " is changing its primary");
+    }
+    return messenger.call(address, request, replyType, TimeUnit.MILLISECONDS.toNanos(timeoutMs));
+  }
+}

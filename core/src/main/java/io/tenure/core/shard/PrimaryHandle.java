@@ -1,0 +1,68 @@
+package io.tenure.core.shard;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This host's use of one shard as its primary, without a break; it outlasts changes of backups. A
+ * record is a small head and a large body under a key. A handle starts only when this host's
+ * controller position has passed the opening of its term, so it knows of every session death that
+ * an earlier one did.
+ *
+ * <p>Reads show committed records only, and throw an {@code UNAVAILABLE} refusal for a corrupt one.
+ * The caller has at most one change to a key under way. Changes commit in the order asked. One that
+ * is refused as {@code UNKNOWN} may yet commit, and by then the handle has ended; any other refusal
+ * means that nothing was changed.
+ */
+public interface PrimaryHandle {
+  ShardId shard();
+
+  /** Larger for every later handle of the shard. */
+  long firstTerm();
+
+  /** Once false, for good. */
+  boolean serving();
+
+  void onEnd(Runnable listener);
+
+  @Nullable ByteString head(ByteString key);
+
+  /** Empty if there is no record. */
+  ByteString body(ByteString key);
+
+  /** Commits on the class's full number of replicas, all within the strict rules, or is refused. */
+  Async<Done> save(ByteString key, ByteString head, ByteString body);
+
+  /** Throws the {@code RULES_UNMET} refusal that {@link #save} would give now. */
+  void requireRules();
+
+  /** Replaces an existing record's head and keeps its body. Goes on when the rules are unmet. */
+  Async<Done> amend(ByteString key, ByteString head);
+
+  /** Commits a record with an empty body. Goes on when the rules are unmet. */
+  Async<Done> note(ByteString key, ByteString head);
+
+  /** Removes a record; in time it costs no disk or memory. Goes on when the rules are unmet. */
+  Async<Done> remove(ByteString key);
+
+  /** Completes if the members, asked after this call, still follow this primary. Batched. */
+  Async<Done> confirm();
+
+  /** How long a change would queue for a member that is slow; zero if none is. */
+  long waitNanos();
+
+  /** Whether the layout bends a {@code prefer} rule. */
+  boolean relaxed();
+
+  /** Meets every record that exists throughout the scan at least once. */
+  Scan scan();
+
+  /** A pass over the shard's keys, which may be spread over time. */
+  interface Scan {
+    /** About {@code limit} more keys; empty at the end. */
+    List<ByteString> next(int limit);
+  }
+}

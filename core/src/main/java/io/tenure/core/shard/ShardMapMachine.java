@@ -1,0 +1,273 @@
+package io.tenure.core.shard;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.StateMachine;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.ShardGivenUp;
+import io.tenure.core.wire.ShardMapCommand;
+import io.tenure.core.wire.ShardMapResult;
+import io.tenure.core.wire.ShardMapSnapshot;
+import io.tenure.core.wire.ShardPlacement;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
+import io.tenure.core.wire.TermIssue;
+import io.tenure.core.wire.TermProgress;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The shard map: the controller's record of placements, terms and who holds copies. */
+public final class ShardMapMachine
+    implements ShardMap, StateMachine<ShardMapCommand, ShardMapResult, ShardMapSnapshot> {
+  /** Keeps a command to about a hundred kilobytes. */
+  public static final int SHARDS_PER_COMMAND = 1024;
+
+  private final NavigableMap<ShardId, ShardState> states = new TreeMap<>();
+  private final List<Consumer<List<ShardId>>> listeners = new ArrayList<>();
+  private final Function<ShardMapCommand, Async<ShardMapResult>> commit;
+  private Async<?> plan = Async.DONE;
+  private long recoveredAt;
+
+  public ShardMapMachine(Controller controller) {
+    commit =
+        controller.register(
+            "shards",
+            this,
+            ShardMapCommand.getDefaultInstance(),
+            ShardMapResult.getDefaultInstance(),
+            ShardMapSnapshot.getDefaultInstance());
+  }
+
+  @Override
+  public @Nullable ShardState state(ShardId shard) {
+    return states.get(shard);
+  }
+
+  @Override
+  public Collection<ShardState> states() {
+    return Collections.unmodifiableCollection(states.values());
+  }
+
+  @Override
+  public void onChange(Consumer<List<ShardId>> listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public Async<Done> place(List<ShardPlacement> placements) {
+    return submit(placements, part -> ShardMapCommand.newBuilder().addAllPlace(part));
+  }
+
+  @Override
+  public void planningUntil(Async<?> placed) {
+    plan = placed;
+  }
+
+  public boolean planning() {
+    return !plan.isDone();
+  }
+
+  public Async<Done> issue(List<TermIssue> issues) {
+    return submit(
+        issues,
+        part ->
+            ShardMapCommand.newBuilder()
+                .addAllIssue(part.stream().filter(TermIssue::hasTerm).toList())
+                .addAllLost(part.stream().filter(issue -> !issue.hasTerm()).toList()));
+  }
+
+  @Override
+  public Async<Done> giveUp(List<ShardGivenUp> shards) {
+    return submit(shards, part -> ShardMapCommand.newBuilder().addAllGivenUp(part));
+  }
+
+  public Async<Done> report(List<TermProgress> reports) {
+    return submit(reports, part -> ShardMapCommand.newBuilder().addAllProgress(part));
+  }
+
+  /** The most replicas that any table's shards have. */
+  public int mostReplicas() {
+    int most = 0;
+    for (var first = states.firstEntry();
+        first != null;
+        first = states.ceilingEntry(new ShardId(first.getKey().table() + 1, 0))) {
+      most = Math.max(most, first.getValue().getPlacement().getReplicas());
+    }
+    return most;
+  }
+
+  /** Every term below this is sealed on each host that has applied it. */
+  public long recoveredAt() {
+    return recoveredAt;
+  }
+
+  @Override
+  public ShardMapResult apply(long position, ShardMapCommand command) {
+    var changed = new ArrayList<ShardId>();
+    for (ShardPlacement placement : command.getPlaceList()) {
+      ShardId shard = ShardId.of(placement);
+      ShardState state = states.get(shard);
+      // A recovered controller may have forgotten that the shard exists.
+      ShardState.Builder placed =
+          state == null
+              ? ShardState.newBuilder().setRecovering(recoveredAt > 0)
+              : state.toBuilder();
+      put(shard, placed.setPlacement(placement).build(), changed);
+    }
+    for (ShardGivenUp order : command.getGivenUpList()) {
+      ShardId shard = ShardId.unpack(order.getShard());
+      ShardState state = states.get(shard);
+      if (state != null && state.getGivenUpIn() < order.getVersion()) {
+        put(shard, givenUp(state, order.getVersion()), changed);
+      }
+    }
+    for (TermIssue issue :
+        Stream.concat(command.getIssueList().stream(), command.getLostList().stream()).toList()) {
+      ShardId shard = ShardId.unpack(issue.getShard());
+      ShardState state = states.get(shard);
+      if (state != null && issue.getChosenAt() >= recoveredAt) {
+        put(shard, issued(state, issue, position), changed);
+      }
+    }
+    for (TermProgress progress : command.getProgressList()) {
+      ShardId shard = ShardId.unpack(progress.getShard());
+      ShardState state = states.get(shard);
+      if (state != null && progress.getTerm() > recoveredAt) {
+        put(
+            shard,
+            progress.getDeclined() ? declined(state, progress) : progressed(state, progress),
+            changed);
+      }
+    }
+    announce(changed);
+    return ShardMapResult.getDefaultInstance();
+  }
+
+  @Override
+  public ShardMapSnapshot snapshot() {
+    return ShardMapSnapshot.newBuilder()
+        .addAllShards(states.values())
+        .setRecoveredAt(recoveredAt)
+        .build();
+  }
+
+  @Override
+  public void restore(ShardMapSnapshot snapshot) {
+    var changed = new TreeSet<>(states.keySet());
+    states.clear();
+    snapshot.getShardsList().forEach(state -> states.put(ShardId.of(state.getPlacement()), state));
+    recoveredAt = snapshot.getRecoveredAt();
+    changed.addAll(states.keySet());
+    announce(List.copyOf(changed));
+  }
+
+  @Override
+  public void recovered(long position) {
+    recoveredAt = position;
+    states.replaceAll(
+        (shard, state) -> state.toBuilder().clearNext().clearLost().setRecovering(true).build());
+    announce(List.copyOf(states.keySet()));
+  }
+
+  private static ShardState issued(ShardState state, TermIssue issue, long position) {
+    if (issue.getOpen() != state.getOpen().getNumber()
+        || issue.getNext() != state.getNext().getNumber()) {
+      return state;
+    }
+    if (!issue.hasTerm()) {
+      return state.toBuilder().setLost(true).build();
+    }
+    var former = new TreeSet<>(state.getFormerList());
+    former.addAll(issue.getHoldersList());
+    return state.toBuilder()
+        .clearLost()
+        .setNext(issue.getTerm().toBuilder().setNumber(position))
+        .clearFormer()
+        .addAllFormer(former)
+        .build();
+  }
+
+  /** A shard whose disk has turned up meanwhile may have taken new writes, so it stays as it is. */
+  private static ShardState givenUp(ShardState state, long version) {
+    ShardState.Builder result =
+        state.getLost()
+            ? ShardState.newBuilder().setPlacement(state.getPlacement())
+            : state.toBuilder();
+    return result.setGivenUpIn(version).build();
+  }
+
+  private static ShardState declined(ShardState state, TermProgress progress) {
+    if (progress.getTerm() != state.getNext().getNumber()) {
+      return state;
+    }
+    String host = state.getNext().getMembers(0).getHost();
+    return state.getDeclinedList().contains(host)
+        ? state
+        : state.toBuilder().addDeclined(host).build();
+  }
+
+  private static ShardState progressed(ShardState state, TermProgress progress) {
+    ShardState.Builder result = state.toBuilder();
+    if (progress.getTerm() == state.getNext().getNumber()) {
+      if (overruled(state.getNext(), state.getPlacement())) {
+        return state;
+      }
+      var former = new TreeSet<>(state.getFormerList());
+      former.addAll(Terms.hosts(state.getOpen()));
+      Terms.hosts(state.getNext()).forEach(former::remove);
+      result.setOpen(state.getNext()).clearNext().clearRecovering().clearDeclined();
+      result.clearFormer().addAllFormer(former);
+    } else if (progress.getTerm() != state.getOpen().getNumber()) {
+      return state;
+    }
+    result.clearComplete().addAllComplete(progress.getCompleteList());
+    result.setPrimaryFilling(progress.getPrimaryFilling());
+    result.setLost(state.getLost() && progress.getPrimaryFilling());
+    int complete = progress.getCompleteCount();
+    if (complete == result.getOpen().getMembersCount()
+        && complete >= result.getOpen().getReplicas()) {
+      result.clearFormer().setSettledTerm(progress.getTerm());
+    }
+    return result.build();
+  }
+
+  /** Whether the term would save writes where the planner has since said that they may not go. */
+  public static boolean overruled(ShardTerm term, ShardPlacement placement) {
+    return term.getUnmet().isEmpty()
+        && (!placement.getUnmet().isEmpty()
+            || term.getMembersList().stream()
+                .anyMatch(
+                    each ->
+                        !each.getLeaving() && !placement.getHostsList().contains(each.getHost())));
+  }
+
+  private void put(ShardId shard, ShardState state, List<ShardId> changed) {
+    if (!state.equals(states.put(shard, state))) {
+      changed.add(shard);
+    }
+  }
+
+  private void announce(List<ShardId> changed) {
+    if (!changed.isEmpty()) {
+      listeners.forEach(listener -> listener.accept(changed));
+    }
+  }
+
+  private <T> Async<Done> submit(List<T> items, Function<List<T>, ShardMapCommand.Builder> wrap) {
+    var parts = new ArrayList<Async<ShardMapResult>>();
+    for (int from = 0; from < items.size(); from += SHARDS_PER_COMMAND) {
+      List<T> part = items.subList(from, Math.min(items.size(), from + SHARDS_PER_COMMAND));
+      parts.add(commit.apply(wrap.apply(part).build()));
+    }
+    return Async.all(parts).map(results -> Done.DONE);
+  }
+}

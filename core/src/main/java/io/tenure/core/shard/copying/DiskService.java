@@ -1,0 +1,96 @@
+package io.tenure.core.shard.copying;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Peer;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.Replica;
+import io.tenure.core.shard.Replicas;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.replication.Primaries;
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.CopyPage;
+import io.tenure.core.wire.CopyRequest;
+import io.tenure.core.wire.DiskInquiry;
+import io.tenure.core.wire.DiskReport;
+import io.tenure.core.wire.DiskReports;
+import io.tenure.core.wire.HealthProbe;
+import io.tenure.core.wire.HealthProbeReply;
+
+/** Answers other hosts' questions about this disk, whether or not it belongs to any term. */
+public final class DiskService {
+  /** The store reads so much in about half a millisecond, and no client is held up longer. */
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private final Peer self;
+  private final Store store;
+  private final Replicas replicas;
+  private final Primaries primaries;
+  private final CopySteps steps;
+
+  public DiskService(
+      Peer self, Store store, Replicas replicas, Primaries primaries, CopySteps steps) {
+    this.self = self;
+    this.store = store;
+    this.replicas = replicas;
+    this.primaries = primaries;
+    this.steps = steps;
+  }
+
+  public void serve(Messenger messenger, Controller controller) {
+    messenger.serve(
+        CopyRequest.class,
+        Messenger.Scope.CLUSTER,
+        (from, asked) -> steps.inTurn(ShardId.unpack(asked.getShard()), from, () -> page(asked)));
+    messenger.serve(HealthProbe.class, Messenger.Scope.CLUSTER, (from, probe) -> afterSync());
+    messenger.serve(
+        DiskInquiry.class,
+        Messenger.Scope.CLUSTER,
+        (from, asked) -> controller.catchUp(asked.getPosition()).map(done -> reports(asked)));
+  }
+
+  private CopyPage page(CopyRequest request) {
+    Replica replica = replicas.find(request.getShard());
+    if (replica == null) {
+      return CopyPage.getDefaultInstance();
+    }
+    long committed = replica.disk().committed();
+    if (replica.agreement(request) > committed) {
+      if (primaries.leads(request.getShard())
+          && request.getHistoryList().getLast().getTerm() <= replica.term()) {
+        // The asker heard of a commit that this disk forgot in a restart. The term will make it
+        // again.
+        return replica.offer(request.toBuilder().setCommitted(committed).build(), PAGE_BYTES);
+      }
+      // A later term has committed part of this tail, so this host is not the primary any more.
+      primaries.resign(request.getShard());
+    }
+    return replica.offer(request, PAGE_BYTES);
+  }
+
+  private DiskReports reports(DiskInquiry inquiry) {
+    DiskReports.Builder reports = DiskReports.newBuilder().setIncarnation(self.incarnation());
+    for (long shard : inquiry.getShardsList()) {
+      Replica replica = replicas.find(shard);
+      if (replica != null) {
+        reports.addReports(
+            DiskReport.newBuilder()
+                .setShard(shard)
+                .setTerm(replica.term())
+                .setLast(replica.disk().last())
+                .addAllGaps(replica.gaps().list())
+                .setInDoubt(replica.inDoubt()));
+      }
+    }
+    return reports.build();
+  }
+
+  private Async<HealthProbeReply> afterSync() {
+    var reply = new Async<HealthProbeReply>();
+    store.sync(
+        () ->
+            reply.complete(
+                HealthProbeReply.newBuilder().setIncarnation(self.incarnation()).build()));
+    return reply;
+  }
+}

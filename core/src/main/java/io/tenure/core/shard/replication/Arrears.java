@@ -1,0 +1,95 @@
+package io.tenure.core.shard.replication;
+
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.wire.ShardEntry;
+import java.time.Duration;
+
+/**
+ * The changes that one host has yet to sync for this host's primaries, and how long it will take
+ * over them. Only a host that answers slowly has a wait. One that has fallen silent will be
+ * replaced, and its changes then commit all at once.
+ */
+final class Arrears {
+  /** An entry costs about as much as so many bytes of it do. */
+  private static final int ENTRY_BYTES = 2 << 10;
+
+  /** So much is always allowed, or a host that is slow to sync anything would be sent nothing. */
+  private static final long TRIFLE = 32 * ENTRY_BYTES;
+
+  /** A host is slow once its answers have been this late for this long. A lone pause is not. */
+  private static final long LATE_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A slow host answers promptly whenever it has caught up, and must not then be flooded. */
+  private static final long MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** Work that the host was asked to sync in one go, and what it had cleared by its last answer. */
+  record Lot(long work, long sinceNanos, long cleared, long clearedAtNanos) {}
+
+  private final Scheduler scheduler;
+  private long owed;
+  private long cleared;
+  private long clearedAtNanos;
+  private double nanosPerWork;
+  private boolean late;
+  private long lateSinceNanos;
+  private long slowUntilNanos;
+
+  Arrears(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    slowUntilNanos = scheduler.nowNanos();
+  }
+
+  static long workOf(ShardEntry entry) {
+    return (long) ENTRY_BYTES + entry.getSerializedSize();
+  }
+
+  void owe(long work) {
+    if (owed == 0) {
+      clearedAtNanos = scheduler.nowNanos();
+    }
+    owed += work;
+  }
+
+  /** Nobody waits for this work any more. */
+  void forgive(long work) {
+    owed -= work;
+  }
+
+  Lot begin(long work) {
+    return new Lot(work, scheduler.nowNanos(), cleared, clearedAtNanos);
+  }
+
+  /** The pace is taken from answer to answer, since one sync may clear many lots. */
+  void clear(Lot lot) {
+    if (lot.work() == 0) {
+      return;
+    }
+    long now = scheduler.nowNanos();
+    cleared += lot.work();
+    clearedAtNanos = now;
+    nanosPerWork = (double) (now - lot.clearedAtNanos()) / (cleared - lot.cleared());
+    if (!late) {
+      lateSinceNanos = now;
+    }
+    late = now - lot.sinceNanos() >= LATE_NANOS;
+    if (staysLate(now) && owed > TRIFLE) {
+      slowUntilNanos = now + MEMORY_NANOS;
+    }
+    owed -= lot.work();
+  }
+
+  /** Whether the host has lately had more work than it could keep up with. */
+  boolean slow() {
+    long now = scheduler.nowNanos();
+    return (owed > TRIFLE && staysLate(now)) || now - slowUntilNanos < 0;
+  }
+
+  /** How long a further change would wait; zero unless the host is slow. */
+  long waitNanos() {
+    return owed > TRIFLE && slow() ? (long) (owed * nanosPerWork) : 0;
+  }
+
+  private boolean staysLate(long now) {
+    return late && now - lateSinceNanos >= LATE_NANOS;
+  }
+}

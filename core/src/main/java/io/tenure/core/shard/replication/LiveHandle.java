@@ -1,0 +1,165 @@
+package io.tenure.core.shard.replication;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.ShardEntry;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The face that a {@link Primary} shows to the layers above, until a change's outcome is in doubt.
+ */
+final class LiveHandle implements PrimaryHandle {
+  private final Primary primary;
+  private final long number;
+  private final List<Runnable> endListeners = new ArrayList<>();
+  private boolean serving = true;
+
+  LiveHandle(Primary primary, long number) {
+    this.primary = primary;
+    this.number = number;
+  }
+
+  void end() {
+    serving = false;
+    endListeners.forEach(Runnable::run);
+    endListeners.clear();
+  }
+
+  @Override
+  public ShardId shard() {
+    return primary.replica().id;
+  }
+
+  @Override
+  public long firstTerm() {
+    return number;
+  }
+
+  @Override
+  public boolean serving() {
+    return serving;
+  }
+
+  @Override
+  public void onEnd(Runnable listener) {
+    if (serving) {
+      endListeners.add(listener);
+    } else {
+      listener.run();
+    }
+  }
+
+  @Override
+  public @Nullable ByteString head(ByteString key) {
+    return disk().head(key);
+  }
+
+  @Override
+  public ByteString body(ByteString key) {
+    return disk().body(key);
+  }
+
+  @Override
+  public Async<Done> save(ByteString key, ByteString head, ByteString body) {
+    Refusal refusal = serving ? primary.whyCannotSave() : null;
+    return refusal != null
+        ? Async.refused(refusal)
+        : change(ShardEntry.Kind.PUT, key, head, body, true);
+  }
+
+  @Override
+  public void requireRules() {
+    Refusal refusal = serving ? primary.whyCannotSave() : ended();
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  @Override
+  public Async<Done> amend(ByteString key, ByteString head) {
+    return change(ShardEntry.Kind.HEAD, key, head, ByteString.EMPTY, false);
+  }
+
+  @Override
+  public Async<Done> note(ByteString key, ByteString head) {
+    return change(ShardEntry.Kind.PUT, key, head, ByteString.EMPTY, false);
+  }
+
+  @Override
+  public Async<Done> remove(ByteString key) {
+    return change(ShardEntry.Kind.TOMBSTONE, key, ByteString.EMPTY, ByteString.EMPTY, false);
+  }
+
+  @Override
+  public Async<Done> confirm() {
+    return serving ? primary.confirm() : Async.refused(ended());
+  }
+
+  @Override
+  public long waitNanos() {
+    return primary.waitNanos();
+  }
+
+  @Override
+  public boolean relaxed() {
+    return primary.term().getRelaxed();
+  }
+
+  @Override
+  public Scan scan() {
+    Store.Keys keys = disk().keys();
+    return limit -> {
+      if (!serving) {
+        throw ended();
+      }
+      return keys.next(limit);
+    };
+  }
+
+  private Async<Done> change(
+      ShardEntry.Kind kind, ByteString key, ByteString head, ByteString body, boolean save) {
+    if (!serving) {
+      return Async.refused(ended());
+    }
+    if (primary.tail().full()) {
+      return Async.refused(primary.overloaded());
+    }
+    ShardEntry entry =
+        ShardEntry.newBuilder()
+            .setPosition(primary.tail().last() + 1)
+            .setKind(kind)
+            .setKey(key)
+            .setHead(head)
+            .setBody(body)
+            .build();
+    if (kind == ShardEntry.Kind.HEAD && primary.needsBody(key)) {
+      // Alone, the head would outrank the record that is being copied, and hide its body.
+      return Async.attempt(() -> primary.append(entry, withBody(entry), save));
+    }
+    return primary.append(entry, entry, save);
+  }
+
+  private ShardEntry withBody(ShardEntry entry) {
+    return entry.toBuilder().setKind(ShardEntry.Kind.PUT).setBody(body(entry.getKey())).build();
+  }
+
+  /** After the handle the disk may belong to another term, or be gone. */
+  private Store.Replica disk() {
+    if (!serving) {
+      throw ended();
+    }
+    return primary.replica().disk();
+  }
+
+  private Refusal ended() {
+    return new Refusal(ErrorCode.UNAVAILABLE, "this host no longer serves shard " + shard(), 20);
+  }
+}

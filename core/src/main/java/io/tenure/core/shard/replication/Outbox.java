@@ -1,0 +1,172 @@
+package io.tenure.core.shard.replication;
+
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Prefetcher;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.health.Complaints;
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.PeerComplaint;
+import io.tenure.core.wire.ShardBatchAck;
+import io.tenure.core.wire.ShardMember;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Sends what all of this host's primaries appended, and syncs it here at the same time. Its one
+ * timer runs only while something is unanswered.
+ */
+public final class Outbox {
+  private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
+
+  private record PeerKey(String host, long incarnation) {}
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Roster roster;
+  private final Store store;
+  private final ShardLookahead lookahead;
+  private final Complaints complaints;
+  private final Map<PeerKey, Link> links = new LinkedHashMap<>();
+  private final List<Link> ready = new ArrayList<>();
+  private final List<Primary> unsynced = new ArrayList<>();
+  private final Arrears ownArrears;
+  private long unsyncedWork;
+  private boolean flushDue;
+  private boolean ticking;
+
+  public Outbox(
+      Ports ports, Messenger messenger, Roster roster, Store store, Complaints complaints) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.roster = roster;
+    this.store = store;
+    lookahead = new ShardLookahead(store);
+    ownArrears = new Arrears(ports.scheduler());
+    this.complaints = complaints;
+    messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);
+  }
+
+  Link link(ShardMember member) {
+    return links.computeIfAbsent(
+        new PeerKey(member.getHost(), member.getIncarnation()),
+        process -> {
+          Roster.Host host = roster.host(process.host());
+          // A late answer to an earlier link, or to an earlier process here, must prove nothing.
+          return new Link(
+              member,
+              host == null ? null : host.peer().address(),
+              ports.random().nextLong(1L << 62),
+              messenger,
+              lookahead,
+              new Arrears(ports.scheduler()),
+              this::ready);
+        });
+  }
+
+  void sync(Primary primary) {
+    unsynced.add(primary);
+    flushSoon();
+  }
+
+  /** A leader has a new entry, and has asked for a sync. */
+  void owe(long work) {
+    unsyncedWork += work;
+    ownArrears.owe(work);
+  }
+
+  /** How long a further change would wait for this host's own disk. */
+  long waitNanos() {
+    return ownArrears.waitNanos();
+  }
+
+  void dropUnusedLinks() {
+    links.values().removeIf(Link::unused);
+  }
+
+  private void ready(Link link) {
+    ready.add(link);
+    flushSoon();
+  }
+
+  private void flushSoon() {
+    if (!flushDue) {
+      flushDue = true;
+      ports.scheduler().soon(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushDue = false;
+    if (!ready.isEmpty()) {
+      ready.forEach(Link::flush);
+      ready.clear();
+      tickSoon();
+    }
+    if (!unsynced.isEmpty()) {
+      var backed = new ArrayList<Primary>(unsynced.size());
+      var alone = new ArrayList<Primary>(0);
+      unsynced.forEach(primary -> (primary.backupCount() > 0 ? backed : alone).add(primary));
+      unsynced.clear();
+      Arrears.Lot lot = ownArrears.begin(unsyncedWork);
+      unsyncedWork = 0;
+      Runnable advanceBacked = advancing(backed);
+      store.sync(
+          () -> {
+            ownArrears.clear(lot);
+            advanceBacked.run();
+          });
+      if (!alone.isEmpty()) {
+        store.syncAndMark(advancing(alone));
+      }
+    }
+  }
+
+  /** What to run once all that these have appended so far has synced here. */
+  private Runnable advancing(List<Primary> primaries) {
+    var marks = new ArrayList<Primary.SyncMark>(primaries.size());
+    primaries.forEach(primary -> marks.add(primary.mark()));
+    return () -> {
+      marks.forEach(Primary.SyncMark::reached);
+      Prefetcher.inGroups(primaries, lookahead::forAdvancing, Primary::advance);
+    };
+  }
+
+  private void acknowledge(Peer from, ShardBatchAck ack) {
+    Link link = links.get(new PeerKey(from.name(), from.incarnation()));
+    if (link != null) {
+      link.acknowledge(ack);
+    }
+  }
+
+  private void tickSoon() {
+    if (!ticking) {
+      ticking = true;
+      ports.scheduler().after(TICK_NANOS, this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    PeerComplaint.Builder complaint = PeerComplaint.newBuilder();
+    for (Link link : links.values()) {
+      if (link.busy()) {
+        link.tick(complaint);
+        tickSoon();
+      }
+    }
+    // Then all disks are likely to be overloaded, and a change of terms would only add to it.
+    if (complaint.getLateCount() > 0 && ownArrears.slow()) {
+      ports.probe().count("shard_lateness_shared");
+      complaint.clearLate();
+    }
+    if (complaint.getLateCount() + complaint.getStuckCount() > 0) {
+      ports.probe().count("shard_peer_late");
+      complaints.send(complaint);
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.tenure.core.shard.replication;
+
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Probe;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.PlacementCheck;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.Replica;
+import io.tenure.core.shard.Replicas;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.ShardMapMachine;
+import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The shards that this host leads: follows the map, and tells the controller how terms go. */
+public final class Primaries {
+  private static final Logger LOG = LoggerFactory.getLogger(Primaries.class);
+  private static final long UNREADABLE_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Ports ports;
+  private final ShardMapMachine map;
+  private final Replicas replicas;
+  private final Outbox outbox;
+  private final PlacementCheck placementCheck;
+  private final Long2ObjectMap<Primary> byShard = new Long2ObjectLinkedOpenHashMap<>();
+  private final Tail.Budget budget = Tail.Budget.forHost();
+  private final Reports reports;
+  private final List<Consumer<PrimaryHandle>> listeners = new ArrayList<>();
+
+  public Primaries(
+      Ports ports,
+      ShardMapMachine map,
+      Replicas replicas,
+      Outbox outbox,
+      PlacementCheck placementCheck) {
+    this.ports = ports;
+    this.map = map;
+    this.replicas = replicas;
+    this.outbox = outbox;
+    this.placementCheck = placementCheck;
+    reports = new Reports(ports.scheduler(), map);
+  }
+
+  public @Nullable PrimaryHandle primary(long shard) {
+    Primary primary = byShard.get(shard);
+    return primary == null ? null : primary.handle();
+  }
+
+  public boolean leads(long shard) {
+    return byShard.containsKey(shard);
+  }
+
+  public List<PrimaryHandle> primaries() {
+    return byShard.values().stream()
+        .<PrimaryHandle>map(Primary::handle)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  public void onServe(Consumer<PrimaryHandle> listener) {
+    listeners.add(listener);
+  }
+
+  /** Starts, carries on or stops leading a shard, as the map now says. */
+  public void follow(ShardId shard) {
+    ShardState state = map.state(shard);
+    if (state == null || !Terms.is(Terms.primary(state), ports.self())) {
+      resign(shard.packed());
+      return;
+    }
+    ShardTerm term = Terms.latest(state);
+    Replica replica = replicas.findOrCreate(shard.packed());
+    if (term.getNumber() > replica.promised()) {
+      if (Terms.startsOver(state)) {
+        // What is left of the shard here may have gaps that nobody can fill.
+        resign(shard.packed());
+        replicas.drop(replica);
+        replica = replicas.findOrCreate(shard.packed());
+      }
+      enter(replica, term);
+    }
+    Primary primary = byShard.get(shard.packed());
+    if (primary != null && primary.term().getNumber() == term.getNumber()) {
+      if (!state.hasNext()) {
+        primary.opened();
+      }
+      report(primary);
+    }
+  }
+
+  public void resign(long shard) {
+    Primary primary = byShard.remove(shard);
+    if (primary != null) {
+      ports.probe().count("shard_primary_resigned");
+      primary.resign();
+    }
+  }
+
+  /** The replica gained records, or was found to have lost one. */
+  public void coverageChanged(Replica replica) {
+    Primary primary = byShard.get(replica.id.packed());
+    if (primary != null) {
+      report(primary);
+      primary.advance();
+    }
+  }
+
+  public void tick() {
+    List.copyOf(byShard.values()).forEach(Primary::tick);
+    outbox.dropUnusedLinks();
+  }
+
+  public int uncommitted() {
+    return budget.entries();
+  }
+
+  Outbox outbox() {
+    return outbox;
+  }
+
+  PlacementCheck placementCheck() {
+    return placementCheck;
+  }
+
+  Probe probe() {
+    return ports.probe();
+  }
+
+  boolean hasFormerMembers(ShardId shard) {
+    ShardState state = map.state(shard);
+    return state == null || state.getFormerCount() > 0;
+  }
+
+  void announce(PrimaryHandle handle) {
+    listeners.forEach(listener -> listener.accept(handle));
+  }
+
+  void report(Primary primary) {
+    reports.check(primary);
+  }
+
+  private void enter(Replica replica, ShardTerm term) {
+    long shard = replica.id.packed();
+    Primary primary = byShard.get(shard);
+    if (primary == null) {
+      primary = new Primary(this, replica, budget);
+      byShard.put(shard, primary);
+    }
+    try {
+      primary.enter(term);
+    } catch (Refusal damaged) {
+      LOG.warn("Cannot lead shard {}: {}", replica.id, damaged.reason());
+      ports.probe().count("shard_tail_unreadable");
+      resign(shard);
+      reports.decline(replica.id, term.getNumber());
+      // If no other member can lead, a copy may yet mend the damage.
+      ports.scheduler().after(UNREADABLE_RETRY_NANOS, () -> follow(replica.id));
+    }
+  }
+}

@@ -1,0 +1,393 @@
+package io.tenure.core.shard.replication;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Replica;
+import io.tenure.core.shard.ShardMapMachine;
+import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.wire.ShardMember;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
+import io.tenure.core.wire.TermProgress;
+import io.tenure.core.wire.TermStart;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This host as one shard's primary, through consecutive terms. An entry commits when the term is
+ * open and every member has synced it. Until a new term opens, changes and reads are held.
+ */
+final class Primary {
+  private static final int MAX_READS = 16_384;
+
+  /** Sweeps without progress after which callers are told so. Failover takes far less. */
+  private static final int STALLED_TICKS = 4;
+
+  private static final int HORIZON_TICKS = 15;
+
+  /** While a former member may return, its copy is worth more than the tombstones' space. */
+  private static final int PATIENT_HORIZON_TICKS = 600;
+
+  /** Leaves room for the handles that one term may have. */
+  private static final int HANDLE_BITS = 20;
+
+  /** What this host's own sync, begun now, will prove. */
+  record SyncMark(Primary primary, long term, long last) {
+    void reached() {
+      primary.synced(term, last);
+    }
+  }
+
+  private final Primaries host;
+  private final Replica replica;
+  private final Tail tail;
+  private final List<BackupProgress> backups = new ArrayList<>(2);
+  private final Queue<Async<Done>> reads = new ArrayDeque<>(2);
+  private ShardTerm term = ShardTerm.getDefaultInstance();
+  private long termStartsAfter;
+  private int counted;
+  private boolean open;
+  private boolean resigned;
+  private long syncedTerm;
+  private long synced;
+  private boolean syncDue;
+  private long questions;
+  private @Nullable LiveHandle handle;
+  private long lastHandle;
+
+  /** A handle starts only once nothing from before it can still commit. */
+  private long serveAfter;
+
+  private long progressAtTick;
+  private int stalledTicks;
+  private int horizonTicks;
+  private long nextHorizon;
+
+  Primary(Primaries host, Replica replica, Tail.Budget budget) {
+    this.host = host;
+    this.replica = replica;
+    tail = new Tail(budget, replica.disk().committed());
+    serveAfter = replica.disk().last();
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  Tail tail() {
+    return tail;
+  }
+
+  ShardTerm term() {
+    return term;
+  }
+
+  @Nullable LiveHandle handle() {
+    return handle;
+  }
+
+  boolean open() {
+    return open;
+  }
+
+  int backupCount() {
+    return backups.size();
+  }
+
+  long questions() {
+    return questions;
+  }
+
+  /** Seals earlier terms and sends the members this one's tail. Refused if it cannot be read. */
+  void enter(ShardTerm next) {
+    if (next.getMembersCount() > 1) {
+      tail.makeWhole(replica.disk().tail());
+    } else {
+      // With nobody to send it to, a damaged entry costs its record and not the shard.
+      tail.extendTo(replica.disk().last());
+    }
+    term = next;
+    open = false;
+    counted = (int) next.getMembersList().stream().filter(each -> !each.getLeaving()).count();
+    TermStart start = replica.lead(next.getNumber());
+    termStartsAfter = start.getLast();
+    retireBackups();
+    for (ShardMember member : next.getMembersList().subList(1, next.getMembersCount())) {
+      backups.add(
+          new BackupProgress(this, host.outbox().link(member), member, next.getNumber(), start));
+    }
+    syncSoon();
+  }
+
+  void opened() {
+    open = true;
+    advance();
+  }
+
+  /** A member has joined a later term. */
+  void deposed() {
+    host.resign(replica.id.packed());
+  }
+
+  void resign() {
+    resigned = true;
+    open = false;
+    retireBackups();
+    endHandle("it has a new primary");
+  }
+
+  /**
+   * Whether a head-only entry must travel with its body. Once a record has changed in this term,
+   * every member has that.
+   */
+  boolean needsBody(ByteString key) {
+    return !backupsComplete() && replica.disk().position(key) <= termStartsAfter;
+  }
+
+  private boolean backupsComplete() {
+    for (BackupProgress backup : backups) {
+      if (!backup.complete()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Why a write would not have its full number of copies within the rules; null if it would. */
+  @Nullable Refusal whyCannotSave() {
+    if (!term.getUnmet().isEmpty()) {
+      return new Refusal(ErrorCode.RULES_UNMET, term.getUnmet(), 1000);
+    }
+    if (counted < term.getReplicas()) {
+      return new Refusal(
+          ErrorCode.UNAVAILABLE,
+          "shard %s has %d of its %d replicas, and no substitute yet"
+              .formatted(replica.id, counted, term.getReplicas()),
+          200);
+    }
+    String breach = host.placementCheck().breach(replica.id.table(), term);
+    if (breach != null) {
+      return new Refusal(ErrorCode.RULES_UNMET, breach, 200);
+    }
+    String own = host.placementCheck().objection(replica.id.table());
+    if (!own.isEmpty() && !term.getMembers(0).getLeaving()) {
+      return objected(term.getMembers(0), own);
+    }
+    for (BackupProgress backup : backups) {
+      if (!backup.objection().isEmpty() && !backup.member.getLeaving()) {
+        return objected(backup.member, backup.objection());
+      }
+    }
+    return null;
+  }
+
+  Async<Done> append(ShardEntry entry, ShardEntry whole, boolean save) {
+    replica.disk().append(entry);
+    Async<Done> result = tail.add(entry, whole, save);
+    long work = Arrears.workOf(whole);
+    for (BackupProgress backup : backups) {
+      backup.owe(work);
+    }
+    syncSoon();
+    host.outbox().owe(work);
+    return result;
+  }
+
+  /** How long a further change would wait for the slowest member. */
+  long waitNanos() {
+    long longest = host.outbox().waitNanos();
+    for (BackupProgress backup : backups) {
+      longest = Math.max(longest, backup.waitNanos());
+    }
+    return longest;
+  }
+
+  Async<Done> confirm() {
+    if (reads.size() >= MAX_READS) {
+      return Async.refused(overloaded());
+    }
+    if (open && backups.isEmpty()) {
+      return Async.DONE;
+    }
+    var result = new Async<Done>();
+    reads.add(result);
+    questions++;
+    backups.forEach(BackupProgress::wake);
+    return result;
+  }
+
+  Refusal overloaded() {
+    host.probe().count("shard_overloaded");
+    return new Refusal(
+        ErrorCode.OVERLOADED, "shard " + replica.id + " has too much waiting for its replicas", 50);
+  }
+
+  SyncMark mark() {
+    syncDue = false;
+    return new SyncMark(this, term.getNumber(), tail.last());
+  }
+
+  boolean canCommit() {
+    return open && tail.committed() < syncedEverywhere();
+  }
+
+  /** Commits, confirms and starts serving as far as the members' answers allow. */
+  void advance() {
+    if (!open) {
+      return;
+    }
+    long everywhere = syncedEverywhere();
+    long answered = questions;
+    for (BackupProgress backup : backups) {
+      answered = Math.min(answered, backup.answered());
+    }
+    while (open && tail.committed() < everywhere) {
+      commitFirst();
+    }
+    while (open && questions - reads.size() < answered) {
+      reads.remove().complete(Done.DONE);
+    }
+    if (open && handle == null && tail.committed() >= serveAfter && !replica.hasGaps()) {
+      lastHandle = Math.max(lastHandle + 1, term.getNumber() << HANDLE_BITS);
+      handle = new LiveHandle(this, lastHandle);
+      host.announce(handle);
+    }
+  }
+
+  void membersChanged() {
+    host.report(this);
+  }
+
+  /**
+   * What the controller should hear, if it has not: that the term may open, and who is complete.
+   */
+  @Nullable TermProgress news(ShardState state) {
+    if (resigned
+        || syncedTerm != term.getNumber()
+        || Terms.latest(state).getNumber() != term.getNumber()
+        || (state.hasNext() && ShardMapMachine.overruled(term, state.getPlacement()))
+        || !backups.stream().allMatch(BackupProgress::joined)) {
+      return null;
+    }
+    TermProgress.Builder progress =
+        TermProgress.newBuilder()
+            .setShard(replica.id.packed())
+            .setTerm(term.getNumber())
+            .setPrimaryFilling(replica.hasGaps());
+    if (replica.complete()) {
+      progress.addComplete(term.getMembers(0).getHost());
+    }
+    backups.stream()
+        .filter(BackupProgress::complete)
+        .forEach(b -> progress.addComplete(b.member.getHost()));
+    boolean known =
+        !state.hasNext()
+            && state.getCompleteList().equals(progress.getCompleteList())
+            && state.getPrimaryFilling() == progress.getPrimaryFilling();
+    return known ? null : progress.build();
+  }
+
+  /** Runs about once a second. */
+  void tick() {
+    if (nextHorizon > replica.horizon() || tail.committed() > nextHorizon) {
+      considerHorizon();
+    }
+    backups.forEach(BackupProgress::tick);
+    long progress = tail.committed() + questions - reads.size();
+    boolean waiting = tail.last() > tail.committed() || !reads.isEmpty();
+    stalledTicks = waiting && progress == progressAtTick ? stalledTicks + 1 : 0;
+    progressAtTick = progress;
+    if (stalledTicks >= STALLED_TICKS && handle != null) {
+      host.probe().count("shard_stalled");
+      endHandle("its replicas do not answer");
+      advance();
+    }
+  }
+
+  /** Tombstones may go once every member has them, and no other copy is likely to be wanted. */
+  private void considerHorizon() {
+    if (!open || !replica.complete() || !backupsComplete()) {
+      horizonTicks = 0;
+    } else if (++horizonTicks % HORIZON_TICKS == 0
+        && (horizonTicks >= PATIENT_HORIZON_TICKS || !host.hasFormerMembers(replica.id))) {
+      replica.raiseHorizon(nextHorizon);
+      nextHorizon = tail.committed();
+      horizonTicks = 0;
+    }
+  }
+
+  long syncedEverywhere() {
+    long everywhere = synced;
+    for (BackupProgress backup : backups) {
+      everywhere = Math.min(everywhere, backup.synced());
+    }
+    return everywhere;
+  }
+
+  private void commitFirst() {
+    Refusal misplaced = tail.at(tail.committed() + 1).awaitedSave() ? whyCannotSave() : null;
+    if (misplaced != null) {
+      host.probe().count("shard_save_misplaced");
+      endHandle(misplaced.reason());
+    }
+    Async<Done> result = tail.commitFirst();
+    replica.disk().commit(tail.committed());
+    if (result != null) {
+      result.complete(Done.DONE);
+    }
+  }
+
+  private void synced(long inTerm, long last) {
+    if (inTerm < syncedTerm) {
+      // A term without backups syncs twice, so the next one's sync may overtake it.
+      return;
+    }
+    synced = last;
+    if (syncedTerm != inTerm) {
+      syncedTerm = inTerm;
+      membersChanged();
+    }
+  }
+
+  private void syncSoon() {
+    if (!syncDue) {
+      syncDue = true;
+      host.outbox().sync(this);
+    }
+  }
+
+  private void endHandle(String why) {
+    LiveHandle ended = handle;
+    if (ended == null) {
+      return;
+    }
+    handle = null;
+    serveAfter = tail.last();
+    List<Async<Done>> changes = tail.takeResults();
+    List<Async<Done>> unconfirmed = List.copyOf(reads);
+    reads.clear();
+    ended.end();
+    String message = "shard " + replica.id + " was interrupted: " + why;
+    changes.forEach(result -> result.refuse(new Refusal(ErrorCode.UNKNOWN, message, 20)));
+    unconfirmed.forEach(result -> result.refuse(new Refusal(ErrorCode.UNAVAILABLE, message, 20)));
+  }
+
+  private void retireBackups() {
+    backups.forEach(BackupProgress::retire);
+    backups.clear();
+  }
+
+  private static Refusal objected(ShardMember member, String rule) {
+    return new Refusal(
+        ErrorCode.RULES_UNMET,
+        "the replica on " + member.getHost() + " cannot be counted: " + rule,
+        200);
+  }
+}

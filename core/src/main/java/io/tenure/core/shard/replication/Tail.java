@@ -1,0 +1,156 @@
+package io.tenure.core.shard.replication;
+
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.ShardEntry;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A primary's uncommitted entries, with whoever waits for each. */
+final class Tail {
+  /** Counts the changes that callers wait for. The limits keep a full queue to a short wait. */
+  static final class Budget {
+    private final int maxEntries;
+    private final long maxBytes;
+    private int entries;
+    private long bytes;
+
+    private Budget(int maxEntries, long maxBytes) {
+      this.maxEntries = maxEntries;
+      this.maxBytes = maxBytes;
+    }
+
+    /** For all of a host's tails together. */
+    static Budget forHost() {
+      return new Budget(32_768, 48 << 20);
+    }
+
+    int entries() {
+      return entries;
+    }
+
+    private boolean spent() {
+      return entries >= maxEntries || bytes >= maxBytes;
+    }
+
+    private void add(int sign, Change change) {
+      entries += sign;
+      bytes += (long) sign * change.size;
+    }
+  }
+
+  /** One uncommitted entry. */
+  static final class Change {
+    final ShardEntry entry;
+
+    /** What a member that may lack the body is sent. */
+    ShardEntry whole;
+
+    private final int size;
+    private final boolean save;
+    private @Nullable Async<Done> result;
+
+    private Change(ShardEntry entry, ShardEntry whole, boolean save) {
+      this.entry = entry;
+      this.whole = whole;
+      this.save = save;
+      size = whole.getSerializedSize();
+    }
+
+    /** Whether a caller waits to hear that it has its full number of copies, within the rules. */
+    boolean awaitedSave() {
+      return save && result != null;
+    }
+  }
+
+  private final Budget own = new Budget(4096, 16 << 20);
+  private final Budget shared;
+  private final List<Change> changes = new ArrayList<>();
+  private long committed;
+
+  Tail(Budget shared, long committed) {
+    this.shared = shared;
+    this.committed = committed;
+  }
+
+  long committed() {
+    return committed;
+  }
+
+  long last() {
+    return committed + changes.size();
+  }
+
+  boolean full() {
+    return own.spent() || shared.spent();
+  }
+
+  Change at(long position) {
+    return changes.get((int) (position - committed - 1));
+  }
+
+  Async<Done> add(ShardEntry entry, ShardEntry whole, boolean save) {
+    var change = new Change(entry, whole, save);
+    var result = new Async<Done>();
+    change.result = result;
+    changes.add(change);
+    own.add(1, change);
+    shared.add(1, change);
+    return result;
+  }
+
+  /** Takes the whole tail from the disk, since a new term's members may lack any body. */
+  void makeWhole(List<ShardEntry> entries) {
+    for (ShardEntry whole : entries) {
+      if (whole.getPosition() > last()) {
+        changes.add(new Change(whole, whole, false));
+      } else {
+        at(whole.getPosition()).whole = whole;
+      }
+    }
+  }
+
+  /** Makes room for entries that are on the disk and need not be sent. */
+  void extendTo(long position) {
+    while (last() < position) {
+      changes.add(
+          new Change(ShardEntry.getDefaultInstance(), ShardEntry.getDefaultInstance(), false));
+    }
+  }
+
+  /** For {@link ShardLookahead}. */
+  int peek() {
+    return changes.isEmpty() ? 0 : changes.getFirst().size;
+  }
+
+  /** Returns what the first entry's caller waits on, if anyone still does. */
+  @Nullable Async<Done> commitFirst() {
+    committed++;
+    return takeResult(changes.removeFirst());
+  }
+
+  /**
+   * Lets go of all callers. The entries stay, but a stuck shard no longer crowds out the others.
+   */
+  List<Async<Done>> takeResults() {
+    var results = new ArrayList<Async<Done>>();
+    for (Change change : changes) {
+      Async<Done> result = takeResult(change);
+      if (result != null) {
+        results.add(result);
+      }
+    }
+    return results;
+  }
+
+  private @Nullable Async<Done> takeResult(Change change) {
+    Async<Done> result = change.result;
+    if (result != null) {
+      change.result = null;
+      own.add(-1, change);
+      shared.add(-1, change);
+    }
+    return result;
+  }
+}

@@ -1,0 +1,49 @@
+package io.tenure.core.shard.service;
+
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.ShardId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Calls that wait for their shard to have a primary again. Sent away, they would keep coming back
+ * while the hosts are busiest, and then be backing off when the shard opens.
+ */
+final class FailoverWaits {
+  /** About as long as a failover takes. After a longer wait the caller should hear why. */
+  private static final long LONGEST_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Scheduler scheduler;
+  private final Map<ShardId, Async<Done>> open = new HashMap<>();
+
+  FailoverWaits(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Never refused. */
+  Async<Done> await(ShardId shard) {
+    return open.computeIfAbsent(
+        shard,
+        _ -> {
+          var over = new Async<Done>();
+          scheduler.after(
+              LONGEST_NANOS,
+              () -> {
+                open.remove(shard, over);
+                over.complete(Done.DONE);
+              });
+          return over;
+        });
+  }
+
+  void end(ShardId shard) {
+    Async<Done> over = open.remove(shard);
+    if (over != null) {
+      // Not from inside the step that opens the shard.
+      scheduler.soon(() -> over.complete(Done.DONE));
+    }
+  }
+}

@@ -1,0 +1,238 @@
+package io.tenure.core.shard.service;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Pressure;
+import io.tenure.core.shard.Backlog;
+import io.tenure.core.shard.HostHealth;
+import io.tenure.core.shard.HostPolicy;
+import io.tenure.core.shard.Outage;
+import io.tenure.core.shard.PlacementCheck;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.Replica;
+import io.tenure.core.shard.Replicas;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.ShardMap;
+import io.tenure.core.shard.ShardMapMachine;
+import io.tenure.core.shard.Shards;
+import io.tenure.core.shard.Terms;
+import io.tenure.core.shard.copying.Copier;
+import io.tenure.core.shard.copying.CopySteps;
+import io.tenure.core.shard.copying.DiskService;
+import io.tenure.core.shard.health.Complaints;
+import io.tenure.core.shard.health.Suspicions;
+import io.tenure.core.shard.replication.Backup;
+import io.tenure.core.shard.replication.Outbox;
+import io.tenure.core.shard.replication.Primaries;
+import io.tenure.core.shard.terms.TermIssuer;
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.ShardState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One host's part in keeping the cluster's shards. */
+public final class ShardService implements Shards {
+  private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long FAILOVER_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A host that started thousands of terms in one go would seem silent meanwhile. */
+  private static final int SHARDS_AT_A_TIME = 128;
+
+  private final Ports ports;
+  private final Roster roster;
+  private final ShardMapMachine map;
+  private final Suspicions suspicions;
+  private final Replicas replicas;
+  private final Primaries primaries;
+  private final Copier copier;
+  private final Backup backup;
+  private final PlacementCheck placementCheck;
+  private final FailoverWaits failoverWaits;
+  private long rosterChangedNanos;
+
+  public ShardService(
+      Ports ports,
+      Messenger messenger,
+      Pressure pressure,
+      Controller controller,
+      Roster roster,
+      Store store) {
+    this.ports = ports;
+    this.roster = roster;
+    map = new ShardMapMachine(controller);
+    suspicions = new Suspicions(ports, messenger, controller, roster, map);
+    new TermIssuer(ports, messenger, controller, roster, map, suspicions).listen();
+
+    placementCheck = new PlacementCheck(ports.scheduler(), store);
+    replicas = new Replicas(store, ports.probe());
+    var complaints = new Complaints(ports.scheduler(), messenger, controller, roster);
+    var outbox = new Outbox(ports, messenger, roster, store, complaints);
+    primaries = new Primaries(ports, map, replicas, outbox, placementCheck);
+    failoverWaits = new FailoverWaits(ports.scheduler());
+    rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;
+    roster.onChange(() -> rosterChangedNanos = ports.scheduler().nowNanos());
+    var steps = new CopySteps(ports, pressure, map);
+    copier =
+        new Copier(
+            ports,
+            messenger,
+            roster,
+            map,
+            replicas,
+            placementCheck,
+            steps,
+            primaries::coverageChanged);
+    backup =
+        new Backup(
+            ports, messenger, store, map, replicas, primaries, placementCheck, copier::consider);
+    new DiskService(ports.self(), store, replicas, primaries, steps).serve(messenger, controller);
+
+    map.onChange(
+        new Backlog<ShardId>(ports.scheduler(), SHARDS_AT_A_TIME, all -> all.forEach(this::follow))
+            ::addAll);
+    store.onDamage(disk -> damaged(disk.id()));
+  }
+
+  /** Must be called before {@link #start}. */
+  public void setPolicy(HostPolicy hostPolicy) {
+    placementCheck.setPolicy(hostPolicy);
+  }
+
+  public void start() {
+    ports.scheduler().every(TICK_NANOS, primaries::tick);
+  }
+
+  public ShardMap map() {
+    return map;
+  }
+
+  public HostHealth health() {
+    return suspicions;
+  }
+
+  /** How many replicas are on this host's disk, former ones included. */
+  public int replicasHeld() {
+    return replicas.all().size();
+  }
+
+  @Override
+  public List<Outage> unavailable() {
+    var outages = new ArrayList<Outage>();
+    for (ShardState state : map.states()) {
+      String reason = Outage.reason(state, roster);
+      if (reason != null) {
+        outages.add(new Outage(ShardId.of(state.getPlacement()), state.getLost(), reason));
+      }
+    }
+    return outages;
+  }
+
+  @Override
+  public long givenUpIn(ShardId shard) {
+    ShardState state = map.state(shard);
+    return state == null ? 0 : state.getGivenUpIn();
+  }
+
+  @Override
+  public @Nullable PrimaryHandle primary(ShardId shard) {
+    return primaries.primary(shard.packed());
+  }
+
+  @Override
+  public @Nullable Address primaryAddress(ShardId shard) {
+    ShardState state = map.state(shard);
+    Peer primary = state == null ? null : Terms.running(Terms.primary(state), roster);
+    return primary == null ? null : primary.address();
+  }
+
+  @Override
+  public @Nullable Async<Done> failover(ShardId shard) {
+    return betweenPrimaries(shard) ? failoverWaits.await(shard) : null;
+  }
+
+  private boolean betweenPrimaries(ShardId shard) {
+    Address address = primaryAddress(shard);
+    if (address == null) {
+      // In a lasting outage the caller is better told at once.
+      return ports.scheduler().nowNanos() - rosterChangedNanos < FAILOVER_NANOS;
+    }
+    ShardState state = map.state(shard);
+    return address.equals(ports.self().address()) && state != null && state.hasNext();
+  }
+
+  @Override
+  public String whyUnavailable(ShardId shard) {
+    return "shard %s of cluster %s is unavailable: %s"
+        .formatted(
+            shard,
+            ports.self().cluster(),
+            Objects.requireNonNullElse(
+                Outage.reason(map.state(shard), roster), "its primary waits for its replicas"));
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return placementCheck.hasRoom();
+  }
+
+  @Override
+  public boolean behind(int changes) {
+    return primaries.uncommitted() >= changes;
+  }
+
+  @Override
+  public List<PrimaryHandle> primaries() {
+    return primaries.primaries();
+  }
+
+  @Override
+  public void onServe(Consumer<PrimaryHandle> listener) {
+    primaries.onServe(listener);
+  }
+
+  private void follow(ShardId shard) {
+    primaries.follow(shard);
+    if (!betweenPrimaries(shard)) {
+      failoverWaits.end(shard);
+    }
+    Replica replica = replicas.find(shard.packed());
+    ShardState state = map.state(shard);
+    if (replica == null || state == null) {
+      return;
+    }
+    backup.forgetBefore(shard, state.getOpen().getNumber());
+    if (isSpare(replica, state)) {
+      replicas.drop(replica);
+    } else {
+      copier.consider(replica);
+    }
+  }
+
+  /** A later term was complete without this copy. That stays true however old the map is. */
+  private boolean isSpare(Replica replica, ShardState state) {
+    String self = ports.self().name();
+    return replica.promised() < state.getSettledTerm()
+        && !state.getRecovering()
+        && !Terms.hosts(state.getOpen()).contains(self)
+        && !Terms.hosts(state.getNext()).contains(self);
+  }
+
+  private void damaged(long shard) {
+    Replica replica = replicas.find(shard);
+    if (replica != null) {
+      ports.probe().count("shard_record_damaged");
+      copier.consider(replica);
+      primaries.coverageChanged(replica);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.tenure.core.shard.terms;
+
+import io.tenure.core.config.Group;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.ShardMap;
+import io.tenure.core.wire.LostShards;
+import io.tenure.core.wire.ShardGivenUp;
+import io.tenure.core.wire.ShardLoss;
+import io.tenure.core.wire.ShardState;
+import java.time.Duration;
+import java.util.ArrayList;
+
+/** On the controller's leader: has each shard that the configuration gave up start again, empty. */
+public final class Reopener {
+  private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final Scheduler scheduler;
+  private final Controller controller;
+  private final Group group;
+  private final ShardMap map;
+  private boolean committing;
+
+  public Reopener(Scheduler scheduler, Controller controller, Group group, ShardMap map) {
+    this.scheduler = scheduler;
+    this.controller = controller;
+    this.group = group;
+    this.map = map;
+  }
+
+  public void listen() {
+    group.onChange(this::review);
+    controller.onLeadership(this::review);
+  }
+
+  private void review() {
+    if (committing || !controller.leading()) {
+      return;
+    }
+    var due = new ArrayList<ShardGivenUp>();
+    for (ShardLoss loss : group.configuration().getLossesList()) {
+      for (LostShards lost : loss.getTablesList()) {
+        for (int index : lost.getIndexesList()) {
+          var shard = new ShardId(lost.getTable(), index);
+          ShardState state = map.state(shard);
+          if (loss.getClusterId() == controller.clusterId()
+              && state != null
+              && state.getGivenUpIn() < loss.getVersion()) {
+            due.add(
+                ShardGivenUp.newBuilder()
+                    .setShard(shard.packed())
+                    .setVersion(loss.getVersion())
+                    .build());
+          }
+        }
+      }
+    }
+    if (!due.isEmpty()) {
+      committing = true;
+      map.giveUp(due).always(() -> scheduler.after(RETRY_NANOS, this::reviewAgain));
+    }
+  }
+
+  private void reviewAgain() {
+    committing = false;
+    review();
+  }
+}

@@ -1,0 +1,210 @@
+package io.tenure.core.shard.terms;
+
+import io.tenure.core.port.Peer;
+import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.DiskReport;
+import io.tenure.core.wire.ShardMember;
+import io.tenure.core.wire.ShardPlacement;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for a shard's next term: who may be its primary, and who its members are. Pure. */
+final class Succession {
+  /** The cluster's hosts, as the controller's leader sees them. */
+  interface Hosts {
+    /** Null unless the host can be a member now. */
+    @Nullable Peer usable(String host);
+
+    /** Whether an operator has given the host up, so that nobody waits for it. */
+    boolean givenUp(String host);
+
+    default boolean stillRuns(@Nullable ShardMember member) {
+      Peer process = member == null ? null : usable(member.getHost());
+      return process != null && Terms.is(member, process);
+    }
+  }
+
+  private Succession() {}
+
+  /**
+   * A primary that is sure to have every committed entry or know that it lacks it, without asking
+   * any disk: a member of the open term that never stopped, or one already chosen to succeed it.
+   */
+  static @Nullable String survivor(ShardState state, Hosts hosts) {
+    if (state.hasNext()
+        && hosts.stillRuns(Terms.primary(state))
+        && !state.getDeclinedList().contains(state.getNext().getMembers(0).getHost())) {
+      return state.getNext().getMembers(0).getHost();
+    }
+    if (state.getRecovering()) {
+      return null;
+    }
+    if (!state.hasOpen()) {
+      return firstPlaced(state, hosts);
+    }
+    return state.getOpen().getMembersList().stream()
+        .filter(hosts::stillRuns)
+        .map(ShardMember::getHost)
+        .max(Comparator.comparingInt(host -> merit(state, host)))
+        .orElse(null);
+  }
+
+  /**
+   * The primary when every reachable member has restarted. Any one disk may have been rolled back,
+   * so it takes the later of two that reached the open term, or else everyone's answer. A disk in
+   * doubt is not one of the two, though it may be the latest.
+   *
+   * @param asked the hosts that may have the latest disk
+   * @param answers by host; a host without the shard reports term 0
+   */
+  static @Nullable String latestDisk(
+      ShardState state, List<String> asked, Map<String, DiskReport> answers, Hosts hosts) {
+    long open = state.getOpen().getNumber();
+    List<Map.Entry<String, DiskReport>> reached =
+        answers.entrySet().stream()
+            .filter(answer -> answer.getValue().getTerm() >= Math.max(1, open))
+            .toList();
+    boolean everyone = answers.keySet().containsAll(asked);
+    long sound = reached.stream().filter(answer -> !answer.getValue().getInDoubt()).count();
+    if (!everyone && (state.getRecovering() || sound < 2)) {
+      return null;
+    }
+    if (open == 0 && reached.isEmpty()) {
+      return firstPlaced(state, hosts);
+    }
+    return reached.stream()
+        .max(
+            Comparator.<Map.Entry<String, DiskReport>>comparingLong(a -> a.getValue().getTerm())
+                .thenComparingLong(answer -> answer.getValue().getLast())
+                .thenComparingInt(answer -> merit(state, answer.getKey())))
+        .map(Map.Entry::getKey)
+        .orElse(null);
+  }
+
+  /**
+   * Whether the latest term is plainly the one that the shard should have. For most shards that are
+   * looked at, this is all that is asked.
+   */
+  static boolean stands(ShardState state, Hosts hosts) {
+    ShardTerm term = Terms.latest(state);
+    ShardPlacement placement = state.getPlacement();
+    if (state.getRecovering()
+        || term.getMembersCount() == 0
+        || term.getMembersCount() != placement.getHostsCount()
+        || term.getMembersCount() != placement.getReplicas()
+        || term.getReplicas() != placement.getReplicas()
+        || term.getRelaxed() != placement.getRelaxed()
+        || !term.getUnmet().equals(placement.getUnmet())) {
+      return false;
+    }
+    for (int at = 0; at < term.getMembersCount(); at++) {
+      ShardMember member = term.getMembers(at);
+      if (member.getLeaving()
+          || !hosts.stillRuns(member)
+          || !placement.getHostsList().contains(member.getHost())) {
+        return false;
+      }
+    }
+    for (String host : state.getCompleteList()) {
+      if (!placement.getHostsList().contains(host) && hosts.usable(host) != null) {
+        return false;
+      }
+    }
+    String primary = term.getMembers(0).getHost();
+    return state.hasNext()
+        ? !state.getDeclinedList().contains(primary)
+        : primary.equals(placement.getHosts(0)) && state.getCompleteList().contains(primary);
+  }
+
+  /** The term that the shard should have, unnumbered; null if too few hosts are usable. */
+  static @Nullable ShardTerm term(ShardState state, String primary, Hosts hosts) {
+    ShardPlacement placement = state.getPlacement();
+    var backups = new TreeSet<>(placement.getHostsList());
+    if (!stillComplete(state, hosts).containsAll(placement.getHostsList())) {
+      backups.addAll(stayingComplete(state, hosts));
+    }
+    backups.removeIf(host -> host.equals(primary) || hosts.usable(host) == null);
+    int fewestBackups = Math.min(2, placement.getReplicas()) - 1;
+    for (String host : new TreeSet<>(Terms.hosts(state.getOpen()))) {
+      if (backups.size() < fewestBackups && !host.equals(primary) && hosts.usable(host) != null) {
+        backups.add(host);
+      }
+    }
+    // A lone member could be rolled back with nobody to tell. Only an operator may take that risk.
+    if (backups.size() < fewestBackups && !isSoleSurvivor(state, primary, hosts)) {
+      return null;
+    }
+    ShardTerm.Builder term =
+        ShardTerm.newBuilder()
+            .setRelaxed(placement.getRelaxed())
+            .setUnmet(placement.getUnmet())
+            .setReplicas(placement.getReplicas());
+    addMember(term, primary, placement, hosts);
+    backups.forEach(host -> addMember(term, host, placement, hosts));
+    return term.build();
+  }
+
+  /**
+   * No record loses a copy when a spared member goes: its disk keeps the old ones until the shard
+   * has settled, and new ones go to every placed host.
+   */
+  private static List<String> stayingComplete(ShardState state, Hosts hosts) {
+    var staying = new ArrayList<>(state.getCompleteList());
+    staying.removeAll(state.getPlacement().getSparedList());
+    boolean oneLeft = stillComplete(state, hosts).stream().anyMatch(staying::contains);
+    return oneLeft ? staying : state.getCompleteList();
+  }
+
+  private static boolean isSoleSurvivor(ShardState state, String primary, Hosts hosts) {
+    return state.hasOpen()
+        && Terms.hosts(state.getOpen()).stream()
+            .allMatch(host -> host.equals(primary) || hosts.givenUp(host));
+  }
+
+  private static void addMember(
+      ShardTerm.Builder term, String host, ShardPlacement placement, Hosts hosts) {
+    Peer process = hosts.usable(host);
+    if (process == null) {
+      throw new IllegalArgumentException(host + " is not usable");
+    }
+    term.addMembers(
+        Terms.member(process).toBuilder().setLeaving(!placement.getHostsList().contains(host)));
+  }
+
+  /** A host that restarted may have lost its disk, so it is not complete until it says so again. */
+  private static List<String> stillComplete(ShardState state, Hosts hosts) {
+    return state.getOpen().getMembersList().stream()
+        .filter(hosts::stillRuns)
+        .map(ShardMember::getHost)
+        .filter(state.getCompleteList()::contains)
+        .toList();
+  }
+
+  private static @Nullable String firstPlaced(ShardState state, Hosts hosts) {
+    return state.getPlacement().getHostsList().stream()
+        .filter(host -> hosts.usable(host) != null)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Able to lead first; then complete; then the planner's choice; then no change, which fails no
+   * request.
+   */
+  private static int merit(ShardState state, String host) {
+    int placedAt = state.getPlacement().getHostsList().indexOf(host);
+    boolean complete = state.getCompleteList().contains(host);
+    boolean leads = state.hasOpen() && state.getOpen().getMembers(0).getHost().equals(host);
+    return (state.getDeclinedList().contains(host) ? 0 : 16)
+        + (complete ? 8 : 0)
+        + (complete && placedAt == 0 ? 4 : 0)
+        + (leads ? 2 : 0)
+        + (placedAt >= 0 ? 1 : 0);
+  }
+}

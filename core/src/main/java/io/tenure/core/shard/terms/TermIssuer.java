@@ -1,0 +1,293 @@
+package io.tenure.core.shard.terms;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.Backlog;
+import io.tenure.core.shard.HostHealth;
+import io.tenure.core.shard.Ranges;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.ShardMapMachine;
+import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.DiskReport;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
+import io.tenure.core.wire.TermIssue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** On the controller's leader: issues a new term for each shard whose members should change. */
+public final class TermIssuer implements Succession.Hosts {
+  private static final Logger LOG = LoggerFactory.getLogger(TermIssuer.class);
+
+  /** Going on short-handed fails the writes under way, so the planner gets this long first. */
+  private static final int SUBSTITUTE_WAIT_TICKS = 10;
+
+  /** While the planner is at work, a tick counts for only one part in so many. */
+  private static final int WHOLE_TICK = 8;
+
+  /** The wait is counted in ticks, or other work on this thread would use it up. */
+  private static final long TICK_NANOS = Duration.ofMillis(30).toNanos();
+
+  private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private record Standing(Roster.Host host, boolean usable) {}
+
+  private final Ports ports;
+  private final Controller controller;
+  private final Roster roster;
+  private final ShardMapMachine map;
+  private final HostHealth health;
+  private final Canvass canvass;
+  private final Backlog<ShardId> backlog;
+  private final Backlog<String> changedHosts;
+  private final Set<ShardId> committing = new HashSet<>();
+  private final Map<String, Async<Done>> substituteWaits = new HashMap<>();
+  private Map<String, Standing> reviewed = Map.of();
+
+  public TermIssuer(
+      Ports ports,
+      Messenger messenger,
+      Controller controller,
+      Roster roster,
+      ShardMapMachine map,
+      HostHealth health) {
+    this.ports = ports;
+    this.controller = controller;
+    this.roster = roster;
+    this.map = map;
+    this.health = health;
+    backlog = new Backlog<>(ports.scheduler(), ShardMapMachine.SHARDS_PER_COMMAND, this::review);
+    changedHosts = new Backlog<>(ports.scheduler(), this::reviewShardsOf);
+    canvass = new Canvass(ports.scheduler(), messenger, controller, backlog::add);
+  }
+
+  public void listen() {
+    map.onChange(
+        shards -> {
+          if (controller.leading()) {
+            backlog.addAll(shards);
+          }
+        });
+    health.onChange(this::hostsChanged);
+    controller.onLeadership(
+        () -> {
+          reviewed = Map.of();
+          hostsChanged();
+        });
+  }
+
+  /** A lost host is heard of several times, and a rack one host at a time, so it looks at few. */
+  private void hostsChanged() {
+    // The end of a roll call brings another review, and none could issue much before it.
+    if (!controller.leading() || health.callingRoll()) {
+      return;
+    }
+    substituteWaits.keySet().removeIf(health::usable);
+    var now = new HashMap<String, Standing>();
+    for (Roster.Host host : roster.hosts()) {
+      now.put(host.peer().name(), new Standing(host, health.usable(host.peer().name())));
+    }
+    var changed = new HashSet<>(now.keySet());
+    changed.addAll(reviewed.keySet());
+    changed.removeIf(name -> Objects.equals(now.get(name), reviewed.get(name)));
+    reviewed = now;
+    changedHosts.addAll(changed);
+  }
+
+  /** It reads the whole map, so a rack's hosts are gathered for one pass. */
+  private void reviewShardsOf(List<String> names) {
+    var hosts = new HashSet<>(names);
+    for (ShardState state : map.states()) {
+      // Any host's disk may matter to a shard that is recovering, or has no complete member.
+      if (state.getRecovering()
+          || Terms.lacksCompleteMember(state)
+          || Terms.involves(state, hosts)) {
+        backlog.add(ShardId.of(state.getPlacement()));
+      }
+    }
+  }
+
+  private void review(List<ShardId> shards) {
+    if (!controller.leading()) {
+      return;
+    }
+    var issues = new ArrayList<TermIssue>();
+    for (ShardId shard : shards) {
+      ShardState state = map.state(shard);
+      TermIssue issue = state == null || committing.contains(shard) ? null : plan(shard, state);
+      if (issue != null) {
+        issues.add(issue);
+      }
+    }
+    canvass.ask();
+    if (!issues.isEmpty()) {
+      commit(issues);
+    }
+  }
+
+  private @Nullable TermIssue plan(ShardId shard, ShardState state) {
+    if (Succession.stands(state, this)) {
+      canvass.forget(shard);
+      return null;
+    }
+    if (awaitsSubstitute(state)) {
+      return null;
+    }
+    TermIssue.Builder issue = TermIssue.newBuilder();
+    String primary = Succession.survivor(state, this);
+    if (primary == null) {
+      primary = chooseByDisk(shard, state, issue);
+    } else if (!Terms.lacksCompleteMember(state)) {
+      canvass.forget(shard);
+    }
+    ShardTerm term = primary == null ? null : Succession.term(state, primary, this);
+    if (term != null && !isCurrent(state, term)) {
+      issue.setTerm(term);
+    } else if (state.getLost() || !isLost(shard, state, primary)) {
+      return null;
+    }
+    return issue
+        .setShard(shard.packed())
+        .setOpen(state.getOpen().getNumber())
+        .setNext(state.getNext().getNumber())
+        .setChosenAt(controller.position())
+        .build();
+  }
+
+  /**
+   * Whether every host that might have what the shard lacks has said that it has not. With no
+   * primary, that is a disk of the open term. With one that is still filling, it is its gaps.
+   */
+  private boolean isLost(ShardId shard, ShardState state, @Nullable String primary) {
+    if (!state.hasOpen() || (primary != null && !Terms.lacksCompleteMember(state))) {
+      return false;
+    }
+    var asked = new ArrayList<>(mayHaveLatestDisk(state));
+    if (primary != null) {
+      state.getFormerList().stream().filter(host -> !givenUp(host)).forEach(asked::add);
+    }
+    Map<String, DiskReport> answers = askDisks(shard, state, asked);
+    if (!answers.keySet().containsAll(asked)) {
+      return false;
+    }
+    return primary == null
+        ? answers.values().stream().allMatch(disk -> disk.getTerm() < state.getOpen().getNumber())
+        : !coveredByNone(answers.get(primary), answers.values()).isEmpty();
+  }
+
+  private static Ranges coveredByNone(@Nullable DiskReport primary, Collection<DiskReport> disks) {
+    Ranges lacking = primary == null ? Ranges.NONE : Ranges.of(primary.getGapsList());
+    for (DiskReport disk : disks) {
+      lacking =
+          lacking.minus(Ranges.NONE.plus(0, disk.getLast()).minus(Ranges.of(disk.getGapsList())));
+    }
+    return lacking;
+  }
+
+  private Map<String, DiskReport> askDisks(ShardId shard, ShardState state, List<String> hosts) {
+    return canvass.answers(
+        shard,
+        Math.max(state.getOpen().getNumber(), map.recoveredAt()),
+        hosts.stream().map(this::usable).filter(Objects::nonNull).toList());
+  }
+
+  private @Nullable String chooseByDisk(ShardId shard, ShardState state, TermIssue.Builder issue) {
+    List<String> asked = mayHaveLatestDisk(state);
+    Map<String, DiskReport> answers = askDisks(shard, state, asked);
+    answers.forEach(
+        (host, report) -> {
+          if (report.getTerm() > 0) {
+            issue.addHolders(host);
+          }
+        });
+    String chosen = Succession.latestDisk(state, asked, answers, this);
+    if (chosen != null) {
+      ports.probe().count("shard_primary_chosen_by_disk");
+    }
+    return chosen;
+  }
+
+  private List<String> mayHaveLatestDisk(ShardState state) {
+    List<String> hosts =
+        state.getRecovering()
+            ? roster.hosts().stream()
+                .filter(host -> state.hasOpen() || host.up())
+                .map(host -> host.peer().name())
+                .toList()
+            : Terms.hosts(state.getOpen());
+    return hosts.stream().filter(host -> !givenUp(host)).toList();
+  }
+
+  private static boolean isCurrent(ShardState state, ShardTerm term) {
+    return Terms.primary(state) != null
+        && Terms.latest(state).toBuilder().clearNumber().build().equals(term);
+  }
+
+  private boolean awaitsSubstitute(ShardState state) {
+    boolean waiting = false;
+    for (String host : state.getPlacement().getHostsList()) {
+      if (!health.usable(host)) {
+        waiting |= !substituteWaits.computeIfAbsent(host, this::startWait).isDone();
+      }
+    }
+    return waiting;
+  }
+
+  private Async<Done> startWait(String host) {
+    var wait = new Async<Done>();
+    wait.always(() -> changedHosts.add(host));
+    countDown(wait, SUBSTITUTE_WAIT_TICKS * WHOLE_TICK);
+    return wait;
+  }
+
+  private void countDown(Async<Done> wait, int parts) {
+    if (parts <= 0) {
+      wait.complete(Done.DONE);
+    } else {
+      int left = health.callingRoll() ? parts : parts - (map.planning() ? 1 : WHOLE_TICK);
+      ports.scheduler().after(TICK_NANOS, () -> countDown(wait, left));
+    }
+  }
+
+  private void commit(List<TermIssue> issues) {
+    List<ShardId> shards = issues.stream().map(issue -> ShardId.unpack(issue.getShard())).toList();
+    committing.addAll(shards);
+    Runnable reviewAgain =
+        () -> {
+          shards.forEach(committing::remove);
+          backlog.addAll(shards);
+        };
+    LOG.debug(
+        "Issuing new terms for {} shards, the first of them {}", shards.size(), shards.getFirst());
+    map.issue(issues)
+        .whenDone(
+            done -> reviewAgain.run(),
+            refusal -> ports.scheduler().after(RETRY_NANOS, reviewAgain));
+  }
+
+  @Override
+  public boolean givenUp(String name) {
+    return roster.host(name) == null;
+  }
+
+  @Override
+  public @Nullable Peer usable(String name) {
+    Roster.Host host = roster.host(name);
+    return host != null && health.usable(name) ? host.peer() : null;
+  }
+}

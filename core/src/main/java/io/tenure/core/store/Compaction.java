@@ -1,0 +1,220 @@
+package io.tenure.core.store;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.wire.ShardEntry;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Compaction and a checkpoint, in short steps. One pass over the rows moves the records that are in
+ * condemned segments, and a second writes each row into the log. A row states what is true at its
+ * place in the log, so changes go on meanwhile, and replay from the compaction's start rebuilds
+ * everything.
+ *
+ * <p>The passes are apart because the next compaction makes garbage of these rows. Records moved in
+ * among them would have to be moved again to free it.
+ */
+final class Compaction {
+  private static final int FRAME_ROWS = 1024;
+  private static final int REPLICA_COST_BYTES = 512;
+  private static final int LOOK_COST_BYTES = 8;
+  private static final int LEAST_STEP_BYTES = 16 << 10;
+
+  /** A compaction that owes nothing queues no more than this, which matters on a slow disk. */
+  private static final int MOST_BYTES_AHEAD = 256 << 10;
+
+  private static final long PAUSE_NANOS = 1_000_000;
+
+  /** A compaction that hurries writes this many bytes for each of the clients'. */
+  private static final int HURRIED_RATIO = 8;
+
+  private static final int MOST_HURRIED_BYTES = 4 << 20;
+
+  private final Scheduler scheduler;
+  private final Log log;
+  private final Segments segments;
+  private final Deque<LogReplica> unmoved;
+  private final Deque<LogReplica> replicas;
+  private final List<Segment> condemned;
+  private final double leisure;
+  private final Runnable done;
+  private final long firstSegment;
+  private final long appendedBefore;
+  private final ByteBuffer rows = ByteBuffer.allocate(FRAME_ROWS * Row.BYTES);
+  private long ownBytes;
+  private long ownBytesSynced;
+  private long restingSince;
+  private long appendedAtRest;
+  private boolean behind;
+  private boolean hurried;
+  private boolean inReplica;
+  private int rowsLeft;
+
+  /**
+   * @param condemned all older than the newest segment
+   * @param leisure how many bytes the clients may add for each of the compaction's, if more than
+   *     one
+   */
+  Compaction(
+      Scheduler scheduler,
+      Log log,
+      Segments segments,
+      List<LogReplica> replicas,
+      List<Segment> condemned,
+      double leisure,
+      Runnable done) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.segments = segments;
+    this.replicas = new ArrayDeque<>(replicas);
+    boolean moves = condemned.stream().anyMatch(segment -> segment.liveBytes > 0);
+    unmoved = new ArrayDeque<>(moves ? replicas : List.of());
+    this.condemned = condemned;
+    this.leisure = Math.max(1, leisure);
+    this.done = done;
+    firstSegment = Segment.numberOf(log.end());
+    appendedBefore = log.appendedBytes();
+    appendedAtRest = appendedBefore;
+    condemned.forEach(segment -> segment.condemned = true);
+  }
+
+  /** The room that a hurried compaction of so many bytes takes, with what clients add meanwhile. */
+  static long withClientsBytes(long bytes) {
+    return bytes + bytes / HURRIED_RATIO;
+  }
+
+  /** From now on it outruns the clients, however long that makes its steps. */
+  void hurry() {
+    hurried = true;
+  }
+
+  long writtenBytes() {
+    return ownBytes;
+  }
+
+  void step() {
+    long before = log.appendedBytes();
+    var budget = new Budget(scheduler, stepBytes());
+    while (!replicas.isEmpty() && budget.isLeft()) {
+      boolean moving = !unmoved.isEmpty();
+      Deque<LogReplica> pass = moving ? unmoved : replicas;
+      LogReplica replica = pass.getFirst();
+      if (!replica.isOnDisk() || (moving ? compact(replica, budget) : snapshot(replica, budget))) {
+        pass.removeFirst();
+        inReplica = false;
+      }
+    }
+    ownBytes += log.appendedBytes() - before;
+    restingSince = scheduler.nowNanos();
+    appendedAtRest = log.appendedBytes();
+    behind = owedBytes() > 0;
+    if (replicas.isEmpty()) {
+      log.anchor(firstSegment, this::finish);
+    } else if (log.isBackedUp() || (!behind && ownBytes - ownBytesSynced > MOST_BYTES_AHEAD)) {
+      ownBytesSynced = ownBytes;
+      log.sync(this::step);
+    } else {
+      scheduler.after(behind ? 0 : PAUSE_NANOS, this::step);
+    }
+  }
+
+  /**
+   * Short steps fit in the gaps between requests. One grows only when the thread has no gaps, to
+   * half as long as the others have just held it.
+   */
+  private long stepBytes() {
+    long othersNanos = behind ? scheduler.nowNanos() - restingSince : 0;
+    long share = Math.min(owedBytes(), othersNanos / 2 / Budget.NANOS_PER_BYTE);
+    long lead = hurried ? HURRIED_RATIO * (log.appendedBytes() - appendedAtRest) : 0;
+    return Math.max(
+        Math.clamp(share, LEAST_STEP_BYTES, Budget.MOST_BYTES), Math.min(lead, MOST_HURRIED_BYTES));
+  }
+
+  /**
+   * Keeping in step with the clients bounds what they add during the pass. Going any faster would
+   * only take the thread from them.
+   */
+  private long owedBytes() {
+    return hurried
+        ? Budget.MOST_BYTES
+        : (long) ((log.appendedBytes() - appendedBefore - ownBytes) / leisure) - ownBytes;
+  }
+
+  private void finish() {
+    segments.release(condemned);
+    done.run();
+  }
+
+  /** Whether the replica is finished. */
+  private boolean compact(LogReplica replica, Budget budget) {
+    Index index = replica.state.index;
+    rowsLeft = inReplica ? Math.min(rowsLeft, index.size()) : index.size();
+    inReplica = true;
+    while (rowsLeft > 0 && budget.isLeft()) {
+      moveIfCondemned(replica, --rowsLeft, budget);
+      budget.spend(LOOK_COST_BYTES);
+    }
+    return rowsLeft == 0;
+  }
+
+  /** Whether the replica is finished. Entries that committed since the first pass move here. */
+  private boolean snapshot(LogReplica replica, Budget budget) {
+    Index index = replica.state.index;
+    long before = log.appendedBytes();
+    if (!inReplica) {
+      inReplica = true;
+      rowsLeft = index.size();
+      replica.beginSnapshot();
+      budget.spend(REPLICA_COST_BYTES + log.appendedBytes() - before);
+    }
+    rowsLeft = Math.min(rowsLeft, index.size());
+    rows.clear();
+    while (rowsLeft > 0 && rows.hasRemaining() && budget.isLeft()) {
+      moveIfCondemned(replica, --rowsLeft, budget).writeTo(rows);
+      budget.spend(Row.BYTES);
+    }
+    if (rows.position() > 0) {
+      replica.writeRows(ByteString.copyFrom(rows.flip()));
+    }
+    if (rowsLeft == 0) {
+      replica.endSnapshot();
+    }
+    return rowsLeft == 0;
+  }
+
+  /** Returns the row as it then is. */
+  private Row moveIfCondemned(LogReplica replica, int number, Budget budget) {
+    Row row = replica.state.index.get(number);
+    if (!isCondemned(row.bodyAt()) && !isCondemned(row.headAt())) {
+      return row;
+    }
+    move(replica, row, budget);
+    return replica.state.index.get(number);
+  }
+
+  /** A body stays where it is if only its head must go. */
+  private void move(LogReplica replica, Row row, Budget budget) {
+    boolean withBody = isCondemned(row.bodyAt());
+    ShardEntry entry = withBody ? replica.records.whole(row) : replica.records.front(row);
+    budget.spendOnRead(withBody ? row.bodyBytes() : row.headBytes());
+    Index index = replica.state.index;
+    if (entry == null) {
+      // Its repair brings the whole record, so no part of it need hold a segment back.
+      Row lost = row.losing(row.headAt());
+      index.put(row.isTombstone() ? lost : lost.losing(row.bodyAt()));
+      return;
+    }
+    long at = log.append(Frame.loose(Frame.Op.MOVED, replica.id(), entry));
+    long bodyAt = withBody ? at : row.bodyAt();
+    int bodyBytes = withBody ? FrameCodec.bytes(entry) : row.bodyBytes();
+    index.put(new Row(row.key(), row.position(), at, bodyAt, row.headBytes(), bodyBytes));
+  }
+
+  private boolean isCondemned(long address) {
+    Segment segment = segments.at(address);
+    return segment != null && segment.condemned;
+  }
+}

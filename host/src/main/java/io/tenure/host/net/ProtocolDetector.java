@@ -1,0 +1,125 @@
+package io.tenure.host.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.LinkHello;
+import io.tenure.protocol.tls.Identity.Kind;
+import io.tenure.protocol.wire.ErrorCode;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Reads the four bytes that name a new connection's format, and hands it over or refuses it. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class ProtocolDetector extends ByteToMessageDecoder {
+
+  private static final int FORMAT_BYTES = 4;
+  private static final String TLS_HELLO = "\026\003";
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Loop loop;
+  private final Guard guard;
+  private final Outbox outbox;
+  private final Runnable host;
+  private final ClientListener clientListener;
+  private Scheduler.Timer patience = () -> {};
+  private boolean refused;
+  private boolean welcomed;
+
+  ProtocolDetector(
+      Loop loop, Guard guard, Outbox outbox, Runnable host, ClientListener clientListener) {
+    this.loop = loop;
+    this.guard = guard;
+    this.outbox = outbox;
+    this.host = host;
+    this.clientListener = clientListener;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    patience = loop.after(PATIENCE_NANOS, context::close);
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    patience.cancel();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+    if (refused) {
+      in.skipBytes(in.readableBytes());
+    } else if (!welcomed && in.readableBytes() >= FORMAT_BYTES) {
+      String format = in.readString(FORMAT_BYTES, StandardCharsets.US_ASCII);
+      try {
+        switch (format) {
+          case Link.FORMAT -> {
+            guard.admit(context.channel(), Set.of(Kind.HOST));
+            host.run();
+            context.pipeline().remove(this);
+          }
+          case ClientConnection.FORMAT -> {
+            Listener.of(context.channel()).requireRoom();
+            String principal =
+                guard.admit(context.channel(), Set.of(Kind.GAME_SERVER, Kind.OPERATOR));
+            welcomed = true;
+            clientListener.welcome(
+                context.channel(), principal, () -> context.pipeline().remove(this));
+          }
+          case "GET ", "POST", "DELE" -> redirect(context);
+          default -> throw unknown(format);
+        }
+      } catch (Refusal refusal) {
+        refuse(context, format, refusal);
+      }
+    }
+  }
+
+  /** Mistaking a host's two ports is the commonest slip. */
+  private void redirect(ChannelHandlerContext context) {
+    refused = true;
+    String answer =
+        """
+        HTTP/1.1 400 Bad Request\r
+        content-type: application/json\r
+        connection: close\r
+        \r
+        {"error":"INVALID","message":"this is the host's --listen port; HTTP is on its --http port"}
+        """;
+    context
+        .writeAndFlush(Unpooled.copiedBuffer(answer, StandardCharsets.US_ASCII))
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private static Refusal unknown(String format) {
+    if (format.startsWith(TLS_HELLO)) {
+      return new Refusal(ErrorCode.INVALID, "this host was started without --tls");
+    }
+    String reason =
+        "the format '%s' is unknown here; this port speaks %s to hosts and %s to clients"
+            .formatted(format.replaceAll("[^ -~]", "?"), Link.FORMAT, ClientConnection.FORMAT);
+    return new Refusal(ErrorCode.INVALID, reason);
+  }
+
+  private void refuse(ChannelHandlerContext context, String format, Refusal refusal) {
+    refused = true;
+    Complaints.about(context.channel().remoteAddress(), refusal.reason());
+    outbox.add(
+        format.startsWith("TNH")
+            ? LinkHello.newBuilder().setRefusal(refusal.reason()).build()
+            : ClientConnection.failure(0, refusal));
+    outbox.attach(context.channel());
+    outbox.closeWhenSent();
+  }
+}
