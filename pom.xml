@@ -296,7 +296,6 @@
         <module>bench/peers</module>
         <module>bench/tools</module>
         <module>experiments/ask-all</module>
-        <module>experiments/rocksdb-store</module>
       </modules>
     </profile>
     <!-- Error Prone on all code and NullAway on the source. bin/test turns it on; a user's first build skips the wait. -->

@@ -5,6 +5,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -72,6 +73,18 @@ class ArchitectureTest {
           .allowEmptyShould(true)
           .check(CODE);
     }
+  }
+
+  @Test
+  void theJobsOfAShardFormNoCycle() {
+    slices()
+        .matching("io.tenure.core.(**)")
+        .that(
+            DescribedPredicate.describe(
+                "hold shards", slice -> slice.getNamePart(1).startsWith("shard")))
+        .should()
+        .beFreeOfCycles()
+        .check(CODE);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tenure.core.port;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +16,19 @@ public interface Network {
 
   void listen(Receiver receiver);
 
-  /** How a body's type is named on the wire. Renaming a message therefore changes the format. */
+  /** The released names of messages that have been renamed since. */
+  Map<String, String> RELEASED_NAMES =
+      Map.of(
+          "tenure.records.ClusterRequest", "tenure.records.Errand",
+          "tenure.records.ClusterAnswer", "tenure.records.ErrandAnswer");
+
+  /**
+   * How a body's type is named on the wire: by a checksum of the name that it was released under.
+   */
   static int typeId(Message body) {
     var crc = new CRC32();
-    crc.update(body.getDescriptorForType().getFullName().getBytes(StandardCharsets.UTF_8));
+    String name = body.getDescriptorForType().getFullName();
+    crc.update(RELEASED_NAMES.getOrDefault(name, name).getBytes(StandardCharsets.UTF_8));
     return (int) crc.getValue();
   }
 

@@ -19,7 +19,9 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** One shard while this host serves it. Work on one key takes turns; other keys go on meanwhile. */
+/**
+ * One shard while this host serves it. Work on one key takes its lock; other keys go on meanwhile.
+ */
 public final class ServedShard {
   private static final int MAX_WAITING_FOR_A_KEY = 1024;
   private static final Key SHARD_MARK = seatMark(0);

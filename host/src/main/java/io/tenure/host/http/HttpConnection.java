@@ -36,7 +36,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private final Access access;
   private final Channel channel;
   private final Listener listener;
-  private final RequestLimiter gathering;
+  private final RequestLimiter limiter;
   private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(2);
   private boolean busy;
   private boolean admitted;
@@ -48,7 +48,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     this.channel = channel;
     access = new Access(guard, channel);
     listener = Listener.of(channel);
-    gathering = listener.gathering(loop, guard);
+    limiter = listener.limiter(loop, guard);
   }
 
   public static void setUp(Loop loop, Router router, Guard guard, Channel channel) {
@@ -58,7 +58,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         .pipeline()
         .addLast(
             new IdleStateHandler(0, 0, IDLE_SECONDS),
-            connection.gathering,
+            connection.limiter,
             new HttpServerCodec(),
             new BodyLimit(),
             connection);
@@ -97,7 +97,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private void next() {
     if (!busy && !waiting.isEmpty()) {
       busy = true;
-      gathering.completed();
+      limiter.completed();
       FullHttpRequest request = waiting.remove();
       Throwable fault = request.decoderResult().cause();
       boolean keep = HttpUtil.isKeepAlive(request) && (fault == null || fault instanceof Refusal);

@@ -4,7 +4,6 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.Store;
 import io.tenure.host.disk.FolderDisk;
@@ -23,9 +22,7 @@ record Contender(Loop loop, Store store, LongSupplier nativeBytes, Closeable fil
     if (name.equals("log")) {
       FolderDisk disk = FolderDisk.open(folder, OptionalLong.empty(), loop);
       var self = new Peer("race", "h1", 1, new Address("race:1"));
-      var ports =
-          new Ports(
-              self, Release.CURRENT, loop, noNetwork(), disk, new SplittableRandom(), _ -> {});
+      var ports = new Ports(self, loop, noNetwork(), disk, new SplittableRandom(), _ -> {});
       return new Contender(loop, new LogStore(ports), () -> 0, disk::close);
     }
     var store = new RocksStore(folder, loop);
