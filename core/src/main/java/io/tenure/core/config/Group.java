@@ -9,6 +9,7 @@ import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Seat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The group of clusters as one host knows it, and what that host may do in it. */
@@ -68,8 +69,8 @@ public interface Group {
   /** The measured round trip from this cluster; a cautious guess until there is one. */
   long roundTripNanos(Seat seat);
 
-  /** Spreads the fact to every host, where it lasts until the configuration drops its list. */
-  void announce(Drained fact);
+  /** Spreads the facts to every host, where each lasts until the configuration drops its list. */
+  void announce(List<Drained> facts);
 
   /**
    * Whether a superseded list is known to be finished: drained by its holder or by all of its

@@ -172,8 +172,8 @@ public final class GroupMember implements Group {
   }
 
   @Override
-  public void announce(Drained fact) {
-    parts.gossip().publish(knowledge.news().addFacts(fact).build());
+  public void announce(List<Drained> facts) {
+    parts.gossip().publish(knowledge.news().addAllFacts(facts).build());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tenure.core.config;
 
+import io.tenure.core.config.change.Chains;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.Knowledge;
 import io.tenure.core.port.Release;
@@ -59,7 +60,7 @@ final class GroupRelease {
     var ids = new TreeSet<Integer>();
     Seats.joined(configuration).forEach(seat -> ids.add(seat.getId()));
     for (ListChain chain : configuration.getChainsList()) {
-      for (KeeperList list : chain.getListsList()) {
+      for (KeeperList list : Chains.superseded(chain)) {
         if (!ids.containsAll(list.getMembersList()) && !knowledge.facts().finished(chain, list)) {
           ids.addAll(list.getMembersList());
         }

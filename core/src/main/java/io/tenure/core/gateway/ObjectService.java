@@ -100,7 +100,7 @@ public final class ObjectService {
     var carrier = new Carrier(configView, rpc, directory);
     var chores = new Chores(configView, rpc, sessions, records, carrier, looseEnds);
     var notices = new Notices(Pace.brisk(ports.scheduler(), pressure), records, owners);
-    tally = new HandoverTally(messenger, controller, configView);
+    tally = new HandoverTally(ports.scheduler(), messenger, controller, configView);
     bulkHandover =
         new BulkHandover(
             ports, settings, pace, configView, shards, servedShards, chores, notices, tally);

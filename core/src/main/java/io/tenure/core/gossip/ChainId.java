@@ -15,6 +15,17 @@ public record ChainId(int table, int subject) {
     return new ChainId(chain.getTable(), chain.getSubject());
   }
 
+  /** A record's own would give thousands of chains the same few values. */
+  @Override
+  public int hashCode() {
+    return table * 1_000_003 + subject;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof ChainId id && id.table == table && id.subject == subject;
+  }
+
   public static boolean isDirectory(ListChainOrBuilder chain) {
     return chain.getTable() == DIRECTORY;
   }

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Which members have drained which lists, for as long as the configuration has those lists. */
 public final class DrainedFacts {
@@ -18,7 +17,7 @@ public final class DrainedFacts {
   private final Map<ChainId, List<Drained>> facts = new LinkedHashMap<>();
   private final Map<ChainId, List<KeeperList>> chains = new HashMap<>();
   private long version;
-  private @Nullable Long hash;
+  private long hash;
 
   /** Whether a superseded list is known to be finished. One that was pruned is. */
   public boolean finished(ListChain chain, KeeperList list) {
@@ -49,7 +48,7 @@ public final class DrainedFacts {
       return false;
     }
     facts.computeIfAbsent(key, unseen -> new ArrayList<>()).add(fact);
-    hash = null;
+    hash += Fingerprints.of(fact);
     return true;
   }
 
@@ -60,7 +59,7 @@ public final class DrainedFacts {
     next.getChainsList().forEach(chain -> chains.put(ChainId.of(chain), chain.getListsList()));
     facts.forEach((key, known) -> known.removeIf(fact -> spent(key, fact)));
     facts.values().removeIf(List::isEmpty);
-    hash = null;
+    hash = Fingerprints.of(all());
   }
 
   List<Drained> all() {
@@ -68,9 +67,7 @@ public final class DrainedFacts {
   }
 
   long hash() {
-    if (hash == null) {
-      hash = Fingerprints.of(all());
-    }
+
     return hash;
   }
 

@@ -1,6 +1,7 @@
 package io.tenure.core.handover;
 
 import io.tenure.core.Settings;
+import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Pace;
@@ -13,12 +14,9 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
-import io.tenure.core.wire.Drained;
-import io.tenure.core.wire.ShardsDrained;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,11 +26,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bulk of a handover: for each {@link Duty}, sweeps the shards that this host serves, and
- * reports those that are through. Progress is kept in memory only; a new primary sweeps again.
+ * The bulk of a handover: for each {@link Cohort} of duties, sweeps the shards that this host
+ * serves, and reports those that are through. Progress is kept in memory only; a new primary sweeps
+ * again.
  */
 public final class BulkHandover {
   private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** News comes in bursts, and each review goes through all duties. */
+  private static final long REVIEW_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Clients get the thread between slices of shards, which cold code is slow to go through. */
   private static final long SLICE_GAP_NANOS = Duration.ofMillis(5).toNanos();
@@ -52,7 +54,9 @@ public final class BulkHandover {
   private final Chores chores;
   private final Notices notices;
   private final HandoverTally tally;
-  private final Map<Duty, Progress> duties = new LinkedHashMap<>();
+  private final Coalesced review;
+  private final Map<Integer, List<Cohort>> cohortsByTable = new LinkedHashMap<>();
+  private Set<Duty> duties = Set.of();
 
   /** Shards that have come here since the last tick. */
   private final Set<PrimaryHandle> arrived = new LinkedHashSet<>();
@@ -63,16 +67,9 @@ public final class BulkHandover {
   private final ArrayDeque<Sweep> queue = new ArrayDeque<>(0);
   private final List<Sweep> resting = new ArrayList<>();
   private int running;
+  private int slicesDue;
   private int ticksToReport;
   private boolean progressed;
-
-  /** The shards that this host has swept to the end for one duty. */
-  private static final class Progress {
-    final BitSet shards = new BitSet();
-
-    /** Whether any of them has forgotten records on the strength of earlier lists' end. */
-    boolean coversEarlier;
-  }
 
   public BulkHandover(
       Ports ports,
@@ -93,6 +90,8 @@ public final class BulkHandover {
     this.chores = chores;
     this.notices = notices;
     this.tally = tally;
+    review = new Coalesced(ports.scheduler(), REVIEW_NANOS, this::review);
+    configView.group().onChange(review::request);
     shards.onServe(arrived::add);
   }
 
@@ -100,53 +99,78 @@ public final class BulkHandover {
     ports.scheduler().every(TICK_NANOS, this::tick);
   }
 
-  /** A host may serve thousands of shards, so only a new duty has it go through them all. */
+  /** Some duties begin by the clock, and what failed is tried again. */
   private void tick() {
-    List<Duty> now = Duty.all(configView, settings);
-    List<Duty> added = now.stream().filter(duty -> !duties.containsKey(duty)).toList();
-    var before = new LinkedHashMap<>(duties);
-    duties.clear();
-    now.forEach(duty -> duties.put(duty, before.getOrDefault(duty, new Progress())));
-    if (!added.isEmpty()) {
-      takeUp(shards.primaries().iterator(), added);
-    }
-    takeUp(List.copyOf(arrived).iterator(), now.stream().filter(before::containsKey).toList());
+    review();
+    takeUp(List.copyOf(arrived).iterator(), List.copyOf(cohorts()));
     arrived.clear();
     queue.addAll(resting);
     resting.clear();
     startMore();
-    if (!duties.isEmpty() && (--ticksToReport <= 0 || (progressed && running == 0))) {
-      ticksToReport = 1 + TICKS_BETWEEN_REPORTS / 2 + ports.random().nextInt(TICKS_BETWEEN_REPORTS);
-      progressed = false;
-      duties.forEach(this::report);
+    if (--ticksToReport <= 0 || (progressed && running == 0)) {
+      report();
     }
   }
 
-  private void takeUp(Iterator<PrimaryHandle> primaries, List<Duty> news) {
+  /** A host may serve thousands of shards, so only a new duty has it go through them all. */
+  private void review() {
+    Set<Duty> before = duties;
+    duties = new LinkedHashSet<>(Duty.all(configView, settings));
+    for (List<Cohort> cohorts : cohortsByTable.values()) {
+      cohorts.forEach(cohort -> cohort.retain(duties));
+      cohorts.removeIf(Cohort::isEmpty);
+    }
+    var added = new LinkedHashMap<Cohort.Kind, Cohort>();
+    for (Duty duty : duties) {
+      if (!before.contains(duty)) {
+        added.computeIfAbsent(Cohort.Kind.of(duty), Cohort::new).add(duty);
+      }
+    }
+    added.forEach(
+        (kind, cohort) ->
+            cohortsByTable.computeIfAbsent(kind.table(), _ -> new ArrayList<>()).add(cohort));
+    if (!added.isEmpty()) {
+      takeUp(shards.primaries().iterator(), List.copyOf(added.values()));
+    }
+  }
+
+  private List<Cohort> cohorts() {
+    return cohortsByTable.values().stream().flatMap(List::stream).toList();
+  }
+
+  private void takeUp(Iterator<PrimaryHandle> primaries, List<Cohort> news) {
+    if (news.isEmpty()) {
+      return;
+    }
     for (int i = 0; i < SHARDS_AT_ONCE && primaries.hasNext(); i++) {
       takeUp(primaries.next(), news);
     }
-    if (primaries.hasNext() && !news.isEmpty()) {
-      ports.scheduler().after(SLICE_GAP_NANOS, () -> takeUp(primaries, news));
+    if (primaries.hasNext()) {
+      slicesDue++;
+      ports
+          .scheduler()
+          .after(
+              SLICE_GAP_NANOS,
+              () -> {
+                slicesDue--;
+                takeUp(primaries, news);
+              });
     }
+    startMore();
   }
 
-  private void takeUp(PrimaryHandle primary, List<Duty> news) {
-    int table = primary.shard().table();
-    boolean concerned = false;
-    for (Duty duty : news) {
-      if (duty.table() == table) {
-        concerned = true;
-        // Only a seat's first holder grants.
-        if (duty.role() == Duty.Role.BEQUEATH && duty.holderSince() == 0) {
-          Async.attempt(() -> notices.give(served(primary), duty));
+  private void takeUp(PrimaryHandle primary, List<Cohort> news) {
+    for (Cohort cohort : news) {
+      if (cohort.table() == primary.shard().table()) {
+        cohort
+            .withOwners()
+            .forEach(duty -> Async.attempt(() -> notices.give(served(primary), duty)));
+        if (!sweeps.containsKey(primary)) {
+          var sweep = new Sweep(primary);
+          sweeps.put(primary, sweep);
+          queue.add(sweep);
         }
       }
-    }
-    if (concerned && !sweeps.containsKey(primary)) {
-      var sweep = new Sweep(primary);
-      sweeps.put(primary, sweep);
-      queue.add(sweep);
     }
   }
 
@@ -156,6 +180,9 @@ public final class BulkHandover {
       Sweep sweep = queue.remove();
       running++;
       Async.attempt(sweep::run).always(() -> ended(sweep));
+    }
+    if (progressed && sweeps.isEmpty() && slicesDue == 0) {
+      report();
     }
   }
 
@@ -169,19 +196,13 @@ public final class BulkHandover {
     ports.scheduler().after(0, this::startMore);
   }
 
-  private void report(Duty duty, Progress progress) {
-    if (!progress.shards.isEmpty()) {
-      var fact =
-          Drained.newBuilder()
-              .setTable(duty.table())
-              .setSubject(duty.subject())
-              .setIndex(duty.index())
-              .setMember(duty.member())
-              .setCoversEarlier(progress.coversEarlier)
-              .setVersion(configView.version());
-      var report = ShardsDrained.newBuilder().setFact(fact);
-      progress.shards.stream().forEach(report::addShards);
-      tally.report(report.build());
+  private void report() {
+    ticksToReport = 1 + TICKS_BETWEEN_REPORTS / 2 + ports.random().nextInt(TICKS_BETWEEN_REPORTS);
+    progressed = false;
+    for (Cohort cohort : cohorts()) {
+      if (!cohort.swept().isEmpty()) {
+        tally.report(cohort.facts(configView.version()), cohort.swept());
+      }
     }
   }
 
@@ -197,24 +218,17 @@ public final class BulkHandover {
   private final class Sweep {
     final PrimaryHandle primary;
     @Nullable Pass pass;
-    List<Duty> passDuties = List.of();
+    List<Cohort> passCohorts = List.of();
 
     Sweep(PrimaryHandle primary) {
       this.primary = primary;
     }
 
-    List<Duty> open() {
+    List<Cohort> open() {
       ShardId shard = primary.shard();
-      var open = new ArrayList<Duty>();
-      duties.forEach(
-          (duty, progress) -> {
-            if (duty.table() == shard.table()
-                && !progress.shards.get(shard.index())
-                && !duty.isLeftToOthers(configView, shard)) {
-              open.add(duty);
-            }
-          });
-      return open;
+      return cohortsByTable.getOrDefault(shard.table(), List.of()).stream()
+          .filter(cohort -> cohort.awaits(configView, shard))
+          .toList();
     }
 
     Async<Done> run() {
@@ -222,8 +236,8 @@ public final class BulkHandover {
         return Async.DONE;
       }
       ServedShard served = served(primary);
-      // A pass goes on while its duties stand, so that changes elsewhere do not restart it.
-      Pass begun = pass != null && allStand(passDuties) ? pass : null;
+      // A pass goes on while any of its duties stands, so that changes elsewhere do not restart it.
+      Pass begun = pass != null && anyStands(passCohorts) ? pass : null;
       pass = null;
       Async<Pass> ready = begun != null ? Async.of(begun) : pace.inTurn(() -> begin(served));
       return ready.then(
@@ -235,7 +249,7 @@ public final class BulkHandover {
                         pass = through ? null : current;
                         if (through) {
                           progressed = true;
-                          passDuties.forEach(duty -> noteDone(served, duty));
+                          passCohorts.forEach(cohort -> cohort.noteSwept(served));
                         }
                         return Done.DONE;
                       }));
@@ -243,34 +257,25 @@ public final class BulkHandover {
 
     /** Closes the lists to new records first, so that the scan meets all that there will be. */
     private Async<Pass> begin(ServedShard served) {
-      List<Duty> open = open();
-      passDuties = open;
+      List<Cohort> open = open();
+      passCohorts = open;
       var closing = new ArrayList<Async<Done>>(List.of(served.pin(configView.version())));
-      for (Duty duty : open) {
-        if (duty.role() == Duty.Role.STAND_IN) {
-          closing.add(Standby.seal(served, duty.subject(), duty.index()));
+      for (Cohort cohort : open) {
+        for (Duty duty : cohort.duties()) {
+          if (duty.role() == Duty.Role.STAND_IN) {
+            closing.add(Standby.seal(served, duty.subject(), duty.index()));
+          }
         }
       }
       return Async.all(closing)
           .then(closed -> served.confirm())
           .map(
               confirmed ->
-                  new Pass(pace, served, chores.unlock(served, open), () -> allStand(open)));
+                  new Pass(pace, served, chores.unlock(served, open), () -> anyStands(open)));
     }
 
-    private boolean allStand(List<Duty> some) {
-      return duties.keySet().containsAll(some);
-    }
-
-    private void noteDone(ServedShard served, Duty duty) {
-      Progress progress = duties.get(duty);
-      if (progress != null) {
-        progress.coversEarlier |=
-            duty.role() != Duty.Role.CARRY
-                && served.mark(ServedShard.seatMark(duty.subject())).getFinishedBelow()
-                    >= duty.index();
-        progress.shards.set(served.index());
-      }
+    private static boolean anyStands(List<Cohort> some) {
+      return some.stream().anyMatch(cohort -> !cohort.isEmpty());
     }
   }
 }

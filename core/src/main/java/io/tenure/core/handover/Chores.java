@@ -1,7 +1,5 @@
 package io.tenure.core.handover;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Carrier;
 import io.tenure.core.record.ClusterRpc;
@@ -20,7 +18,6 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.wire.Empty;
 import java.util.List;
 import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** What a sweep does with each record that it meets. */
 public final class Chores {
@@ -56,11 +53,11 @@ public final class Chores {
   }
 
   /** Completes once the record is safe in a later list. */
-  Pass.Chore unlock(ServedShard served, List<Duty> duties) {
+  Pass.Chore unlock(ServedShard served, List<Cohort> cohorts) {
     return new Pass.Chore() {
       @Override
       public boolean concerns(Key key) {
-        return covering(key) != null;
+        return Cohort.covering(cohorts, key) != null;
       }
 
       @Override
@@ -70,7 +67,10 @@ public final class Chores {
 
       @Override
       public Async<Done> run(Key key, int bytes) {
-        Duty duty = requireNonNull(covering(key));
+        Duty duty = Cohort.covering(cohorts, key);
+        if (duty == null) {
+          return Async.DONE; // Others have finished the list meanwhile.
+        }
         return switch (duty.role()) {
           case RECOMMIT -> recommit(served, key, duty);
           case BEQUEATH, STAND_IN -> bequeath(served, key, bytes);
@@ -78,16 +78,6 @@ public final class Chores {
               carrier.carry(
                   key.id(), served.read(key.bytes(), DirectoryEntry.getDefaultInstance()));
         };
-      }
-
-      // A chain's duties come newest first, and the newest covers the records of the others.
-      private @Nullable Duty covering(Key key) {
-        for (Duty duty : duties) {
-          if (duty.covers(key)) {
-            return duty;
-          }
-        }
-        return null;
       }
     };
   }

@@ -14,8 +14,10 @@ import java.util.List;
  * A superseded list whose records this cluster must pass on.
  *
  * @param member the seat as which this cluster is on the list
+ * @param members how many the list has
  */
-record Duty(Role role, int table, int subject, int index, int holderSince, int member) {
+record Duty(
+    Role role, int table, int subject, int index, int holderSince, int member, int members) {
   enum Role {
     /** The holder stays, and commits its records again with the new standbys. */
     RECOMMIT,
@@ -45,18 +47,12 @@ record Duty(Role role, int table, int subject, int index, int holderSince, int m
                   chain.getSubject(),
                   list.getIndex(),
                   list.getHolderSince(),
-                  member));
+                  member,
+                  list.getMembersCount()));
         }
       }
     }
     return duties;
-  }
-
-  /** A shard that lost the list's records must not say that it has passed them all on. */
-  boolean isLeftToOthers(ConfigView configView, ShardId shard) {
-    ListChain chain = configView.findChain(table, subject);
-    KeeperList list = chain == null ? null : ConfigView.list(chain, index);
-    return list != null && configView.losses().abstains(member, list, shard);
   }
 
   boolean covers(Key key) {

@@ -2,12 +2,17 @@ package io.tenure.core.handover;
 
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Coalesced;
+import io.tenure.core.port.Release;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ShardsDrained;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +23,8 @@ import java.util.Map;
  * their reports, so a new leader needs nothing from the last.
  */
 public final class HandoverTally {
+  private static final long FORGET_NANOS = Duration.ofMillis(100).toNanos();
+
   private final Messenger messenger;
   private final Controller controller;
   private final ConfigView configView;
@@ -38,12 +45,16 @@ public final class HandoverTally {
     boolean announced;
   }
 
-  public HandoverTally(Messenger messenger, Controller controller, ConfigView configView) {
+  public HandoverTally(
+      Scheduler scheduler, Messenger messenger, Controller controller, ConfigView configView) {
     this.messenger = messenger;
     this.controller = controller;
     this.configView = configView;
     messenger.on(ShardsDrained.class, Messenger.Scope.CLUSTER, (from, report) -> count(report));
-    configView.group().onChange(() -> counts.keySet().removeIf(list -> !isUnfinished(list)));
+    var forget =
+        new Coalesced(
+            scheduler, FORGET_NANOS, () -> counts.keySet().removeIf(list -> !isUnfinished(list)));
+    configView.group().onChange(forget::request);
     controller.onLeadership(counts::clear);
   }
 
@@ -59,32 +70,49 @@ public final class HandoverTally {
         .toList();
   }
 
-  void report(ShardsDrained report) {
+  /** Says that these shards have been swept for each of the facts. */
+  void report(List<Drained> facts, BitSet shards) {
     Address leader = controller.leader();
-    if (leader != null) {
-      messenger.send(leader, report);
+    if (leader == null) {
+      return;
+    }
+    var report = ShardsDrained.newBuilder();
+    shards.stream().forEach(report::addShards);
+    if (controller.clusterRuns(Release.V0_3)) {
+      report.setFact(facts.getFirst()).addAllMoreFacts(facts.subList(1, facts.size()));
+      messenger.send(leader, report.build());
+    } else {
+      facts.forEach(fact -> messenger.send(leader, report.setFact(fact).build()));
     }
   }
 
   private void count(ShardsDrained report) {
-    Drained fact = report.getFact();
+    var shards = new BitSet();
+    report.getShardsList().forEach(shards::set);
+    var complete = new ArrayList<Drained>();
+    count(report.getFact(), shards, complete);
+    report.getMoreFactsList().forEach(fact -> count(fact, shards, complete));
+    if (!complete.isEmpty()) {
+      configView.group().announce(complete);
+    }
+  }
+
+  private void count(Drained fact, BitSet shards, List<Drained> complete) {
     var list =
         new Membership(fact.getTable(), fact.getSubject(), fact.getIndex(), fact.getMember());
     if (fact.getVersion() > configView.version() || !isUnfinished(list)) {
       return;
     }
     Count count = counts.computeIfAbsent(list, _ -> new Count());
-    report.getShardsList().forEach(count.shards::set);
+    count.shards.or(shards);
     count.coversEarlier |= fact.getCoversEarlier();
     if (!count.announced && count.shards.cardinality() == controller.shardCount()) {
       count.announced = true;
-      configView
-          .group()
-          .announce(
-              fact.toBuilder()
-                  .setCoversEarlier(count.coversEarlier)
-                  .setVersion(configView.version())
-                  .build());
+      complete.add(
+          fact.toBuilder()
+              .setCoversEarlier(count.coversEarlier)
+              .setVersion(configView.version())
+              .build());
     }
   }
 

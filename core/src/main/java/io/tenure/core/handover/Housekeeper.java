@@ -9,8 +9,10 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.Set;
 
 /**
  * Sweeps one shard at a time for records of finished lists, and for loose ends that an earlier
@@ -28,7 +30,11 @@ public final class Housekeeper {
   private final ServedShards servedShards;
   private final Chores chores;
   private final LinkedHashSet<PrimaryHandle> due = new LinkedHashSet<>();
-  private List<List<Integer>> unfinished = List.of();
+
+  /** The superseded lists that this cluster is on, until they are seen to be finished. */
+  private final Set<ConfigView.Superseded> watched = new LinkedHashSet<>();
+
+  private long watchedVersion;
   private boolean sweeping;
 
   public Housekeeper(
@@ -49,30 +55,41 @@ public final class Housekeeper {
           due.add(primary);
           primary.onEnd(() -> due.remove(primary));
         });
-    configView.group().onChange(this::noticeFinishedLists);
+    configView.group().onChange(this::watchNewLists);
   }
 
   public void start() {
     scheduler.every(ROUND_NANOS, () -> due.addAll(shards.primaries()));
-    scheduler.every(TICK_NANOS, this::sweepNext);
+    scheduler.every(
+        TICK_NANOS,
+        () -> {
+          noticeFinishedLists();
+          sweepNext();
+        });
+  }
+
+  private void watchNewLists() {
+    if (watchedVersion != configView.version()) {
+      watchedVersion = configView.version();
+      watched.addAll(configView.unfinishedOfOurs());
+    }
   }
 
   private void noticeFinishedLists() {
-    List<List<Integer>> now =
-        configView.unfinishedOfOurs().stream()
-            .map(
-                it -> List.of(it.chain().getTable(), it.chain().getSubject(), it.list().getIndex()))
-            .toList();
-    unfinished.stream()
-        .filter(list -> !now.contains(list))
-        .map(List::getFirst)
-        .distinct()
-        .forEach(
-            table ->
-                shards.primaries().stream()
-                    .filter(primary -> primary.shard().table() == table)
-                    .forEach(due::add));
-    unfinished = now;
+    watchNewLists();
+    var tables = new BitSet();
+    for (Iterator<ConfigView.Superseded> each = watched.iterator(); each.hasNext(); ) {
+      ConfigView.Superseded list = each.next();
+      if (configView.group().finished(list.chain(), list.list())) {
+        tables.set(list.chain().getTable());
+        each.remove();
+      }
+    }
+    if (!tables.isEmpty()) {
+      shards.primaries().stream()
+          .filter(primary -> tables.get(primary.shard().table()))
+          .forEach(due::add);
+    }
   }
 
   private void sweepNext() {

@@ -65,7 +65,7 @@ public final class Detours {
   /** Called for each activation that this host serves. */
   void earn() {
     allowance.earn();
-    while (!line.isEmpty() && mayAsk(line.firstEntry().getKey())) {
+    while (!line.isEmpty() && mayAsk()) {
       Map.Entry<Name, Block> first = line.pollFirstEntry();
       ask(first.getKey(), first.getValue());
     }
@@ -94,7 +94,7 @@ public final class Detours {
     if (asked != null) {
       return asked.then(found -> around(table, id, blocked, refusal));
     }
-    if (line.isEmpty() && mayAsk(name)) {
+    if (line.isEmpty() && mayAsk()) {
       return ask(name, block).then(found -> conclude(found, block, refusal));
     }
     ports.probe().count("survey_put_off");
@@ -123,8 +123,8 @@ public final class Detours {
     return Async.refused(Survey.unlessInDoubt(refusal, finding.doubt()));
   }
 
-  private boolean mayAsk(Name name) {
-    return allowance.tryOverspend(survey.requests(name.table()));
+  private boolean mayAsk() {
+    return allowance.tryOverspend(survey.requests());
   }
 
   private Async<Finding> ask(Name name, Block block) {

@@ -41,8 +41,8 @@ public final class Scouts {
   Async<Find> send(ServedShard served, int forSeat, String id) {
     var find = new Async<Find>();
     List<Integer> seats =
-        configView.group().configuration().getSeatsList().stream()
-            .filter(seat -> seat.getRemovedVersion() == 0 && seat.getId() != forSeat)
+        configView.joined().stream()
+            .filter(seat -> seat.getId() != forSeat)
             .map(Seat::getId)
             .toList();
     if (!allowance.trySpend(seats.size())) {

@@ -106,14 +106,12 @@ final class Search {
   /** The latest that the seats inherited by this cluster have on the name; saves the directory. */
   private Lead inherited() {
     Lead best = Lead.firstHome(0);
-    for (ListChain chain : parts.configView().chains(served.table())) {
+    for (ListChain chain : parts.configView().lastInherited(served.table(), seat)) {
       KeeperList list = ConfigView.current(chain);
-      if (ConfigView.holder(list) == seat && chain.getSubject() != seat) {
-        var key = new Key(Key.Kind.HOME, chain.getSubject(), list.getHolderSince(), claim.getId());
-        Head head = served.read(key.bytes(), Head.getDefaultInstance());
-        if (!head.getUnconfirmed()) {
-          best = best.orLater(Lead.from(chain.getSubject(), head));
-        }
+      var key = new Key(Key.Kind.HOME, chain.getSubject(), list.getHolderSince(), claim.getId());
+      Head head = served.read(key.bytes(), Head.getDefaultInstance());
+      if (!head.getUnconfirmed()) {
+        best = best.orLater(Lead.from(chain.getSubject(), head));
       }
     }
     return best;

@@ -1,22 +1,29 @@
 package io.tenure.core.move;
 
 import io.tenure.core.ownership.Owners;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterOutcome;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.HostNote;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Peek;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.IfOwned;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -31,8 +38,14 @@ public final class Survey {
 
   private final ConfigView configView;
   private final ClusterRpc rpc;
+  private final SeatRecords records;
   private final Owners owners;
   private final Function<ShardId, Async<List<HostNote>>> placement;
+
+  /**
+   * Seats that are still being handed over may be slow to answer, so they do not hold up the rest.
+   */
+  private record Batch(int holder, boolean handedOver) {}
 
   /** One seat's answer, or why there is none. */
   public record Sighting(int seat, ClusterAnswer answer, @Nullable Refusal refusal) {
@@ -79,12 +92,15 @@ public final class Survey {
       Function<ShardId, Async<List<HostNote>>> placement) {
     this.configView = configView;
     this.rpc = rpc;
+    this.records = records;
     this.owners = owners;
     this.placement = placement;
     rpc.serve(
         ClusterRequest.KindCase.PEEK,
         (served, request) ->
-            records.current(served, request, record -> answer(record, request.getPeek())));
+            request.getPeek().getSeatsCount() == 0
+                ? look(served, request, request.getSubject())
+                : lookAtEach(served, request));
   }
 
   public Async<Sightings> ask(int table, String id, Peek peek) {
@@ -105,9 +121,9 @@ public final class Survey {
     return ask(table, id, Peek.newBuilder().setGlance(!certain).build(), seat -> seat != blocked);
   }
 
-  /** What a survey of the class costs. */
-  int requests(int table) {
-    return configView.chains(table).size();
+  /** About what a survey costs. */
+  int requests() {
+    return configView.joined().size();
   }
 
   /**
@@ -122,21 +138,66 @@ public final class Survey {
                 + doubt.reason());
   }
 
-  private Async<Sightings> ask(int table, String id, Peek peek, IntPredicate seats) {
-    return Async.all(
-            configView.chains(table).stream()
-                .filter(chain -> seats.test(chain.getSubject()))
-                .map(chain -> ask(ClusterRpc.request(table, chain.getSubject(), id).setPeek(peek)))
-                .toList())
-        .map(Sightings::new);
+  /**
+   * One cluster request asks a cluster about all the seats that it holds, however many it has
+   * inherited.
+   */
+  private Async<Sightings> ask(int table, String id, Peek peek, IntPredicate wanted) {
+    boolean together = configView.group().groupRuns(Release.V0_3);
+    var batches = new LinkedHashMap<Batch, List<Integer>>();
+    for (ListChain chain : configView.chains(table)) {
+      int seat = chain.getSubject();
+      if (wanted.test(seat)) {
+        var batch =
+            new Batch(
+                together ? ConfigView.holder(ConfigView.current(chain)) : seat,
+                configView.unfinished(chain).isEmpty());
+        batches.computeIfAbsent(batch, _ -> new ArrayList<>()).add(seat);
+      }
+    }
+    return Async.all(batches.values().stream().map(seats -> ask(table, id, peek, seats)).toList())
+        .map(parts -> new Sightings(parts.stream().flatMap(List::stream).toList()));
   }
 
-  private Async<Sighting> ask(ClusterRequest.Builder request) {
-    int seat = request.getSubject();
+  private Async<List<Sighting>> ask(int table, String id, Peek peek, List<Integer> seats) {
+    ClusterRequest.Builder request = ClusterRpc.request(table, seats.getFirst(), id).setPeek(peek);
+    if (seats.size() > 1) {
+      request.getPeekBuilder().addAllSeats(seats);
+    }
     return rpc.askHolder(request)
         .handle(
-            answer -> Async.of(new Sighting(seat, answer, null)),
-            refusal -> Async.of(new Sighting(seat, ClusterRpc.DONE, refusal)));
+            answer -> Async.of(sightings(seats, answer)),
+            refusal ->
+                Async.of(
+                    seats.stream()
+                        .map(seat -> new Sighting(seat, ClusterRpc.DONE, refusal))
+                        .toList()));
+  }
+
+  private static List<Sighting> sightings(List<Integer> seats, ClusterAnswer answer) {
+    if (seats.size() == 1) {
+      return List.of(new Sighting(seats.getFirst(), answer, null));
+    }
+    var sightings = new ArrayList<Sighting>();
+    for (int i = 0; i < seats.size(); i++) {
+      ClusterOutcome outcome = answer.getOutcomes(i);
+      Refusal refusal = outcome.hasFailure() ? new Refusal(outcome.getFailure()) : null;
+      sightings.add(new Sighting(seats.get(i), outcome.getAnswer(), refusal));
+    }
+    return sightings;
+  }
+
+  private Async<ClusterAnswer> lookAtEach(ServedShard served, ClusterRequest request) {
+    return Async.all(
+            request.getPeek().getSeatsList().stream()
+                .map(seat -> Refusals.outcome(() -> look(served, request, seat)))
+                .toList())
+        .map(outcomes -> ClusterAnswer.newBuilder().addAllOutcomes(outcomes).build());
+  }
+
+  private Async<ClusterAnswer> look(ServedShard served, ClusterRequest request, int seat) {
+    return records.current(
+        served, seat, request.getId(), IfOwned.FAIL, record -> answer(record, request.getPeek()));
   }
 
   private Async<ClusterAnswer> answer(SeatRecord record, Peek peek) {

@@ -155,9 +155,6 @@ final class Bundles {
 
   private static Async<ClusterOutcome> outcome(
       ClusterRequest request, Function<ClusterRequest, Async<ClusterAnswer>> work) {
-    return Refusals.harmless(Async.attempt(() -> work.apply(request)))
-        .handle(
-            answer -> Async.of(ClusterOutcome.newBuilder().setAnswer(answer).build()),
-            refusal -> Async.of(ClusterOutcome.newBuilder().setFailure(refusal.failure()).build()));
+    return Refusals.outcome(() -> work.apply(request));
   }
 }

@@ -1,6 +1,7 @@
 package io.tenure.core.record;
 
 import io.tenure.core.config.Group;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
@@ -13,21 +14,28 @@ import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Look-ups in this host's configuration: who keeps which records, and who kept them before. */
 public final class ConfigView {
+  private static final int RECENT_SEATS = 16;
+
   private final Group group;
   private final Controller controller;
   private final String cluster;
   private final Long2ObjectOpenHashMap<ListChain> chains = new Long2ObjectOpenHashMap<>();
+  private final Map<Integer, List<ListChain>> chainsByTable = new HashMap<>();
+  private final Map<Long, List<ListChain>> lastInherited = new HashMap<>();
   private final IdentityHashMap<ListChain, List<KeeperList>> unfinished = new IdentityHashMap<>();
   private final Losses losses = new Losses(this);
   private long indexedVersion;
-  private int slots;
+  private List<Seat> joined = List.of();
   private long oursAsCluster;
   private @Nullable List<Superseded> ours;
 
@@ -153,15 +161,36 @@ public final class ConfigView {
 
   /** The chains of a table, in the configuration's order. */
   public List<ListChain> chains(int table) {
-    return group.configuration().getChainsList().stream()
-        .filter(chain -> chain.getTable() == table)
-        .toList();
+    index();
+    return chainsByTable.getOrDefault(table, List.of());
+  }
+
+  /**
+   * The chains of the seats that a joined one inherited last. Few objects are left in older ones.
+   */
+  public List<ListChain> lastInherited(int table, int heir) {
+    index();
+    return lastInherited.computeIfAbsent(
+        chainKey(table, heir),
+        _ ->
+            chains(table).stream()
+                .filter(chain -> holder(current(chain)) == heir && chain.getSubject() != heir)
+                .sorted(
+                    Comparator.comparingLong(
+                        chain -> -seat(chain.getSubject()).getRemovedVersion()))
+                .limit(RECENT_SEATS)
+                .toList());
+  }
+
+  /** The seats of the joined clusters. */
+  public List<Seat> joined() {
+    index();
+    return joined;
   }
 
   /** The directory slot of a hash. It uses the low bits, as shards use the high ones. */
   public int slot(long hash) {
-    index();
-    return (int) (hash % slots);
+    return (int) (hash % chains(ShardId.DIRECTORY).size());
   }
 
   /** The earlier lists that may still have records which the current one lacks, newest first. */
@@ -209,10 +238,13 @@ public final class ConfigView {
     if (configuration.getVersion() != indexedVersion) {
       indexedVersion = configuration.getVersion();
       chains.clear();
+      chainsByTable.clear();
+      lastInherited.clear();
       for (ListChain chain : configuration.getChainsList()) {
         chains.put(chainKey(chain.getTable(), chain.getSubject()), chain);
+        chainsByTable.computeIfAbsent(chain.getTable(), _ -> new ArrayList<>()).add(chain);
       }
-      slots = chains(ShardId.DIRECTORY).size();
+      joined = Seats.joined(configuration);
     }
   }
 

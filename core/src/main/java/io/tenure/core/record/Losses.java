@@ -46,19 +46,19 @@ public final class Losses {
   }
 
   /**
-   * Whether this cluster, as a member of the list, must keep silent about the served shard's shard,
-   * so that the other members are asked instead. If the list cannot do without it, it says that it
-   * has nothing: a lone keeper's records are known to be {@linkplain #ofOnlyCopy lost}, and the
-   * other of two directory members has every entry.
+   * Whether this cluster, as a member of a list of so many, must keep silent about the served
+   * shard's shard, so that the other members are asked instead. If the list cannot do without it,
+   * it says that it has nothing: a lone keeper's records are known to be {@linkplain #ofOnlyCopy
+   * lost}, and the other of two directory members has every entry.
    */
-  public boolean abstains(int member, KeeperList list, ShardId shard) {
-    return list.getMembersCount() > (shard.table() == ShardId.DIRECTORY ? 2 : 1)
+  public boolean abstains(int member, int members, ShardId shard) {
+    return members > (shard.table() == ShardId.DIRECTORY ? 2 : 1)
         && anyOf(member, loss -> has(loss, shard.table(), shard.index(), _ -> true));
   }
 
   /** Refuses if this cluster {@link #abstains}. */
   public void requireMemory(int member, KeeperList list, ServedShard served) {
-    if (abstains(member, list, served.primary().shard())) {
+    if (abstains(member, list.getMembersCount(), served.primary().shard())) {
       throw Refusals.unavailable("the shard that kept this record was lost and given up");
     }
   }

@@ -2,10 +2,13 @@ package io.tenure.core.record;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterOutcome;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
 import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
 
 /** The refusals that several protocols share. */
 public final class Refusals {
@@ -17,6 +20,14 @@ public final class Refusals {
         refusal ->
             Async.refused(
                 refusal.code() == ErrorCode.UNKNOWN ? unavailable(refusal.reason()) : refusal));
+  }
+
+  /** The result of one of several steps that share an answer. It is never refused. */
+  public static Async<ClusterOutcome> outcome(Supplier<Async<ClusterAnswer>> step) {
+    return harmless(Async.attempt(step))
+        .handle(
+            answer -> Async.of(ClusterOutcome.newBuilder().setAnswer(answer).build()),
+            refusal -> Async.of(ClusterOutcome.newBuilder().setFailure(refusal.failure()).build()));
   }
 
   public static void checkId(String id) {

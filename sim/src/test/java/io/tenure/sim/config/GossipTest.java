@@ -100,12 +100,13 @@ class GossipTest {
       for (int member : chain.getListsCount() > 1 ? first.getMembersList() : List.<Integer>of()) {
         rig.group("c")
             .announce(
-                Drained.newBuilder()
-                    .setTable(chain.getTable())
-                    .setSubject(chain.getSubject())
-                    .setMember(member)
-                    .setVersion(2)
-                    .build());
+                List.of(
+                    Drained.newBuilder()
+                        .setTable(chain.getTable())
+                        .setSubject(chain.getSubject())
+                        .setMember(member)
+                        .setVersion(2)
+                        .build()));
       }
     }
     ListChain slot = retired.getChains(0);

@@ -42,10 +42,20 @@ public final class Chains {
     for (int slot = 0; slot < DirectorySlots.COUNT; slot++) {
       chains.add(extended(slots.get(slot), keepers.get(slot)));
     }
+    List<Seat> holders = Seats.holders(next);
     for (ObjectClass type : next.getClassesList()) {
+      // Most seats of an old group are retired, and have the very lists of the cluster that holds
+      // them.
+      var choices = new HashMap<List<Object>, List<Integer>>();
       for (Seat seat : next.getSeatsList()) {
         ListChain chain = chain(type.getTable(), seat.getId());
-        chains.add(extended(chain, wanted(type, Seats.holder(next, seat), members(chain))));
+        Seat holder = holders.get(seat.getId() - 1);
+        List<Integer> present = members(chain);
+        chains.add(
+            extended(
+                chain,
+                choices.computeIfAbsent(
+                    List.of(holder.getId(), present), _ -> wanted(type, holder, present))));
       }
     }
     return chains;
@@ -53,6 +63,9 @@ public final class Chains {
 
   /** The chain without its finished lists, nor the abandoned ones that have none before them. */
   static ListChain pruned(ListChain chain, Surroundings world) {
+    if (chain.getListsCount() == 1) {
+      return chain;
+    }
     ListChain.Builder kept = chain.toBuilder().clearLists();
     for (KeeperList list : superseded(chain)) {
       if (!world.finished(chain, list) && !(list.getAbandoned() && kept.getListsCount() == 0)) {
@@ -72,9 +85,10 @@ public final class Chains {
   }
 
   private ListChain chain(int table, int subject) {
-    return old.getOrDefault(
-        new ChainId(table, subject),
-        ListChain.newBuilder().setTable(table).setSubject(subject).build());
+    ListChain chain = old.get(new ChainId(table, subject));
+    return chain != null
+        ? chain
+        : ListChain.newBuilder().setTable(table).setSubject(subject).build();
   }
 
   /** The holder, then the standbys: those named, else those it has, else the nearest. */
@@ -105,6 +119,9 @@ public final class Chains {
   }
 
   private static ListChain extended(ListChain chain, List<Integer> members) {
+    if (members.equals(members(chain))) {
+      return chain;
+    }
     KeeperList.Builder list = KeeperList.newBuilder().addAllMembers(members);
     if (chain.getListsCount() > 0) {
       KeeperList last = chain.getListsList().getLast();

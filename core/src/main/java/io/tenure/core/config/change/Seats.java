@@ -2,6 +2,7 @@ package io.tenure.core.config.change;
 
 import io.tenure.core.wire.ConfigurationOrBuilder;
 import io.tenure.core.wire.Seat;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +37,17 @@ public final class Seats {
     return configuration.getSeats(id - 1);
   }
 
-  /** The joined seat that holds a seat's records: itself, or the last in its line of heirs. */
-  static Seat holder(ConfigurationOrBuilder configuration, Seat seat) {
-    Seat holder = seat;
-    while (holder.getRemovedVersion() != 0) {
-      holder = byId(configuration, holder.getHeir());
+  /**
+   * For each seat, the joined one that holds its records: itself, or the last in its line of heirs.
+   */
+  static List<Seat> holders(ConfigurationOrBuilder configuration) {
+    var holders = new ArrayList<>(configuration.getSeatsList());
+    for (int i = 0; i < holders.size(); i++) {
+      while (holders.get(i).getRemovedVersion() != 0) {
+        holders.set(i, holders.get(holders.get(i).getHeir() - 1));
+      }
     }
-    return holder;
+    return holders;
   }
 
   public static List<String> names(Collection<Seat> seats) {

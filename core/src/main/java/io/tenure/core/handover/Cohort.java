@@ -1,0 +1,126 @@
+package io.tenure.core.handover;
+
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Drained;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Duties of one table that this host took up together. They are swept together and reported in one
+ * message, so that a cluster with a thousand inherited seats is retired like one with a single
+ * seat.
+ */
+final class Cohort {
+  /** What a cohort's duties share. It also decides which shards must {@link #awaits abstain}. */
+  record Kind(int table, int member, int members) {
+    static Kind of(Duty duty) {
+      return new Kind(duty.table(), duty.member(), duty.members());
+    }
+  }
+
+  private final Kind kind;
+  private final Int2ObjectLinkedOpenHashMap<List<Duty>> bySubject =
+      new Int2ObjectLinkedOpenHashMap<>();
+  private final List<Duty> withOwners = new ArrayList<>(0);
+  private final BitSet swept = new BitSet();
+
+  /** Those for which some shard has forgotten records on the strength of earlier lists' end. */
+  private final Set<Duty> coverEarlier = new HashSet<>();
+
+  Cohort(Kind kind) {
+    this.kind = kind;
+  }
+
+  /** The duty that passes a record on; null if none does. A chain's newest covers its others. */
+  static @Nullable Duty covering(List<Cohort> cohorts, Key key) {
+    Duty newest = null;
+    for (Cohort cohort : cohorts) {
+      for (Duty duty : cohort.bySubject.getOrDefault(key.subject(), List.of())) {
+        if (duty.covers(key) && (newest == null || duty.index() > newest.index())) {
+          newest = duty;
+        }
+      }
+    }
+    return newest;
+  }
+
+  void add(Duty duty) {
+    bySubject.computeIfAbsent(duty.subject(), _ -> new ArrayList<>(1)).add(duty);
+    // Only a seat's first holder grants.
+    if (duty.role() == Duty.Role.BEQUEATH && duty.holderSince() == 0) {
+      withOwners.add(duty);
+    }
+  }
+
+  int table() {
+    return kind.table();
+  }
+
+  /** The duties whose records may still be owned here. */
+  List<Duty> withOwners() {
+    return withOwners;
+  }
+
+  /** Drops the duties that have ended. */
+  void retain(Set<Duty> standing) {
+    bySubject.values().forEach(duties -> duties.retainAll(standing));
+    bySubject.values().removeIf(List::isEmpty);
+    withOwners.retainAll(standing);
+  }
+
+  boolean isEmpty() {
+    return bySubject.isEmpty();
+  }
+
+  List<Duty> duties() {
+    return bySubject.values().stream().flatMap(List::stream).toList();
+  }
+
+  /**
+   * Whether the shard has yet to be swept. One that lost these lists' records never is, since it
+   * must not say that it has passed them all on.
+   */
+  boolean awaits(ConfigView configView, ShardId shard) {
+    return !isEmpty()
+        && !swept.get(shard.index())
+        && !configView.losses().abstains(kind.member(), kind.members(), shard);
+  }
+
+  void noteSwept(ServedShard served) {
+    swept.set(served.index());
+    for (Duty duty : duties()) {
+      if (duty.role() != Duty.Role.CARRY
+          && served.mark(ServedShard.seatMark(duty.subject())).getFinishedBelow() >= duty.index()) {
+        coverEarlier.add(duty);
+      }
+    }
+  }
+
+  BitSet swept() {
+    return swept;
+  }
+
+  /** What will be true once every shard of the cluster has been swept. */
+  List<Drained> facts(long version) {
+    return duties().stream()
+        .map(
+            duty ->
+                Drained.newBuilder()
+                    .setTable(duty.table())
+                    .setSubject(duty.subject())
+                    .setIndex(duty.index())
+                    .setMember(duty.member())
+                    .setCoversEarlier(coverEarlier.contains(duty))
+                    .setVersion(version)
+                    .build())
+        .toList();
+  }
+}
