@@ -24,6 +24,7 @@ hold-min: 20ms            # even on a logarithmic scale
 hold-max: 2s
 writes-min: 1
 writes-max: 3
+write-and-release: false  # true: a hold's last write also releases it, in cycles too
 patience: 5s              # how long a claimant waits for an owner
 
 escrow-class: escrow

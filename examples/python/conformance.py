@@ -24,6 +24,9 @@ async def obey(tenure: Tenure, held: dict[str, Owned], words: list[str]) -> str:
         case ["write", id, state]:
             await held[id].write(state.encode())
             return str(held[id].version)
+        case ["write-and-release", id, state]:
+            await held[id].write_and_release(state.encode())
+            return str(held[id].version)
         case ["read", id]:
             return (await held[id].read()).decode()
         case ["release", id]:

@@ -89,6 +89,7 @@ class Session:
         self._ended = False
         self._standing_end = sent_at
         self._renewal_gap = 0.0
+        self.api_level = 0
         self._extend(lease, sent_at)
 
     def valid(self) -> bool:
@@ -196,5 +197,6 @@ class Session:
         self._extended_from: float = sent_at
         self._lease_end = sent_at + self._ttl
         self._standing_end = max(self._standing_end, sent_at + standing)
+        self.api_level = max(self.api_level, lease.api_level)
         self._standing_classes = set(lease.standing_classes)
         self._renewal_gap = max(self._ttl / 5, min(self._ttl, standing)) / 4

@@ -35,6 +35,18 @@ class Owned:
                 await self._settle()
             await self._save(wire.Write(hold=self._hold, version=self.version + 1, state=state))
 
+    async def write_and_release(self, state: bytes) -> None:
+        """Saves and lets go in one commit. Ownership ends even if the write fails."""
+        async with self._turn:
+            if self._session.api_level >= 1 and not self._unsettled:
+                write = wire.Write(hold=self._hold, version=self.version + 1, state=state)
+                write.release = True
+                await self._part(wire.Request(write=write))
+                self.version, self.state = write.version, state
+                return
+        async with self:
+            await self.write(state)
+
     async def read(self) -> bytes:
         async with self._turn:
             await self._settle()
@@ -42,14 +54,7 @@ class Owned:
 
     async def delete(self) -> None:
         async with self._turn:
-            self._require_owned()
-            # The next owner may be granted before the answer is here, so ownership ends now.
-            self._slot.letting_go = True
-            try:
-                await self._session.call(wire.Request(delete=self._hold), self._name)
-            finally:
-                self._slot.letting_go = False
-                self._session.let_go(self._name, self._slot)
+            await self._part(wire.Request(delete=self._hold))
 
     async def release(self) -> None:
         async with self._turn:
@@ -65,6 +70,17 @@ class Owned:
     def _require_owned(self) -> None:
         if not self.is_owned():
             raise TenureError(wire.STALE_EPOCH, f"{self.id} was released or lost")
+
+    async def _part(self, request: wire.Request) -> None:
+        self._require_owned()
+        # The next owner may be granted before the answer is here, so ownership ends now.
+        self._slot.letting_go = True
+        try:
+            await self._session.call(request, self._name)
+            self._slot.grant = None  # Nothing is left to release.
+        finally:
+            self._slot.letting_go = False
+            self._session.let_go(self._name, self._slot)
 
     async def _settle(self) -> None:
         """Repeats a write that ended UNKNOWN. If that fails, the call behind it was not made."""

@@ -2,6 +2,7 @@ package io.tenure.client;
 
 import io.tenure.protocol.wire.Failure;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Gets a call's one outcome on the client's thread, possibly before the call returns. */
 public interface Callback<T> {
@@ -22,5 +23,10 @@ public interface Callback<T> {
         onFailure.accept(failure);
       }
     };
+  }
+
+  /** The same callback, for a result that must be converted first. */
+  default <S> Callback<S> from(Function<S, T> convert) {
+    return of(result -> done(convert.apply(result)), this::failed);
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import com.google.protobuf.ByteString;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Response;
@@ -20,6 +21,10 @@ final class Failures {
 
   static Response response(Failure failure) {
     return Response.newBuilder().setFailure(failure).build();
+  }
+
+  static Failure tooLarge(ByteString state) {
+    return of(ErrorCode.TOO_LARGE, "a state has at most 4 MiB, not " + state.size() + " B");
   }
 
   static boolean is(Response response, ErrorCode code) {

@@ -104,21 +104,24 @@ public final class Holding {
 
   /** If the outcome is {@code UNKNOWN}, the next write or read repeats this one first. */
   public void write(ByteString state, Callback<Written> callback) {
-    if (state.size() > Limits.STATE_BYTES) {
-      callback.failed(
-          Failures.of(
-              ErrorCode.TOO_LARGE, "a state has at most 4 MiB, not " + state.size() + " B"));
-      return;
-    }
-    enqueue(
+    enqueueWrite(state, callback, () -> save(state, callback));
+  }
+
+  /** Saves and lets go, in one commit. Ownership ends even if the write fails. */
+  public void writeAndRelease(ByteString state, Callback<Written> callback) {
+    enqueueWrite(
+        state,
         callback,
         () -> {
-          Callback<Response> told =
-              Callback.of(answer -> callback.done(answer.getWritten()), callback::failed);
-          if (unsettled != null && unsettled.getState().equals(state)) {
-            new Use(Request.newBuilder().setWrite(unsettled), told).startAgain();
+          if (unsettled == null && session.clusterIsUpgraded()) {
+            var request = Request.newBuilder().setWrite(nextWrite(state).setRelease(true));
+            new Parting(request, callback.from(Response::getWritten)).start();
           } else {
-            use(() -> Request.newBuilder().setWrite(nextWrite(state)), told);
+            save(
+                state,
+                Callback.of(
+                    written -> releaseNext(() -> callback.done(written)),
+                    failure -> releaseNext(() -> callback.failed(failure))));
           }
         });
   }
@@ -127,10 +130,7 @@ public final class Holding {
   public void read(Callback<Contents> callback) {
     enqueue(
         callback,
-        () ->
-            use(
-                () -> Request.newBuilder().setRead(proof),
-                Callback.of(answer -> callback.done(answer.getContents()), callback::failed)));
+        () -> use(() -> Request.newBuilder().setRead(proof), callback.from(Response::getContents)));
   }
 
   /** Succeeds if the object is already lost. After a failure the client goes on trying. */
@@ -140,21 +140,17 @@ public final class Holding {
       return;
     }
     lettingGo = true;
-    queued.add(
-        () -> {
-          if (stillGood()) {
-            new Parting(false, callback).start();
-          } else {
-            busy = false;
-            callback.done(Empty.getDefaultInstance());
-          }
-        });
+    queued.add(() -> startRelease(callback));
     advance();
   }
 
   /** Ends ownership even if it fails. */
   public void delete(Callback<Empty> callback) {
-    enqueue(callback, () -> new Parting(true, callback).start());
+    enqueue(
+        callback,
+        () ->
+            new Parting(Request.newBuilder().setDelete(proof), callback.from(Response::getDone))
+                .start());
   }
 
   boolean needsStanding() {
@@ -217,6 +213,44 @@ public final class Holding {
       lose(session.valid() ? Loss.STANDING_ENDED : Loss.SESSION_ENDED);
     }
     return loss == null;
+  }
+
+  private void enqueueWrite(ByteString state, Callback<?> callback, Runnable call) {
+    if (state.size() > Limits.STATE_BYTES) {
+      callback.failed(Failures.tooLarge(state));
+    } else {
+      enqueue(callback, call);
+    }
+  }
+
+  private void save(ByteString state, Callback<Written> callback) {
+    Callback<Response> told = callback.from(Response::getWritten);
+    if (unsettled != null && unsettled.getState().equals(state)) {
+      new Use(Request.newBuilder().setWrite(unsettled), told).startAgain();
+    } else {
+      use(() -> Request.newBuilder().setWrite(nextWrite(state)), told);
+    }
+  }
+
+  private void noteSaved(Write write) {
+    contents = contents(write.getVersion(), write.getState());
+    unsettled = null;
+    unattended = false;
+  }
+
+  /** Releases ahead of any calls that wait. If that fails, the client goes on trying. */
+  private void releaseNext(Runnable then) {
+    lettingGo = true;
+    queued.addFirst(() -> startRelease(Callback.of(done -> then.run(), failure -> then.run())));
+  }
+
+  private void startRelease(Callback<Empty> callback) {
+    if (stillGood() && !ceased) {
+      new Parting(Request.newBuilder().setRelease(proof), callback.from(Response::getDone)).start();
+    } else {
+      busy = false;
+      callback.done(Empty.getDefaultInstance());
+    }
   }
 
   private Write.Builder nextWrite(ByteString state) {
@@ -305,9 +339,7 @@ public final class Holding {
     final void finish(Response verdict) {
       if (!verdict.hasFailure()) {
         if (request.hasWrite()) {
-          contents = contents(request.getWrite().getVersion(), request.getWrite().getState());
-          unsettled = null;
-          unattended = false;
+          noteSaved(request.getWrite());
         }
         succeeded(verdict);
         return;
@@ -358,14 +390,14 @@ public final class Holding {
     }
   }
 
-  /** A release or delete. */
+  /** A release, a delete, or a write that also releases. */
   private final class Parting extends Call {
-    private final boolean delete;
-    private final Callback<Empty> callback;
+    private final Request.Builder request;
+    private final Callback<Response> callback;
 
-    Parting(boolean delete, Callback<Empty> callback) {
+    Parting(Request.Builder request, Callback<Response> callback) {
       super(session, slot.name(), session.context().deadline());
-      this.delete = delete;
+      this.request = request;
       this.callback = callback;
       lettingGo = true;
       cease();
@@ -373,9 +405,7 @@ public final class Holding {
 
     @Override
     Request.Builder request() {
-      return delete
-          ? Request.newBuilder().setDelete(proof)
-          : Request.newBuilder().setRelease(proof);
+      return request;
     }
 
     @Override
@@ -386,8 +416,12 @@ public final class Holding {
       } else {
         slot.release(epoch());
       }
-      if (!verdict.hasFailure() || (freed && !delete)) {
-        callback.done(Empty.getDefaultInstance());
+      if (verdict.hasWritten()) {
+        noteSaved(request.getWrite());
+      }
+      // A grant that has ended is all that a release asks for. It proves no write or delete.
+      if (!verdict.hasFailure() || (freed && request.hasRelease())) {
+        callback.done(verdict);
       } else {
         callback.failed(verdict.getFailure());
       }

@@ -78,6 +78,22 @@ public final class Owned implements AutoCloseable {
     return bridge.call((Callback<Written> done) -> holding.write(copy, done), written -> written);
   }
 
+  /**
+   * Saves a last state and lets the object go, in one call and one commit. Ownership ends even if
+   * this fails; to be able to try again, {@link #write} and then {@link #release}.
+   *
+   * @throws TenureException with {@code UNKNOWN} if it may have been saved
+   */
+  public Written writeAndRelease(byte[] state) {
+    return bridge.await(() -> writeAndReleaseAsync(state));
+  }
+
+  public CompletableFuture<Written> writeAndReleaseAsync(byte[] state) {
+    ByteString copy = ByteString.copyFrom(state);
+    return bridge.call(
+        (Callback<Written> done) -> holding.writeAndRelease(copy, done), written -> written);
+  }
+
   /** The state as the cluster has it, which also proves that the grant still stands. */
   public byte[] read() {
     return bridge.await(this::readAsync);

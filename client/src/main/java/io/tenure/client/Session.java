@@ -20,6 +20,7 @@ final class Session {
   private final String mintPrefix;
   private final Map<ObjectName, Slot> slots = new LinkedHashMap<>();
   private long lastRequest;
+  private int apiLevel;
   private long extendedFrom;
   private volatile long leaseEnd;
   private volatile long standingEnd;
@@ -50,6 +51,11 @@ final class Session {
 
   String mintPrefix() {
     return mintPrefix;
+  }
+
+  /** Whether every host knows the calls of level 1. Until then the older ones do their work. */
+  boolean clusterIsUpgraded() {
+    return apiLevel >= 1;
   }
 
   long nextRequest() {
@@ -138,6 +144,7 @@ final class Session {
       standingEnd = newStandingEnd;
     }
     standingClasses = List.copyOf(lease.getStandingClassesList());
+    apiLevel = Math.max(apiLevel, lease.getApiLevel());
     leaseEnd = newLeaseEnd;
     extendedFrom = sentAt;
     long now = context.now();

@@ -139,6 +139,12 @@ final class Rig implements ClientPorts {
     now = end;
   }
 
+  /** The last host is upgraded, and a renewal tells of it. */
+  void upgrade() {
+    lease.setApiLevel(1);
+    pass(2_500);
+  }
+
   /** The clock moves, and nothing runs. */
   void freeze(long millis) {
     now += millis * 1_000_000;

@@ -1,11 +1,14 @@
 package io.tenure.cli.load;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Callback;
 import io.tenure.client.Holding;
 import io.tenure.client.Loss;
 import io.tenure.client.net.EventLoop;
 import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.Written;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** One driver's game servers in one cluster. Everything here runs on the driver's thread. */
@@ -64,9 +67,22 @@ final class Site {
 
   /** Writes the next version, and says whether that was acknowledged. */
   void write(Holding holding, int bytes, Consumer<Boolean> then) {
+    save(holding, bytes, holding::write, then);
+  }
+
+  /** Timed as a write. */
+  void writeAndRelease(Holding holding, int bytes, Consumer<Boolean> then) {
+    save(holding, bytes, holding::writeAndRelease, then);
+  }
+
+  private void save(
+      Holding holding,
+      int bytes,
+      BiConsumer<ByteString, Callback<Written>> call,
+      Consumer<Boolean> then) {
     long version = holding.contents().getVersion() + 1;
     long due = loop.nowNanos();
-    holding.write(
+    call.accept(
         States.make(holding.id(), version, bytes, draws.random()),
         Callback.of(
             written -> {

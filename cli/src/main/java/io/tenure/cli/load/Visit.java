@@ -82,6 +82,10 @@ final class Visit implements Callback<Holding> {
       end(holding);
       return;
     }
+    if (writesLeft == 1 && plan.ending() == Ending.RELEASE && site.workload.writeAndRelease) {
+      site.writeAndRelease(holding, plan.bytes().getAsInt(), saved -> parted(holding, saved));
+      return;
+    }
     site.write(
         holding,
         plan.bytes().getAsInt(),

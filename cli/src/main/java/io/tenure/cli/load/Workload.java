@@ -46,6 +46,7 @@ final class Workload {
       @Nullable Duration holdMax,
       @Nullable Integer writesMin,
       @Nullable Integer writesMax,
+      @Nullable Boolean writeAndRelease,
       @Nullable Duration patience,
       @Nullable Double escrowShare,
       @Nullable Integer escrowActivations,
@@ -80,6 +81,7 @@ final class Workload {
   final Duration holdMax;
   final int writesMin;
   final int writesMax;
+  final boolean writeAndRelease;
   final Duration patience;
   final double escrowShare;
   final int escrowActivations;
@@ -127,6 +129,7 @@ final class Workload {
     holdMax = within("hold-max", keys.holdMax(), Duration.ofSeconds(2), holdMin, LONGEST);
     writesMin = within("writes-min", keys.writesMin(), 1, 0, 1_000);
     writesMax = within("writes-max", keys.writesMax(), 3, writesMin, 1_000);
+    writeAndRelease = Objects.requireNonNullElse(keys.writeAndRelease(), false);
     patience =
         within("patience", keys.patience(), Duration.ofSeconds(5), milli, Duration.ofMinutes(1));
     escrowShare = within("escrow-share", keys.escrowShare(), 0.15, 0.0, 1.0);

@@ -9,6 +9,7 @@ import io.tenure.cli.lab.LabHost;
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Request;
@@ -108,6 +109,34 @@ abstract class Conformance {
     assertThat(activate("fail")).isEqualTo("ok 2 shield");
     assertThat(client.ask("delete", id)).isEqualTo("ok");
     assertThat(activate("fail")).isEqualTo("error NOT_FOUND");
+  }
+
+  @Test
+  void savesAndReleasesInOneCallEvenIfItsAnswerIsLost() {
+    create();
+    assertRepeatedUnchanged(Response::hasWritten, "write-and-release " + id + " sword");
+    assertThat(status()).isEqualTo("ok gone");
+    assertThat(rival.activate("inventory", id).state()).asString(UTF_8).isEqualTo("sword");
+  }
+
+  @Test
+  void sendsNothingNewToAClusterWithOlderHosts() throws IOException {
+    var levels = new CopyOnWriteArrayList<Integer>();
+    client.close();
+    tap.filter(
+        call -> {
+          levels.add(Requests.apiLevel(call.request()));
+          var answer = call.response().toBuilder();
+          if (answer.hasLease()) {
+            answer.getLeaseBuilder().clearApiLevel();
+          }
+          return answer.build();
+        });
+    client = new Candidate(command, tap.addresses());
+    create();
+    assertThat(client.ask("write-and-release", id, "sword")).isEqualTo("ok 1");
+    assertThat(rival.activate("inventory", id).state()).asString(UTF_8).isEqualTo("sword");
+    assertThat(levels).containsOnly(0);
   }
 
   @Test

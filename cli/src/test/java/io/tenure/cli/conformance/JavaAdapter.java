@@ -61,6 +61,8 @@ public final class JavaAdapter {
       }
       case "mint" -> keep(tenure.mint(words.get(1))).id();
       case "write" -> Long.toString(object.write(words.get(2).getBytes(UTF_8)).getVersion());
+      case "write-and-release" ->
+          Long.toString(object.writeAndRelease(words.get(2).getBytes(UTF_8)).getVersion());
       case "read" -> new String(object.read(), UTF_8);
       case "release" -> {
         object.release();

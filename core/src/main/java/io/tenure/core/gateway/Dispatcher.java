@@ -34,6 +34,7 @@ final class Dispatcher implements Gateway {
   private final RouteTable routes;
   private final ObjectCalls objectCalls;
   private final Intake intake;
+  private final ApiLevel apiLevel;
   private final ByteBudget writing = new ByteBudget(16, "states being written");
   private final ByteBudget waiting = new ByteBudget(4, "states waiting for a primary");
   private int openCalls;
@@ -57,7 +58,9 @@ final class Dispatcher implements Gateway {
       Sessions sessions,
       RouteTable routes,
       ObjectCalls objectCalls,
-      Intake intake) {
+      Intake intake,
+      ApiLevel apiLevel) {
+    this.apiLevel = apiLevel;
     this.intake = intake;
     this.configView = configView;
     this.servedShards = servedShards;
@@ -88,6 +91,7 @@ final class Dispatcher implements Gateway {
   }
 
   private Async<Response.Builder> dispatch(Caller caller, Request request) {
+    apiLevel.require(request);
     String principal = caller.principal();
     return switch (request.getCallCase()) {
       case OPEN_SESSION ->
@@ -155,6 +159,9 @@ final class Dispatcher implements Gateway {
 
   private Response.Builder leased(Lease lease) {
     return Response.newBuilder()
-        .setLease(lease.toBuilder().setMintPrefix(configView.mintPrefix(lease.getSession())));
+        .setLease(
+            lease.toBuilder()
+                .setApiLevel(apiLevel.current())
+                .setMintPrefix(configView.mintPrefix(lease.getSession())));
   }
 }

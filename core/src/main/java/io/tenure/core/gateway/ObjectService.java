@@ -119,7 +119,8 @@ public final class ObjectService {
             sessions,
             new RouteTable(controller, roster, group, shards),
             new ObjectCalls(sessions, owners, grants, activations, ownerCalls),
-            intake);
+            intake,
+            new ApiLevel(controller));
   }
 
   public void start() {

@@ -39,13 +39,16 @@ public final class OwnerCalls {
   }
 
   public Async<Written> write(ServedShard served, Write write) {
-    return asOwner(
+    return atEpoch(
         served,
         write.getHold(),
         record -> {
           long version = write.getVersion();
           long last = record.head().getVersion();
           boolean repeat = version == last && record.body().equals(write.getState());
+          if (!record.head().getOwned() && !(repeat && write.getRelease() && isAtRest(record))) {
+            return served.refuse(stale());
+          }
           if (version != last + 1 && !repeat) {
             return served.refuse(
                 new Refusal(
@@ -55,8 +58,9 @@ public final class OwnerCalls {
           requireMaySave();
           PrimaryHandle primary = served.primary();
           // A repeat is committed again: the first try may have reached too few replicas to count.
-          return record
-              .change(record.head().toBuilder().setVersion(version), write.getState())
+          Head.Builder next = record.head().toBuilder().setVersion(version);
+          Async<Done> commit = record.change(next.setOwned(!write.getRelease()), write.getState());
+          return (write.getRelease() ? letGo(record, commit) : commit)
               .map(
                   done ->
                       Written.newBuilder()
@@ -109,6 +113,11 @@ public final class OwnerCalls {
               record.change(
                   tombstone.clearOwned().clearCreated().clearVersion(), ByteString.EMPTY));
         });
+  }
+
+  /** Whether a released object is still here, and no heir has read it. */
+  private static boolean isAtRest(SeatRecord record) {
+    return record.head().getKind() == Head.Kind.HELD && record.head().getReadByCount() == 0;
   }
 
   /** Wakes the first waiter now, so that its turn comes right after the commit. */

@@ -50,7 +50,7 @@ public final class ObjectRoutes {
 
   record Proof(String session, String epoch) {}
 
-  record Save(String session, String epoch, String version, byte[] state) {}
+  record Save(String session, String epoch, String version, byte[] state, boolean release) {}
 
   record Granted(
       @Nullable String id,
@@ -143,6 +143,7 @@ public final class ObjectRoutes {
             Write.newBuilder()
                 .setHold(hold(call, new Proof(save.session(), save.epoch())))
                 .setVersion(unsigned("version", save.version()))
+                .setRelease(save.release())
                 .setState(UnsafeByteOperations.unsafeWrap(save.state())));
   }
 

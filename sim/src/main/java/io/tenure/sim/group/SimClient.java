@@ -76,6 +76,10 @@ public final class SimClient {
     return write(holding, ByteString.copyFromUtf8(state));
   }
 
+  public Async<Written> writeAndRelease(Holding holding, ByteString state) {
+    return ask(callback -> holding.writeAndRelease(state, callback));
+  }
+
   public Async<Contents> read(Holding holding) {
     return ask(holding::read);
   }

@@ -23,7 +23,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Records one client's calls, on that client's thread. */
+/** Records one client's calls, on that client's thread. One that does two things is two lines. */
 public final class Recorder implements Observer {
   private record Key(String object, long epoch) {}
 
@@ -71,7 +71,21 @@ public final class Recorder implements Observer {
     if (call.op() == Op.WRITE || call.op() == Op.DELETE || call.take() || call.acceptLoss()) {
       history.accept(call);
     }
-    return verdict -> settle(call, verdict);
+    return verdict -> {
+      settle(call, verdict);
+      if (write.getRelease()) {
+        settle(
+            Call.begin(
+                    Op.RELEASE,
+                    write.getHold().getClassName(),
+                    write.getHold().getId(),
+                    call.session(),
+                    call.startUs())
+                .in(cluster)
+                .under(call.epoch()),
+            verdict);
+      }
+    };
   }
 
   @Override

@@ -7,10 +7,12 @@ import io.tenure.core.rpc.Async;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Write;
+import io.tenure.protocol.wire.Written;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** One strand of a game server's work: it claims an object, uses it, lets it go, and repeats. */
@@ -73,7 +75,7 @@ final class Player {
     // A few owners are slow and deaf, so that objects must be taken from them.
     boolean stubborn = dice.oneIn(12);
     if (!stubborn) {
-      holding.onWanted(() -> client.release(holding));
+      holding.onWanted(() -> leave(holding));
     }
     if (dice.oneIn(8)) {
       client.session().whenDone(session -> haunt(holding, session), refusal -> {});
@@ -92,7 +94,7 @@ final class Player {
         () -> {
           if (steps == 0 || !holding.isOwned()) {
             boolean delete = dice.oneIn(holding.id().startsWith("~") ? 3 : 12);
-            (delete ? client.delete(holding) : client.release(holding)).always(this::next);
+            (delete ? client.delete(holding) : leave(holding)).always(this::next);
           } else {
             Async<?> step = dice.oneIn(4) ? client.read(holding) : write(holding, load.padding());
             step.always(() -> use(holding, steps - 1, longestPauseMs));
@@ -100,10 +102,20 @@ final class Player {
         });
   }
 
+  private Async<?> leave(Holding holding) {
+    return dice.oneIn(2)
+        ? client.release(holding)
+        : save(holding, load.padding(), client::writeAndRelease);
+  }
+
   private Async<?> write(Holding holding, int padding) {
+    return save(holding, padding, client::write);
+  }
+
+  private Async<?> save(
+      Holding holding, int padding, BiFunction<Holding, ByteString, Async<Written>> call) {
     ByteString state = load.copies().stamp(padding);
-    return client
-        .write(holding, state)
+    return call.apply(holding, state)
         .map(
             written -> {
               load.copies().acknowledged(holding.className(), state);
