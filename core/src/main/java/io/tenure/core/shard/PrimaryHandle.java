@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,12 @@ public interface PrimaryHandle {
 
   /** Removes a record; in time it costs no disk or memory. Goes on when the rules are unmet. */
   Async<Done> remove(ByteString key);
+
+  /**
+   * Runs the work. No player waits for the changes that it asks for at once, so each member may
+   * hold their sync back for two milliseconds, to share it with others.
+   */
+  <T> T patiently(Supplier<T> work);
 
   /** Completes if the members, asked after this call, still follow this primary. Batched. */
   Async<Done> confirm();

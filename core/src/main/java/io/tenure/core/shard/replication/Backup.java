@@ -37,7 +37,7 @@ public final class Backup {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Store store;
+  private final SharedSyncs syncs;
   private final ShardMapMachine map;
   private final Replicas replicas;
   private final ShardLookahead lookahead;
@@ -57,7 +57,7 @@ public final class Backup {
       Consumer<Replica> onJoined) {
     this.ports = ports;
     this.messenger = messenger;
-    this.store = store;
+    syncs = primaries.outbox().syncs();
     lookahead = new ShardLookahead(store);
     this.map = map;
     this.replicas = replicas;
@@ -93,7 +93,7 @@ public final class Backup {
       }
     }
     if (needsSync) {
-      store.sync(() -> messenger.send(from.address(), ack.build()));
+      syncs.sync(batch.getPatient(), () -> messenger.send(from.address(), ack.build()));
     } else {
       messenger.send(from.address(), ack.build());
     }

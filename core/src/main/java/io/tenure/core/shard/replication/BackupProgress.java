@@ -15,8 +15,9 @@ final class BackupProgress {
    * @param through the position synced, or -1 if the run needed no sync
    * @param question the last read whose confirmation was asked for before the run was sent
    * @param work its part of the link's {@link Arrears}
+   * @param hurried whether a player waits for it
    */
-  record Sent(BackupProgress backup, long through, long question, long work) {}
+  record Sent(BackupProgress backup, long through, long question, long work, boolean hurried) {}
 
   final ShardMember member;
   final Primary primary;
@@ -30,6 +31,7 @@ final class BackupProgress {
   private long synced = -1;
   private long answered;
   private long toldCommitted;
+  private long committedAtTick;
   private long toldHorizon;
   private long latestBatch;
   private boolean complete;
@@ -102,7 +104,10 @@ final class BackupProgress {
 
   /** Passes on what no entry has carried, and asks again of a member that was not in order. */
   void tick() {
-    if (toldCommitted < primary.tail().committed()
+    // A busy shard's next entry will carry the commit mark.
+    boolean untoldForATick = toldCommitted < committedAtTick;
+    committedAtTick = primary.tail().committed();
+    if (untoldForATick
         || toldHorizon < primary.replica().horizon()
         || !complete
         || !objection.isEmpty()) {
@@ -114,6 +119,8 @@ final class BackupProgress {
   Sent write(ShardRun.Builder run, int room) {
     queued = false;
     Tail tail = primary.tail();
+    boolean hurried =
+        !joined() || sent < primary.hurriedThrough() || answered < primary.questions();
     toldCommitted = tail.committed();
     run.setShard(shard).setTerm(term).setCommitted(toldCommitted);
     if (unsentStart != null) {
@@ -137,7 +144,8 @@ final class BackupProgress {
       wake();
     }
     unsentWork -= work;
-    return new Sent(this, run.hasStart() || left < room ? sent : -1, primary.questions(), work);
+    return new Sent(
+        this, run.hasStart() || left < room ? sent : -1, primary.questions(), work, hurried);
   }
 
   /** The caller then advances the leader. */

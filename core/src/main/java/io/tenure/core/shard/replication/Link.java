@@ -217,6 +217,7 @@ final class Link {
     var runs = new ArrayList<BackupProgress.Sent>(waiting.size());
     int room = BATCH_BYTES;
     long work = 0;
+    boolean hurried = false;
     while (room > 0 && !waiting.isEmpty()) {
       BackupProgress backup = waiting.remove();
       if (!backup.retired()) {
@@ -224,13 +225,14 @@ final class Link {
         BackupProgress.Sent sent = backup.write(builder, room);
         runs.add(sent);
         work += sent.work();
+        hurried |= sent.hurried();
         ShardRun run = builder.build();
         batch.addRuns(run);
         room -= run.getSerializedSize();
       }
     }
     if (!runs.isEmpty()) {
-      var flight = new Flight(batch.build(), runs, arrears.begin(work));
+      var flight = new Flight(batch.setPatient(!hurried).build(), runs, arrears.begin(work));
       flights.add(flight);
       flightBytes += flight.batch.getSerializedSize();
       transmit(flight);

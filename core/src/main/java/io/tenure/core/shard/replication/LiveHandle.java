@@ -11,6 +11,7 @@ import io.tenure.core.wire.ShardEntry;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ final class LiveHandle implements PrimaryHandle {
   private final long number;
   private final List<Runnable> endListeners = new ArrayList<>();
   private boolean serving = true;
+  private boolean patient;
 
   LiveHandle(Primary primary, long number) {
     this.primary = primary;
@@ -99,6 +101,16 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public <T> T patiently(Supplier<T> work) {
+    patient = true;
+    try {
+      return work.get();
+    } finally {
+      patient = false;
+    }
+  }
+
+  @Override
   public Async<Done> confirm() {
     return serving ? primary.confirm() : Async.refused(ended());
   }
@@ -140,6 +152,9 @@ final class LiveHandle implements PrimaryHandle {
             .setHead(head)
             .setBody(body)
             .build();
+    if (!patient) {
+      primary.hurryNext();
+    }
     if (kind == ShardEntry.Kind.HEAD && primary.needsBody(key)) {
       // Alone, the head would outrank the record that is being copied, and hide its body.
       return Async.attempt(() -> primary.append(entry, withBody(entry), save));

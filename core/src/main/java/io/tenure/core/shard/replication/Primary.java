@@ -59,6 +59,10 @@ final class Primary {
   private long synced;
   private boolean syncDue;
   private long questions;
+
+  /** The last position that a player waits for. */
+  private long hurriedThrough;
+
   private @Nullable LiveHandle handle;
   private long lastHandle;
 
@@ -124,6 +128,7 @@ final class Primary {
           new BackupProgress(this, host.outbox().link(member), member, next.getNumber(), start));
     }
     syncSoon();
+    host.outbox().hurry();
   }
 
   void opened() {
@@ -186,6 +191,16 @@ final class Primary {
       }
     }
     return null;
+  }
+
+  /** A player waits for the entry that is appended next. */
+  void hurryNext() {
+    hurriedThrough = tail.last() + 1;
+    host.outbox().hurry();
+  }
+
+  long hurriedThrough() {
+    return hurriedThrough;
   }
 
   Async<Done> append(ShardEntry entry, ShardEntry whole, boolean save) {
