@@ -10,19 +10,17 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.session.Sessions;
-import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
-import io.tenure.protocol.wire.Empty;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
 /** What a sweep does with each record that it meets. */
 public final class Chores {
   private final ConfigView configView;
-  private final ClusterRpc rpc;
+  private final Bequests bequests;
   private final Sessions sessions;
   private final SeatRecords records;
   private final Carrier carrier;
@@ -36,20 +34,11 @@ public final class Chores {
       Carrier carrier,
       LooseEnds looseEnds) {
     this.configView = configView;
-    this.rpc = rpc;
+    bequests = new Bequests(configView, rpc, records);
     this.sessions = sessions;
     this.records = records;
     this.carrier = carrier;
     this.looseEnds = looseEnds;
-
-    rpc.serve(
-        ClusterRequest.KindCase.ADOPT,
-        (served, request) ->
-            records.inBackground(
-                served,
-                request.getSubject(),
-                request.getId(),
-                inherited -> Async.of(ClusterRpc.DONE)));
   }
 
   /** Completes once the record is safe in a later list. */
@@ -73,7 +62,7 @@ public final class Chores {
         }
         return switch (duty.role()) {
           case RECOMMIT -> recommit(served, key, duty);
-          case BEQUEATH, STAND_IN -> bequeath(served, key, bytes);
+          case BEQUEATH, STAND_IN -> bequests.bequeath(served, key, duty, bytes);
           case CARRY ->
               carrier.carry(
                   key.id(), served.read(key.bytes(), DirectoryEntry.getDefaultInstance()));
@@ -120,19 +109,12 @@ public final class Chores {
         served,
         key.subject(),
         key.id(),
+        null,
         record -> {
           Head head = record.head();
           boolean behind = head.getKind() != Head.Kind.NONE && head.getList() <= duty.index();
           return behind ? record.changeHead(head.toBuilder()) : Async.DONE;
         });
-  }
-
-  private Async<Done> bequeath(ServedShard served, Key key, int bytes) {
-    var request =
-        ClusterRpc.request(served.table(), key.subject(), key.id())
-            .setPriority(ClusterRequest.Priority.SWEEP)
-            .setToFetch(bytes);
-    return rpc.askHolder(request.setAdopt(Empty.getDefaultInstance())).map(done -> Done.DONE);
   }
 
   private boolean isPassedOn(ServedShard served, Key key, ToIntFunction<KeeperList> keyedBy) {

@@ -10,6 +10,7 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Bequest;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
@@ -17,7 +18,6 @@ import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Recall;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.ErrorCode;
-import io.tenure.protocol.wire.IfOwned;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -51,13 +51,13 @@ public final class Heir implements SeatRecords.Inheritance {
   }
 
   @Override
-  public Async<Done> inherit(SeatRecord missing, IfOwned ifOwned) {
-    return new Reading(missing, ifOwned).next();
+  public Async<Done> inherit(SeatRecord missing, SeatRecords.Terms terms) {
+    return new Reading(missing, terms).next();
   }
 
   private final class Reading {
     private final SeatRecord record;
-    private final IfOwned ifOwned;
+    private final SeatRecords.Terms terms;
     private final KeeperList current;
     private final Iterator<KeeperList> earlier;
 
@@ -67,9 +67,9 @@ public final class Heir implements SeatRecords.Inheritance {
     private int finishedBelow;
     private boolean skippedAbandoned;
 
-    Reading(SeatRecord record, IfOwned ifOwned) {
+    Reading(SeatRecord record, SeatRecords.Terms terms) {
       this.record = record;
-      this.ifOwned = ifOwned;
+      this.terms = terms;
       current = record.list();
       earlier = configView.unfinished(record.chain()).iterator();
       without.add(current.getHolderSince());
@@ -103,6 +103,12 @@ public final class Heir implements SeatRecords.Inheritance {
     }
 
     private Async<ClusterAnswer> read(KeeperList list) {
+      Bequest bequest = terms.bequest();
+      if (bequest != null && bequest.getHolderSince() == list.getHolderSince()) {
+        probe.count("handover_bequest_taken");
+        without.add(list.getHolderSince());
+        return Async.of(bequest.getAnswer());
+      }
       Seat holder = configView.seat(ConfigView.holder(list));
       // Only a seat's first holder grants, so a later one has no owners to outwait.
       long leftNanos =
@@ -110,7 +116,7 @@ public final class Heir implements SeatRecords.Inheritance {
       var recall =
           Recall.newBuilder()
               .setIndex(list.getIndex())
-              .setIfOwned(ifOwned)
+              .setIfOwned(terms.ifOwned())
               .setOutwaited(leftNanos == 0);
       return rpc.ask(holder.getId(), request().setRecall(recall))
           .handle(
@@ -170,7 +176,7 @@ public final class Heir implements SeatRecords.Inheritance {
       if (found.getKind() == Head.Kind.HELD) {
         inherited.setGeneration(found.getGeneration() + 1).clearGrant().clearCreated();
       }
-      return record.change(inherited, answer.getBody());
+      return record.change(terms.onward().apply(inherited.build()).toBuilder(), answer.getBody());
     }
 
     private ClusterRequest.Builder request() {

@@ -13,6 +13,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.HashMap;
 import java.util.Map;
@@ -83,13 +84,26 @@ public final class Arrivals {
                     }));
   }
 
-  /** Lets the carrier drop the state, and points the directory here. */
+  /** Whether this cluster is the seat's present holder. */
+  boolean holds(int table, int seat) {
+    ListChain chain = configView.findChain(table, seat);
+    return chain != null && configView.isOurs(ConfigView.holder(ConfigView.current(chain)));
+  }
+
+  /**
+   * Once the object is safe here, lets the carrier drop the state and points the directory here.
+   */
   void announce(SeatRecord record, int carrier) {
+    record.lastChange().whenDone(safe -> tell(record, carrier), unsure -> {});
+  }
+
+  private void tell(SeatRecord record, int carrier) {
     int table = record.served().table();
     Head head = record.head();
     rpc.askHolder(
         ClusterRpc.request(table, carrier, record.id()).setReceived(head.getGeneration()));
-    if (configView.minted(record.id()).isEmpty()) {
+    // A hint at another seat of this cluster already leads here.
+    if (configView.minted(record.id()).isEmpty() && !holds(table, carrier)) {
       directory.raiseHint(Directory.name(table, record.id()), record.seat(), head.getGeneration());
     }
   }

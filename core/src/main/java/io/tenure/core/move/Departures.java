@@ -11,6 +11,7 @@ import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
@@ -69,6 +70,9 @@ public final class Departures {
     return answer(served, request)
         .then(
             answer -> {
+              if (leadsOnHere(served, fetch, answer.getHead())) {
+                return fetchOnward(served, request, answer.getHead());
+              }
               if (answer.hasHead() || !fetch.hasClaim()) {
                 return Async.of(answer);
               }
@@ -84,6 +88,26 @@ public final class Departures {
                   .collect(served, request.getSubject(), request.getId(), fetch.getCarrier())
                   .then(collected -> orAgain(ClusterRpc.DONE, served, request));
             });
+  }
+
+  /** A move between two seats of one cluster raises no hint, so the way on is followed here. */
+  private boolean leadsOnHere(ServedShard served, Fetch fetch, Head head) {
+    return fetch.getFromAnySeat()
+        && head.getKind() == Head.Kind.MOVED
+        && head.getMovedTo() != fetch.getForSeat()
+        && head.getGeneration() > fetch.getGeneration()
+        && arrivals.holds(served.table(), head.getMovedTo());
+  }
+
+  private Async<ClusterAnswer> fetchOnward(
+      ServedShard served, ClusterRequest request, Head pointer) {
+    Lead next = Lead.from(request.getSubject(), pointer);
+    ClusterRequest.Builder onward = request.toBuilder().setSubject(next.seat());
+    onward.getFetchBuilder().setGeneration(next.generation()).setCarrier(next.carrier());
+    return fetch(served, onward.build())
+        .map(
+            answer ->
+                answer.getSeat() != 0 ? answer : answer.toBuilder().setSeat(next.seat()).build());
   }
 
   private Async<ClusterAnswer> scout(ServedShard served, ClusterRequest request) {
@@ -122,9 +146,20 @@ public final class Departures {
                     served,
                     request.getSubject(),
                     request.getId(),
-                    ifOwned,
+                    new SeatRecords.Terms(ifOwned, null, head -> straightOn(head, request)),
                     record -> decide(record, request.getFetch(), ifOwned))
                 .map(answer -> answer.setContended(waited).build()));
+  }
+
+  /** A claimed object that is only now inherited has no owner, and is committed as having left. */
+  private Head straightOn(Head inherited, ClusterRequest request) {
+    Fetch fetch = request.getFetch();
+    return fetch.hasClaim()
+            && inherited.getKind() == Head.Kind.HELD
+            && inherited.getGeneration() >= fetch.getGeneration()
+            && !isRetired(fetch.getForSeat())
+        ? pointerFor(inherited, request.getSubject(), request.getId(), fetch).build()
+        : inherited;
   }
 
   private Async<ClusterAnswer.Builder> decide(SeatRecord record, Fetch fetch, IfOwned ifOwned) {
@@ -133,7 +168,7 @@ public final class Departures {
       return record.confirm().map(confirmed -> ClusterAnswer.newBuilder());
     }
     if (head.getKind() == Head.Kind.MOVED) {
-      return Async.of(pointer(record, fetch));
+      return Async.of(pointer(record, record.head(), fetch));
     }
     if (!fetch.hasClaim()) {
       return Async.of(ClusterAnswer.newBuilder());
@@ -146,11 +181,35 @@ public final class Departures {
   }
 
   private Async<ClusterAnswer.Builder> depart(SeatRecord record, Fetch fetch) {
-    if (configView.seat(fetch.getForSeat()).getRemovedVersion() != 0) {
+    if (isRetired(fetch.getForSeat())) {
       throw Refusals.unavailable("the claimant's cluster has been retired");
     }
     grants.rememberLast(record);
     Head head = record.head();
+    Head.Builder moved = pointerFor(head, record.seat(), record.id(), fetch);
+    ClusterAnswer.Builder answer =
+        pointer(record, moved.build(), fetch).setTakenOver(head.getOwned());
+    Async<Done> committed = record.changeHead(moved);
+    return !committed.isDone() && sharesLog(record, fetch) && head.getKind() == Head.Kind.HELD
+        ? Async.of(answer)
+        : committed.map(done -> answer);
+  }
+
+  /**
+   * Whether the claimant will install the object in this very log, behind the pointer. It then need
+   * not wait for the pointer, which commits first in any case, and the two share one sync. With
+   * standbys it must wait: each seat's may outlive this cluster without the other's.
+   */
+  private static boolean sharesLog(SeatRecord record, Fetch fetch) {
+    return fetch.getSpell() == record.served().primary().firstTerm()
+        && record.list().getMembersCount() == 1;
+  }
+
+  private boolean isRetired(int seat) {
+    return configView.seat(seat).getRemovedVersion() != 0;
+  }
+
+  private Head.Builder pointerFor(Head head, int from, String id, Fetch fetch) {
     var moved =
         Head.newBuilder()
             .setKind(Head.Kind.MOVED)
@@ -159,20 +218,16 @@ public final class Departures {
             .setCarrying(head.getKind() == Head.Kind.HELD ? Head.Kind.HELD : Head.Kind.DELETED)
             .setVersion(head.getVersion())
             .setLost(head.getLost());
-    if (configView.minted(record.id()).isPresent()) {
+    if (configView.minted(id).isPresent()) {
       head.getTrailList().stream().filter(s -> s != fetch.getForSeat()).forEach(moved::addTrail);
-      moved.addTrail(record.seat());
+      moved.addTrail(from);
     }
-    return record
-        .changeHead(moved)
-        .map(done -> pointer(record, fetch).setTakenOver(head.getOwned()));
+    return moved;
   }
 
-  private static ClusterAnswer.Builder pointer(SeatRecord record, Fetch fetch) {
-    var answer = ClusterAnswer.newBuilder().setHead(record.head());
-    return record.head().getMovedTo() == fetch.getForSeat()
-        ? answer.setBody(record.body())
-        : answer;
+  private static ClusterAnswer.Builder pointer(SeatRecord record, Head moved, Fetch fetch) {
+    var answer = ClusterAnswer.newBuilder().setHead(moved);
+    return moved.getMovedTo() == fetch.getForSeat() ? answer.setBody(record.body()) : answer;
   }
 
   private Async<ClusterAnswer> received(ServedShard served, ClusterRequest request) {

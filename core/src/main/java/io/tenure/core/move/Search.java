@@ -85,6 +85,9 @@ final class Search {
       }
       return follow(Lead.firstHome(first).orLater(known));
     }
+    if (known.seat() != seat && isHere(known)) {
+      return follow(known);
+    }
     String name = Directory.name(served.table(), claim.getId());
     if (!parts.directory().isAtHand(name)) {
       sendScouts();
@@ -117,6 +120,10 @@ final class Search {
     return best;
   }
 
+  private boolean isHere(Lead lead) {
+    return parts.arrivals().holds(served.table(), lead.seat());
+  }
+
   private Async<Grant.Builder> follow(Lead lead) {
     if (++hops > MAX_HOPS) {
       throw Refusals.unavailable("the object keeps moving between clusters");
@@ -132,12 +139,14 @@ final class Search {
             .setForSeat(seat)
             .setGeneration(lead.generation())
             .setCarrier(lead.carrier())
+            .setSpell(isHere(lead) ? served.primary().firstTerm() : 0)
+            .setFromAnySeat(true)
             .setClaim(claimNow());
     var request = ClusterRpc.request(served.table(), lead.seat(), claim.getId()).setFetch(fetch);
     return await(
         parts.rpc().askHolder(request),
         lead.seat(),
-        answer -> receive(lead.seat(), answer),
+        answer -> receive(answer.getSeat() != 0 ? answer.getSeat() : lead.seat(), answer),
         refusal -> detour(lead, refusal));
   }
 
@@ -262,10 +271,12 @@ final class Search {
     Head head = record.head();
     Async<Grant.Builder> grant;
     if (parcel != null && parcel.isNewerThan(head)) {
-      grant =
-          parcel.head().getKind() == Head.Kind.HELD
-              ? grants.install(record, parcel.head(), parcel.state(), claim)
-              : grants.create(record, parcel.head(), claim);
+      if (parcel.head().getKind() == Head.Kind.HELD) {
+        record.isStillCarried();
+        grant = grants.install(record, parcel.head(), parcel.state(), claim);
+      } else {
+        grant = grants.create(record, parcel.head(), claim);
+      }
       grant.whenDone(granted -> parts.arrivals().announce(record, parcel.from()), refused -> {});
     } else if (head.getKind() == Head.Kind.HELD) {
       grant = grants.grant(record, claim, ifOwned);

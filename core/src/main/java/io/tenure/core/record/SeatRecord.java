@@ -37,6 +37,8 @@ public final class SeatRecord {
   private final ByteString keyBytes;
   private final Purpose purpose;
   private Head head;
+  private Async<Done> lastChange = Async.DONE;
+  private boolean carried;
   private boolean changed;
   private boolean confirmationUnsaved;
 
@@ -124,6 +126,20 @@ public final class SeatRecord {
     return replicate(served.primary().amend(keyBytes, next.toByteString()), next, body);
   }
 
+  /**
+   * Lets this turn's change be shown as soon as it has committed here, while the turn goes on until
+   * a standby has it. That is safe for an object that has just arrived: the seat that it left keeps
+   * the state until told otherwise, and an heir that collects it never grants at its generation.
+   */
+  public void isStillCarried() {
+    carried = true;
+  }
+
+  /** Completes once the last change of this turn is everywhere that it must be. */
+  public Async<Done> lastChange() {
+    return lastChange;
+  }
+
   /** Completes if no other primary, and no heir, can have changed the record by now. */
   public Async<Done> confirm() {
     List<Async<ClusterAnswer>> standbys =
@@ -192,6 +208,11 @@ public final class SeatRecord {
 
   private Async<Done> replicate(Async<Done> atHome, Head next, ByteString body) {
     changed = true;
+    lastChange = thenOnStandby(atHome, next, body);
+    return carried ? atHome.map(done -> Done.DONE) : lastChange;
+  }
+
+  private Async<Done> thenOnStandby(Async<Done> atHome, Head next, ByteString body) {
     if (!next.getUnconfirmed()) {
       return atHome.map(done -> committed(next));
     }

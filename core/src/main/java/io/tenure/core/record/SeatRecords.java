@@ -5,6 +5,7 @@ import io.tenure.core.record.SeatRecord.Purpose;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Bequest;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
@@ -12,12 +13,27 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Gives work its turn on a {@link SeatRecord}. */
 public final class SeatRecords {
   /** Fills a missing record from the seat's earlier lists. */
   public interface Inheritance {
-    Async<Done> inherit(SeatRecord missing, IfOwned ifOwned);
+    Async<Done> inherit(SeatRecord missing, Terms terms);
+  }
+
+  /**
+   * How to inherit a record, if it is missing.
+   *
+   * @param ifOwned what to do about an owner that a retired holder still has
+   * @param bequest what such a holder has sent unasked
+   * @param onward a change that the turn would make next, which can then share the commit
+   */
+  public record Terms(IfOwned ifOwned, @Nullable Bequest bequest, UnaryOperator<Head> onward) {
+    public static Terms of(IfOwned ifOwned) {
+      return new Terms(ifOwned, null, UnaryOperator.identity());
+    }
   }
 
   private final ConfigView configView;
@@ -48,20 +64,31 @@ public final class SeatRecords {
       String id,
       IfOwned ifOwned,
       Function<SeatRecord, Async<T>> work) {
-    return current(served, seat, id, ifOwned, Purpose.OTHER_CALL, work);
+    return current(served, seat, id, Terms.of(ifOwned), work);
+  }
+
+  /** The same, for work that has more to say about inheriting. */
+  public <T> Async<T> current(
+      ServedShard served, int seat, String id, Terms terms, Function<SeatRecord, Async<T>> work) {
+    return current(served, seat, id, terms, Purpose.OTHER_CALL, work);
   }
 
   /** The true record, for a sweep. */
   public <T> Async<T> inBackground(
-      ServedShard served, int seat, String id, Function<SeatRecord, Async<T>> work) {
-    return current(served, seat, id, IfOwned.FAIL, Purpose.BACKGROUND, work);
+      ServedShard served,
+      int seat,
+      String id,
+      @Nullable Bequest bequest,
+      Function<SeatRecord, Async<T>> work) {
+    var terms = new Terms(IfOwned.FAIL, bequest, UnaryOperator.identity());
+    return current(served, seat, id, terms, Purpose.BACKGROUND, work);
   }
 
   private <T> Async<T> current(
       ServedShard served,
       int seat,
       String id,
-      IfOwned ifOwned,
+      Terms terms,
       Purpose purpose,
       Function<SeatRecord, Async<T>> work) {
     KeeperList list = ConfigView.current(configView.chain(served.table(), seat));
@@ -76,7 +103,7 @@ public final class SeatRecords {
           boolean missing = record.head().getKind() == Head.Kind.NONE;
           Async<Done> ready =
               missing && list.getHolderSince() > 0
-                  ? Refusals.harmless(inheritance.inherit(record, ifOwned))
+                  ? Refusals.harmless(inheritance.inherit(record, terms))
                   : record.settle();
           return ready.then(
               done -> {
@@ -128,12 +155,20 @@ public final class SeatRecords {
           Async<T> outcome = Async.attempt(() -> work.apply(record));
           outcome.always(
               () -> {
-                record.close().always(() -> served.unlock(bytes));
-                if (record.wasChanged()) {
-                  changeListener.accept(record);
+                if (record.lastChange().isDone()) {
+                  endTurn(record, bytes);
+                } else {
+                  record.lastChange().always(() -> endTurn(record, bytes));
                 }
               });
           return outcome;
         });
+  }
+
+  private void endTurn(SeatRecord record, ByteString key) {
+    record.close().always(() -> record.served().unlock(key));
+    if (record.wasChanged()) {
+      changeListener.accept(record);
+    }
   }
 }
