@@ -40,6 +40,7 @@ models are not in this repository.
 | [light-grants](light-grants.md) | Grants and releases carry only the record's head |
 | [blaming-a-host](blaming-a-host.md) | The leader tries an accused host itself before replacing it |
 | [forgetting-tombstones](forgetting-tombstones.md) | A shard forgets tombstones below a horizon |
+| [values-by-meaning](values-by-meaning.md) | Rules and tags compare a canonical form, and keep the text that was written |
 | [placer](placer.md) | Every rule is a cap on groups of hosts, and the search is complete |
 | [repair-and-balance](repair-and-balance.md) | A substitute at once, a copy in a minute; a drain is a wish |
 | [spreading-by-itself](spreading-by-itself.md) | Copies, voters and the directory are spread over failure domains without a rule |

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from suite.bench import Bench, Json
 from suite.sections import (
+    bulk,
     change,
     cycles,
     interfaces,
@@ -35,6 +36,8 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "regions-survive": regions.all_survive_cluster,
     "change": change.planned,
     "outage": change.outage,
+    "large-retirement": bulk.retirement,
+    "import": bulk.imports,
     "placer": interfaces.placer,
     "rack-killed": repair.killed,
     "rack-silent": repair.silent,

@@ -1,0 +1,86 @@
+"""Moving many objects at once: a large retirement, and an import."""
+
+import base64
+import json
+import random
+import time
+
+from suite import world
+from suite.api import ask
+from suite.bench import Bench, Json, timed, wait_for
+from suite.lab import Host, Lab, group
+from suite.load import offering
+from suite.sections.change import HEIR, JOINED, RETIRED, SPARE, inherited_records
+
+CLUSTERS = [*JOINED, SPARE]
+STAYING = [cluster for cluster in CLUSTERS if cluster != RETIRED]
+STEADY_SECONDS = 12
+LIMIT_SECONDS = 600
+IMPORTED = 300_000
+
+
+def retirement(bench: Bench) -> Json:
+    """Retires one of six clusters that hold 300,000 objects, under load, with no long holds."""
+    workload = world.workload(CLUSTERS, bench.machine.scaled(3_000)) | {
+        "objects": bench.machine.scaled(300_000),
+        "resident-share": 0,
+    }
+    seconds = STEADY_SECONDS + bench.seconds(25, 90)
+    with (
+        group(bench, world.topology(bench, CLUSTERS)) as lab,
+        offering(lab, workload, 25, seconds) as load,
+    ):
+        load.wait_until(STEADY_SECONDS)
+        began = time.time()
+        heir = lab.hosts(HEIR)[0]
+        ask(heir, "/v1/config/retire", {"clusters": [RETIRED], "heir": HEIR})
+        wait_for("the objects", lambda: not _hands_over_objects(heir), LIMIT_SECONDS, every=0.5)
+        handed_over = time.time()
+        wait_for("every list", lambda: not _unfinished(heir), LIMIT_SECONDS, every=0.5)
+        figures = {
+            "objectsSeconds": handed_over - began,
+            "handoverSeconds": time.time() - began,
+            "inheritedRecords": inherited_records(lab),
+        }
+        others = [cluster for cluster in STAYING if cluster != HEIR]
+        for name, clusters in {"all": STAYING, "heir": [HEIR], "others": others}.items():
+            report = load.report(*clusters)
+            steady = report.typical_5s(before=began)
+            figures[f"{name}SteadyP99Ms"] = steady
+            figures[f"{name}P99Ratio"] = report.worst_5s(began, time.time()) / steady
+        return figures | {"evicted": load.report(*STAYING).evicted}
+
+
+def imports(bench: Bench) -> Json:
+    """Imports 300,000 objects of 1 KiB into clusters of 3 and 9 hosts; exports an empty class."""
+    file = bench.new_path("import.jsonl")
+    dice = random.Random(1)
+    with file.open("w") as lines:
+        for number in range(IMPORTED):
+            state = base64.b64encode(dice.randbytes(1024)).decode()
+            lines.write(json.dumps({"id": f"player-{number}", "state": state}) + "\n")
+
+    def measure(lab: Lab) -> Json:
+        empty = timed(lambda: lab.command("export", "escrow", bench.new_path("empty.jsonl")))
+        before = lab.cpu_seconds()
+        seconds = timed(lambda: lab.command("import", "inventory", file))
+        return {
+            "emptyExportSeconds": empty,
+            "objectsPerSecond": IMPORTED / seconds,
+            "hostMicrosecondsEach": (lab.cpu_seconds() - before) / IMPORTED * 1e6,
+        }
+
+    figures = {}
+    for hosts in (3, 9):
+        with group(bench, {"clusters": {"use": {"hosts": hosts}}}) as lab:
+            figures[f"{hosts}Hosts"] = measure(lab)
+    return figures
+
+
+def _unfinished(host: Host) -> list[Json]:
+    lists: list[Json] = ask(host, "/v1/config/status")["unfinished"]
+    return lists
+
+
+def _hands_over_objects(host: Host) -> bool:
+    return any(each.get("className") for each in _unfinished(host))
