@@ -37,6 +37,14 @@ planner counts the placer's steps, and plans in slices. The problem is NP-hard, 
 replicas and rules are limited. The search for a first layout was unbounded at first; it now gives up
 on strict rules that form a puzzle, and says so.
 
+## A sample first
+
+Each step of that search read all 3,000 hosts once for each rule, because the hosts that a rule needs most are the fullest, and so come
+last. Now one pass takes a few dozen: for each rule, the cheapest hosts of each of its first groups. That holds every single rule's own best
+layout, so its bounds are true of all hosts, and its answer stands unless more than balance could be better. The benchmark went from 309 to
+3,668 a second (one run each, side by side on a busy machine). After 6,000 shards the greatest loads over the mean were the same as before, 1.013
+on NVMe hosts and 1.042 on the others, and so were the breaches.
+
 ## How we know
 
 Property tests compare the placer with every possible layout, scored by a separately written reading

@@ -38,6 +38,11 @@ final class Candidate implements Comparable<Candidate> {
     return new Candidate(site, cost, fewerGroups, fewerCaps);
   }
 
+  /** How many of a layout's replicas its group may hold. */
+  int cap(int rule, int size) {
+    return groups[rule] == FREE ? size : caps[rule];
+  }
+
   /** Whether its group has room for it beside these others. */
   boolean fits(int rule, List<Candidate> others) {
     int held = 0;

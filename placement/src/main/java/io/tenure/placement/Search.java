@@ -41,6 +41,7 @@ final class Search {
   private @Nullable Found best;
   private long steps;
   private long stepLimit;
+  private boolean anyBalance;
 
   Search(List<SharedCap> shared, int size, int hostCount) {
     this.shared = shared;
@@ -59,6 +60,11 @@ final class Search {
   /** Lets the search end as soon as it has a layout this cheap. */
   void expectNoLessThan(Cost least) {
     floor = least;
+  }
+
+  /** From now on a layout is not worth finding merely for being on lighter hosts. */
+  void settleForBalance() {
+    anyBalance = true;
   }
 
   void consider(List<Candidate> layout) {
@@ -131,7 +137,7 @@ final class Search {
       return true;
     }
     long work = steps * hostCount;
-    Cost target = work < BALANCE_WORK ? best.cost() : best.cost().withoutLoad();
+    Cost target = work < BALANCE_WORK && !anyBalance ? best.cost() : best.cost().withoutLoad();
     return work < IMPROVING_WORK && cost.compareTo(target) < 0 && floor.compareTo(target) < 0;
   }
 

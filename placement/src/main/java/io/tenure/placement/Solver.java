@@ -14,12 +14,17 @@ import org.jspecify.annotations.Nullable;
  * Runs the {@link Search} in three stages, each only if the one before leaves the answer open:
  * without branching; briefly over all hosts; and to the end over a {@link Shortlist}.
  *
+ * <p>Among many hosts, once the rules have shown that they need branching, a {@link Sample} comes
+ * first. Its answer stands if nothing but balance could be better.
+ *
  * <p>The last stage starts with no shared rule, and adds those that its answers break. Rules that
  * clash are thus weighed over a few kinds of host, without the thousands of kinds that some
  * innocent rule about machines tells apart.
  */
 final class Solver {
   private static final int BRIEF_STEPS = 60;
+  private static final int SAMPLE_STEPS = 16;
+  private static final int MANY_HOSTS = 100;
 
   /** Steps times hosts. Rules can pose puzzles that take years, and the caller leads a cluster. */
   private static final long MOST_WORK = 2_000_000;
@@ -27,6 +32,7 @@ final class Solver {
   private final List<SharedCap> shared;
   private long effort;
   private boolean gaveUp;
+  private boolean tangled;
 
   Solver(List<SharedCap> shared) {
     this.shared = shared;
@@ -50,7 +56,20 @@ final class Solver {
     var search = new Search(shared, size, cheapestFirst.size());
     search.consider(present);
     effort++;
+    if (tangled && cheapestFirst.size() > MANY_HOSTS) {
+      List<Candidate> sample = Sample.of(cheapestFirst, shared.size(), size);
+      var quick = new Search(shared, size, sample.size());
+      quick.consider(present);
+      if (quick.open(sample)) {
+        run(quick, sample, SAMPLE_STEPS);
+      }
+      quick.settleForBalance();
+      if (!quick.open(sample)) {
+        return quick.best();
+      }
+    }
     if (search.open(cheapestFirst)) {
+      tangled = true;
       var pool = new ArrayList<>(cheapestFirst);
       if (!run(search, pool, BRIEF_STEPS) && search.open(pool) && !gaveUp) {
         addRulesAsNeeded(search, pool, size);

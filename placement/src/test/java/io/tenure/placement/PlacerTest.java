@@ -14,6 +14,50 @@ class PlacerTest {
   private static final Policy BY_RACK = Policy.parse(3, List.of("at most 1 per rack"));
   private static final Policy ROOMY = Policy.parse(1, List.of("freedisk > 100B"));
 
+  /** The few NVMe hosts soon hold the most, and so come last among the offers. */
+  @Test
+  void tangledRulesOnManyHostsTakeFewStepsAndLoseNothing() {
+    var hosts = new ArrayList<Site>();
+    for (int i = 0; i < 600; i++) {
+      String disk = i % 11 == 0 ? "nvme" : "ssd";
+      hosts.add(
+          Site.of(
+              "h" + i,
+              Map.of(
+                  "rack",
+                  "r" + i / 20,
+                  "zone",
+                  "z" + i / 20 % 4,
+                  "power",
+                  "p" + i % 7,
+                  "disk",
+                  disk)));
+    }
+    Policy policy =
+        Policy.parse(
+            5,
+            List.of(
+                "at most 1 per rack",
+                "at most 1 per power",
+                "prefer at most 1 per zone",
+                "at least 2 where disk = nvme"));
+    Placer placer = Placer.over(policy, hosts);
+
+    for (int shard = 0; shard < 1_000; shard++) {
+      List<String> layout = placer.place(List.of());
+      placer.move(List.of(), layout);
+      List<Site> sites = hosts.stream().filter(host -> layout.contains(host.name())).toList();
+      assertThat(sites).hasSize(5);
+      assertThat(policy.broken(sites)).isNull();
+      assertThat(sites.stream().map(site -> site.tag("zone")).distinct()).hasSize(4);
+    }
+
+    assertThat(placer.effort()).isLessThan(20_000);
+    assertThat(hosts)
+        .filteredOn(host -> "nvme".equals(host.tag("disk")))
+        .allSatisfy(host -> assertThat(placer.load(host.name())).isBetween(35, 38));
+  }
+
   @Test
   void aNewRackGetsItsShareAndNothingElseMoves() {
     Placer placer = Placer.over(BY_RACK, racks(0, 5));
