@@ -9,11 +9,11 @@ import io.tenure.core.layout.Layout;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.rpc.Pressure;
 import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.shard.service.ShardService;
 import io.tenure.core.shard.terms.Reopener;
 import io.tenure.core.store.LogStore;
+import io.tenure.core.work.WorkScheduler;
 import java.util.List;
 import java.util.Map;
 
@@ -22,6 +22,7 @@ public final class Node {
   private final Ports ports;
 
   private final Messenger messenger;
+  private final WorkScheduler work;
   private final ClusterController controller;
   private final GroupMember group;
   private final ClusterSessions sessions;
@@ -38,12 +39,12 @@ public final class Node {
     this.ports = ports;
 
     messenger = new Messenger(ports);
-    var pressure = new Pressure(ports.scheduler());
+    work = new WorkScheduler(ports.scheduler(), ports.probe(), ports.heapBytes());
     controller = new ClusterController(ports, settings, messenger, tags, seeds);
     Roster roster = controller.roster();
     group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
-    shards = new ShardService(ports, messenger, pressure, controller, roster, new LogStore(ports));
+    shards = new ShardService(ports, messenger, work, controller, roster, new LogStore(ports));
     new Reopener(ports.scheduler(), controller, group, shards.map()).listen();
     layout =
         new Layout(
@@ -51,16 +52,7 @@ public final class Node {
     shards.setPolicy(layout.hostPolicy());
     objects =
         new ObjectService(
-            ports,
-            settings,
-            messenger,
-            pressure,
-            controller,
-            roster,
-            group,
-            sessions,
-            shards,
-            layout);
+            ports, settings, messenger, work, controller, roster, group, sessions, shards, layout);
   }
 
   /**
@@ -81,6 +73,10 @@ public final class Node {
 
   public Messenger messenger() {
     return messenger;
+  }
+
+  public WorkScheduler work() {
+    return work;
   }
 
   public ClusterController controller() {

@@ -152,7 +152,9 @@ public final class Host implements AutoCloseable {
       inLab = sickness::afflict;
     }
     var random = new SplittableRandom(entropy.nextLong());
-    var ports = new Ports(self, Release.CURRENT, loop, network, coresDisk, random, counters);
+    // The heap's limit is the one sign of how much memory this host may count on.
+    long heap = Runtime.getRuntime().maxMemory();
+    var ports = new Ports(self, Release.CURRENT, loop, network, coresDisk, heap, random, counters);
     var node = new Node(ports, spec.settings(), spec.tags(), spec.join());
 
     Gateway gateway = inLab.apply(Monitor.watch(node, guard, router, loop, counters::snapshot));
@@ -164,11 +166,11 @@ public final class Host implements AutoCloseable {
     if (spec.lab() != null && spec.lab().frozenDiskReadings()) {
       node.controller().freezeDiskReading();
     }
-    // The heap's limit is the one sign of how much memory this host may count on.
-    loop.every(TimeUnit.SECONDS.toNanos(1), () -> disk.remap(Runtime.getRuntime().maxMemory()));
+    loop.every(TimeUnit.SECONDS.toNanos(1), () -> disk.remap(heap));
     node.start();
     tcp.serve(listener, new ClientListener(loop, clients, guard, gateway));
-    httpListener.accept(connection -> HttpConnection.setUp(loop, router, guard, connection));
+    httpListener.accept(
+        connection -> HttpConnection.setUp(loop, router, guard, node.work().memory(), connection));
   }
 
   private static void crash(Throwable cause) {

@@ -24,6 +24,7 @@ class ArchitectureTest {
       List.of(
           List.of("port"),
           List.of("rpc"),
+          List.of("work"),
           List.of("store"),
           List.of("controller"),
           List.of("gossip", "config"),

@@ -5,16 +5,13 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ForwardedCall;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.protocol.Ids;
-import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -23,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorts clients' calls: to the sessions, to a shard here, or on to the host that serves it. */
 final class Dispatcher implements Gateway {
-  private static final int MAX_OPEN_CALLS = 100_000;
-
   /** Enough for a call that crosses several clusters, on top of any wait that it asked for. */
   private static final int FORWARD_MS = 10_000;
 
@@ -35,9 +30,6 @@ final class Dispatcher implements Gateway {
   private final ObjectCalls objectCalls;
   private final Intake intake;
   private final ApiLevel apiLevel;
-  private final ByteBudget writing = new ByteBudget(16, "states being written");
-  private final ByteBudget waiting = new ByteBudget(4, "states waiting for a primary");
-  private int openCalls;
 
   /** Where a call belongs. The served shard is null unless this host serves the shard. */
   private record Destination(
@@ -77,7 +69,6 @@ final class Dispatcher implements Gateway {
   public Async<Response> handle(Caller caller, Request request) {
     var response = new Async<Response>();
     long id = request.getId();
-    openCalls++;
     Async.attempt(() -> dispatch(caller, request))
         .whenDone(
             answer -> respond(response, id, answer),
@@ -86,7 +77,6 @@ final class Dispatcher implements Gateway {
   }
 
   private void respond(Async<Response> response, long id, Response.Builder answer) {
-    openCalls--;
     response.complete(answer.setId(id).build());
   }
 
@@ -101,11 +91,7 @@ final class Dispatcher implements Gateway {
           sessions.close(request.getCloseSession().getSession(), principal).map(ObjectCalls::done);
       case ROUTES -> Async.of(Response.newBuilder().setRoutes(routes.current()));
       case CALL_NOT_SET -> Async.of(ObjectCalls.done(Done.DONE));
-      case WRITE ->
-          writing.spend(
-              request.getWrite().getState().size(),
-              () -> intake.admit(request, () -> route(caller, request)));
-      case ACTIVATE, MINT, READ, RELEASE, DELETE ->
+      case ACTIVATE, MINT, WRITE, READ, RELEASE, DELETE ->
           intake.admit(request, () -> route(caller, request));
     };
   }
@@ -117,18 +103,13 @@ final class Dispatcher implements Gateway {
     if (failover == null) {
       return deliver(caller, request, to);
     }
-    return waiting
-        .spend(request.getWrite().getState().size(), () -> failover)
-        .then(over -> intake.admit(request, () -> deliver(caller, request, locate(request))));
+    return intake.after(failover, request, () -> deliver(caller, request, locate(request)));
   }
 
   private Destination locate(Request request) {
     Target target = Target.of(request, configView);
     if (request.hasActivate() || request.hasMint()) {
       configView.requireJoined();
-    }
-    if (openCalls > MAX_OPEN_CALLS) {
-      throw new Refusal(ErrorCode.OVERLOADED, "this host has too many calls open", 200);
     }
     ObjectClass objectClass = configView.objectClass(target.className());
     ShardId shard = servedShards.shardOf(objectClass.getTable(), Ids.hash(target.id()));

@@ -40,9 +40,9 @@ import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShards;
 import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.rpc.Pressure;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.work.WorkScheduler;
 import java.util.List;
 
 /** Everything above the shards, wired together from the bottom up. */
@@ -59,7 +59,7 @@ public final class ObjectService {
       Ports ports,
       Settings settings,
       Messenger messenger,
-      Pressure pressure,
+      WorkScheduler work,
       Controller controller,
       Roster roster,
       Group group,
@@ -68,8 +68,8 @@ public final class ObjectService {
       Layout layout) {
     var configView = new ConfigView(group, controller, ports.self().cluster());
     var servedShards = new ServedShards(ports, messenger, controller, group, shards);
-    var pace = Pace.gentle(ports.scheduler(), pressure);
-    var intake = new Intake(ports.scheduler(), ports.probe(), pressure, shards::behind);
+    var pace = Pace.gentle(ports.scheduler(), work);
+    var intake = new Intake(work, ports.probe());
     var rpc =
         new ClusterRpc(ports.scheduler(), messenger, configView, servedShards, pace, intake::admit);
     var records =
@@ -78,8 +78,8 @@ public final class ObjectService {
 
     var owners = new Owners(ports, configView, sessions);
     var waiters = new Waiters(ports.scheduler());
-    var grants = new Grants(configView, sessions, records, owners);
-    var ownerCalls = new OwnerCalls(configView, sessions, records, waiters);
+    var grants = new Grants(configView, sessions, records, owners, work.memory());
+    var ownerCalls = new OwnerCalls(configView, sessions, records, waiters, work.memory());
 
     var directory = new Directory(ports, configView, rpc);
     new Acceptor(configView).serve(rpc);
@@ -99,7 +99,7 @@ public final class ObjectService {
     var looseEnds = new LooseEnds(ports, configView, rpc, sessions, records, arrivals);
     var carrier = new Carrier(configView, rpc, directory);
     var chores = new Chores(configView, rpc, sessions, records, carrier, looseEnds);
-    var notices = new Notices(Pace.brisk(ports.scheduler(), pressure), records, owners);
+    var notices = new Notices(Pace.brisk(ports.scheduler(), work), records, owners);
     tally = new HandoverTally(ports.scheduler(), messenger, controller, configView);
     bulkHandover =
         new BulkHandover(

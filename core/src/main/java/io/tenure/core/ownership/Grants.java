@@ -8,12 +8,12 @@ import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.ShardMark;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
@@ -28,9 +28,11 @@ public final class Grants {
   private final SeatRecords records;
   private final Owners owners;
   private final EndedActivations endedActivations = new EndedActivations();
-  private final ByteBudget granting = new ByteBudget(16, "states being granted");
+  private final Memory memory;
 
-  public Grants(ConfigView configView, Sessions sessions, SeatRecords records, Owners owners) {
+  public Grants(
+      ConfigView configView, Sessions sessions, SeatRecords records, Owners owners, Memory memory) {
+    this.memory = memory;
     this.configView = configView;
     this.sessions = sessions;
     this.records = records;
@@ -110,7 +112,8 @@ public final class Grants {
     Head.Builder next = ownedBy(head.toBuilder(), claim).setCreated(created);
     rememberLast(record);
     Async<Done> commit =
-        granting.spend(
+        memory.hold(
+            Memory.Use.GRANTING,
             state.size(),
             () ->
                 head.getGrant() < Epochs.LAST_GRANT

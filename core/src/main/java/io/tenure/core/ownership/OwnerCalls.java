@@ -8,12 +8,12 @@ import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.Head;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
@@ -28,10 +28,15 @@ public final class OwnerCalls {
   private final Sessions sessions;
   private final SeatRecords records;
   private final Waiters waiters;
-  private final ByteBudget reading = new ByteBudget(32, "states being read");
+  private final Memory memory;
 
   public OwnerCalls(
-      ConfigView configView, Sessions sessions, SeatRecords records, Waiters waiters) {
+      ConfigView configView,
+      Sessions sessions,
+      SeatRecords records,
+      Waiters waiters,
+      Memory memory) {
+    this.memory = memory;
     this.configView = configView;
     this.sessions = sessions;
     this.records = records;
@@ -78,8 +83,8 @@ public final class OwnerCalls {
           requireMaySave();
           var contents =
               Contents.newBuilder().setVersion(record.head().getVersion()).setState(record.body());
-          return reading
-              .spend(contents.getState().size(), record::confirm)
+          return memory
+              .hold(Memory.Use.READING, contents.getState().size(), record::confirm)
               .map(confirmed -> contents.build());
         });
   }

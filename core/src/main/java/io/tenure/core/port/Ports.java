@@ -9,5 +9,6 @@ public record Ports(
     Scheduler scheduler,
     Network network,
     Disk disk,
+    long heapBytes,
     RandomGenerator random,
     Probe probe) {}

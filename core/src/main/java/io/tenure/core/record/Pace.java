@@ -2,18 +2,18 @@ package io.tenure.core.record;
 
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Pressure;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.work.Work;
+import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.function.Supplier;
 
 /**
- * Keeps all of one host's work for handover, whoever asks for it, to the time that its clients
- * leave. Work comes in short steps, and each is paid for by a rest. The rest grows with the time
- * that the step took and with the host's {@link Pressure}, so cold code, a slow disk and busy cores
- * all slow the work down.
+ * A host's work for handover, whoever asks for it. The {@link WorkScheduler} gives it its share of
+ * the thread. This spaces the steps out besides, since each makes work for other hosts.
  */
 public final class Pace {
   /** How long another host's step may wait for its turn. */
@@ -31,9 +31,9 @@ public final class Pace {
   private static final double HALVING_NANOS = Duration.ofSeconds(12).toNanos();
 
   /** Most of what a step costs comes later, as its commits are sent, written and answered. */
-  private static final int UNSEEN_PER_WORK = 4;
+  private static final int UNSEEN_PER_WORK = 2;
 
-  /** What moving state counts as. It comes to 32 MiB a second at ease, and 7 under pressure. */
+  /** What moving state counts as. It comes to about 60 MiB a second at ease. */
   private static final int WORK_NANOS_PER_BYTE = 5;
 
   /** So that one pause of the process, or one rush, does not stop the work for minutes. */
@@ -42,7 +42,7 @@ public final class Pace {
   private static final int MAX_WAITING = 1024;
 
   private final Scheduler scheduler;
-  private final Pressure pressure;
+  private final WorkScheduler work;
   private final Window window;
   private final int slowStart;
   private final LinkedHashSet<Runnable> waiting = new LinkedHashSet<>();
@@ -51,9 +51,9 @@ public final class Pace {
   private long heldUntilNanos;
   private boolean timerSet;
 
-  private Pace(Scheduler scheduler, Pressure pressure, int slowStart) {
+  private Pace(Scheduler scheduler, WorkScheduler work, int slowStart) {
     this.scheduler = scheduler;
-    this.pressure = pressure;
+    this.work = work;
     window = new Window(scheduler);
     this.slowStart = slowStart;
     slowness = slowStart;
@@ -61,13 +61,13 @@ public final class Pace {
     heldUntilNanos = paidUpNanos;
   }
 
-  public static Pace gentle(Scheduler scheduler, Pressure pressure) {
-    return new Pace(scheduler, pressure, SLOW_START);
+  public static Pace gentle(Scheduler scheduler, WorkScheduler work) {
+    return new Pace(scheduler, work, SLOW_START);
   }
 
   /** For work that has a deadline, and involves no other host. */
-  public static Pace brisk(Scheduler scheduler, Pressure pressure) {
-    return new Pace(scheduler, pressure, 1);
+  public static Pace brisk(Scheduler scheduler, WorkScheduler work) {
+    return new Pace(scheduler, work, 1);
   }
 
   /** Runs a step of this host's own in its turn. Each caller has one waiting at most. */
@@ -112,9 +112,9 @@ public final class Pace {
   }
 
   /** Runs the end of a step that is paid for already, and charges only the time that it takes. */
-  void finish(Runnable work) {
+  void finish(Runnable step) {
     long start = scheduler.nowNanos();
-    work.run();
+    step.run();
     chargeWork(scheduler.nowNanos() - start);
   }
 
@@ -149,19 +149,22 @@ public final class Pace {
       return;
     }
     timerSet = true;
-    pressure.after(
+    scheduler.after(
         Math.max(debtNanos(), heldUntilNanos - scheduler.nowNanos()),
-        () -> {
-          if (!waiting.isEmpty()) {
-            atOnce(waiting.removeFirst());
-          }
-          timerSet = false;
-          setTimer();
-        });
+        () -> work.run(Work.BULK, this::takeTurn));
+  }
+
+  private Async<Done> takeTurn() {
+    if (!waiting.isEmpty()) {
+      atOnce(waiting.removeFirst());
+    }
+    timerSet = false;
+    setTimer();
+    return Async.DONE;
   }
 
   private void chargeWork(long nanos) {
-    owe(nanos * UNSEEN_PER_WORK + pressure.restNanos(nanos));
+    work.charge(Work.BULK, nanos * (1 + UNSEEN_PER_WORK));
   }
 
   private void owe(long nanos) {

@@ -33,9 +33,6 @@ public interface Shards {
   /** False while this host's disk is too full for its copies to count toward a save. */
   boolean hasRoom();
 
-  /** Whether at least so many of this host's changes wait for their replicas. */
-  boolean behind(int changes);
-
   List<PrimaryHandle> primaries();
 
   /** Told of each shard that this host starts to serve. */

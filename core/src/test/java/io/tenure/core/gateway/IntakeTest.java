@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Pressure;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -34,9 +34,13 @@ class IntakeTest {
   private final Turns turns = new Turns();
   private final List<Request> started = new ArrayList<>();
   private final List<Refusal> refusals = new ArrayList<>();
-  private final Pressure pressure = new Pressure(turns);
+  private final WorkScheduler work = new WorkScheduler(turns, _ -> {}, 2L << 30);
+  private final Intake intake = new Intake(work, _ -> {});
   private int uncommitted;
-  private final Intake intake = new Intake(turns, _ -> {}, pressure, n -> uncommitted >= n);
+
+  IntakeTest() {
+    work.watch(() -> uncommitted);
+  }
 
   @Test
   void aFloodGivesTheThreadBackAndOwnersOvertakeItOnceItIsLong() {
@@ -138,12 +142,12 @@ class IntakeTest {
     offer(LARGE_WRITE, 20);
     offer(RELEASE, 1);
     assertThat(started).hasSize(1);
-    assertThat(refusals).hasSize(7);
+    assertThat(refusals).hasSize(15);
 
     turns.next(1);
     assertThat(started).hasSize(2);
     turns.finish(1);
-    assertThat(started).hasSize(14);
+    assertThat(started).hasSize(6);
   }
 
   @Test
@@ -161,13 +165,16 @@ class IntakeTest {
     assertThat(done).hasSize(12_000).containsOnly(standby);
     assertThat(refusals).hasSize(12_000);
 
-    offer(LARGE_WRITE, 10);
+    for (int i = 0; i < 12_000; i++) {
+      intake.admit(directory, () -> Async.DONE).whenDone(_ -> {}, refusals::add);
+    }
     assertThat(refusals).as("the room of those that were shed is free again").hasSize(12_000);
   }
 
   private void offer(Request request, int times) {
     for (int i = 0; i < times; i++) {
-      intake.admit(request, () -> Async.of(request)).whenDone(started::add, refusals::add);
+      Async.attempt(() -> intake.admit(request, () -> Async.of(request)))
+          .whenDone(started::add, refusals::add);
     }
   }
 

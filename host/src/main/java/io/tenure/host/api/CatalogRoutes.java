@@ -3,10 +3,10 @@ package io.tenure.host.api;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.PageRequest;
 import io.tenure.core.wire.RestoreOutcome;
+import io.tenure.core.work.Memory;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
@@ -65,7 +65,7 @@ public final class CatalogRoutes implements RouteSet {
 
   @Override
   public void addTo(Router router, Node node) {
-    var importing = new ByteBudget(64, "objects to import");
+    Memory memory = node.work().memory();
     router.get(
         "/v1/objects/{class}/{id}",
         Role.OPERATOR,
@@ -86,7 +86,8 @@ public final class CatalogRoutes implements RouteSet {
         "/v1/catalog/{class}",
         Role.OPERATOR,
         Batch.class,
-        (call, batch) -> importing.spend(batch.bytes(), () -> load(node, call, batch)));
+        (call, batch) ->
+            memory.hold(Memory.Use.MOVING, batch.bytes(), () -> load(node, call, batch)));
   }
 
   private static Async<?> page(Node node, Call call) {

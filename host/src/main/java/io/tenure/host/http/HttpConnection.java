@@ -17,6 +17,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.work.Memory;
 import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
@@ -34,6 +35,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private final Loop loop;
   private final Router router;
   private final Access access;
+  private final Memory memory;
   private final Channel channel;
   private final Listener listener;
   private final RequestLimiter limiter;
@@ -41,18 +43,19 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private boolean busy;
   private boolean admitted;
 
-  private HttpConnection(Loop loop, Router router, Guard guard, Channel channel) {
+  private HttpConnection(Loop loop, Router router, Guard guard, Memory memory, Channel channel) {
     super(false);
     this.loop = loop;
     this.router = router;
+    this.memory = memory;
     this.channel = channel;
     access = new Access(guard, channel);
     listener = Listener.of(channel);
     limiter = listener.limiter(loop, guard);
   }
 
-  public static void setUp(Loop loop, Router router, Guard guard, Channel channel) {
-    var connection = new HttpConnection(loop, router, guard, channel);
+  public static void setUp(Loop loop, Router router, Guard guard, Memory memory, Channel channel) {
+    var connection = new HttpConnection(loop, router, guard, memory, channel);
     guard.accepted(channel);
     channel
         .pipeline()
@@ -154,7 +157,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   private void answer(FullHttpResponse response, boolean keepAlive) {
     try {
-      listener.unread().spend(response.content().readableBytes(), () -> send(response, keepAlive));
+      memory.hold(
+          Memory.Use.UNREAD, response.content().readableBytes(), () -> send(response, keepAlive));
     } catch (Refusal full) {
       String reason = "the answer was dropped: " + full.reason();
       send(Answers.refusing(new Refusal(ErrorCode.UNKNOWN, reason, 200)), keepAlive);

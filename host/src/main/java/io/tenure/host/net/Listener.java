@@ -11,7 +11,6 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.AttributeKey;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Probe;
-import io.tenure.core.rpc.ByteBudget;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 import java.io.IOException;
@@ -34,7 +33,6 @@ public final class Listener {
 
   private final int maxCallers;
   private final RequestLimiter.Pool gathered = new RequestLimiter.Pool();
-  private final ByteBudget unread = new ByteBudget(128, "answers that are not yet read");
   private final Probe probe;
   private final Channel socket;
   private Consumer<Channel> setUp = Channel::close;
@@ -104,11 +102,6 @@ public final class Listener {
   /** A handler for one connection, whose bound is shared with the port's others on that loop. */
   public RequestLimiter limiter(Loop loop, Guard guard) {
     return new RequestLimiter(loop, guard, gathered);
-  }
-
-  /** For the answers of connections that have no {@link Outbox}. */
-  public ByteBudget unread() {
-    return unread;
   }
 
   /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.work.Memory;
 import io.tenure.host.net.Endpoints;
 import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
@@ -49,9 +50,12 @@ class HttpConnectionTest {
           loop.after(1, () -> result.refuse(new Refusal(ErrorCode.OVERLOADED, "busy", 1500)));
           return result;
         });
+    var memory = new Memory(_ -> {}, 1L << 30);
     listener = new Listener(loop, new Address("127.0.0.1:0"), _ -> {});
     loop.execute(
-        () -> listener.accept(channel -> HttpConnection.setUp(loop, router, Guard.NONE, channel)));
+        () ->
+            listener.accept(
+                channel -> HttpConnection.setUp(loop, router, Guard.NONE, memory, channel)));
   }
 
   @AfterEach

@@ -27,6 +27,7 @@ public final class Machine<T> {
   private @Nullable SimProcess process;
   private @Nullable T built;
   private Release release = Release.CURRENT;
+  private long heapBytes = 2L << 30;
   private boolean powered = true;
   private long wallErrorMillis;
   private long lateNanos;
@@ -51,6 +52,15 @@ public final class Machine<T> {
     this.address = address;
     this.program = program;
     disk = new SimDisk(world);
+  }
+
+  /** For the processes that start from now on. */
+  public void heap(long bytes) {
+    heapBytes = bytes;
+  }
+
+  long heapBytes() {
+    return heapBytes;
   }
 
   public String cluster() {

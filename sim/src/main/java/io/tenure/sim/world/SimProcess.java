@@ -55,6 +55,7 @@ final class SimProcess implements Scheduler, Network {
         this,
         this,
         machine.disk().mount(this),
+        machine.heapBytes(),
         random.split(),
         world::count);
   }

@@ -10,6 +10,7 @@ import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.work.Work;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,7 +118,7 @@ class CopyingUnderLoadTest extends OnSpareHosts {
   private void pressUntilComplete(List<String> pressed, String target) {
     cluster.until(
         () -> {
-          pressed.forEach(name -> cluster.host(name).pressure.shed());
+          pressed.forEach(name -> cluster.host(name).work.shed(Work.CLAIM));
           return cluster.state(SHARD).getCompleteList().contains(target);
         });
   }

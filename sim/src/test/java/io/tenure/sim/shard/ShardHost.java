@@ -7,12 +7,12 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.rpc.Pressure;
 import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.service.ShardService;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
+import io.tenure.core.work.WorkScheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardHost implements HostPolicy {
   final ClusterController controller;
   final LogStore store;
-  final Pressure pressure;
+  final WorkScheduler work;
   final ShardService shards;
   private final BooleanSupplier mayCopy;
   @Nullable String objection;
@@ -34,8 +34,8 @@ final class ShardHost implements HostPolicy {
     controller =
         new ClusterController(ports, Settings.DEFAULTS, messenger, Map.of("rack", rack), seeds);
     store = new LogStore(ports);
-    pressure = new Pressure(ports.scheduler());
-    shards = new ShardService(ports, messenger, pressure, controller, controller.roster(), store);
+    work = new WorkScheduler(ports.scheduler(), ports.probe(), ports.heapBytes());
+    shards = new ShardService(ports, messenger, work, controller, controller.roster(), store);
     shards.setPolicy(this);
   }
 

@@ -7,6 +7,7 @@ import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
+import io.tenure.core.work.Timings;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -62,8 +63,8 @@ final class Copy {
     }
     CopyRequest request = replica.copyRequest();
     messenger
-        .call(source, request, CopyPage.class, 2 * CopySteps.PATIENCE_NANOS)
-        .then(page -> steps.inTurn(replica.id, () -> store(request, page)))
+        .call(source, request, CopyPage.class, 2 * Timings.PAGE_PATIENCE_NANOS)
+        .then(page -> steps.store(replica.id, page, () -> store(request, page)))
         .whenDone(
             taken -> {
               if (!taken) {

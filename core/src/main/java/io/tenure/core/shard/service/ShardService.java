@@ -8,7 +8,6 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.rpc.Pressure;
 import io.tenure.core.shard.Backlog;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.HostPolicy;
@@ -33,6 +32,7 @@ import io.tenure.core.shard.replication.Primaries;
 import io.tenure.core.shard.terms.TermIssuer;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.work.WorkScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +63,7 @@ public final class ShardService implements Shards {
   public ShardService(
       Ports ports,
       Messenger messenger,
-      Pressure pressure,
+      WorkScheduler work,
       Controller controller,
       Roster roster,
       Store store) {
@@ -81,7 +81,8 @@ public final class ShardService implements Shards {
     failoverWaits = new FailoverWaits(ports.scheduler());
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;
     roster.onChange(() -> rosterChangedNanos = ports.scheduler().nowNanos());
-    var steps = new CopySteps(ports, pressure, map);
+    work.watch(primaries::uncommitted);
+    var steps = new CopySteps(ports.self(), work, map);
     copier =
         new Copier(
             ports,
@@ -183,11 +184,6 @@ public final class ShardService implements Shards {
   @Override
   public boolean hasRoom() {
     return placementCheck.hasRoom();
-  }
-
-  @Override
-  public boolean behind(int changes) {
-    return primaries.uncommitted() >= changes;
   }
 
   @Override

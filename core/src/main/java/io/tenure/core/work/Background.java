@@ -1,0 +1,176 @@
+package io.tenure.core.work;
+
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives all background work together about one short slice in each turn of the thread. A turn lasts
+ * its fixed costs divided by the share of the thread that calls leave free. So a fixed slice
+ * lengthens every turn by the same small factor, whatever the load: it is most of an idle thread,
+ * and next to nothing of a full one. The most important class has the slice, and each also has its
+ * {@link Work#floor floor}.
+ */
+final class Background {
+  /** How long a step should take. One that takes longer leaves more turns alone. */
+  static final long SLICE_NANOS = 100_000;
+
+  /** What a step costs beyond its own time: a message, a write, a wake-up. */
+  private static final long STEP_NANOS = 30_000;
+
+  /** Likewise for each byte that it moves, which is later sent, written and collected. */
+  private static final double NANOS_PER_BYTE = 2;
+
+  /** Even an idle thread rests for as long as it works, since the disk and the peers need time. */
+  private static final double LEAST_REST = 1;
+
+  /** So that one pause of the process in the middle of a step does not stop the work for long. */
+  private static final long MOST_DEBT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Turns may be longer than a floor's rests, so that much unused time is made up for. */
+  private static final long MOST_CREDIT_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Each asker has a few steps waiting at most, so only a fault could come near this. */
+  private static final int MOST_WAITING = 4_096;
+
+  private static final class Lane {
+    final Work kind;
+    final Queue<Job<?>> jobs = new ArrayDeque<>(0);
+
+    /** When its floor alone would let it run again. */
+    long owedAtNanos;
+
+    Lane(Work kind, long now) {
+      this.kind = kind;
+      owedAtNanos = now;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Lag lag;
+  private final Foreground clients;
+  private final Map<Work, Lane> lanes = new EnumMap<>(Work.class);
+  private final Refusal busy =
+      new Refusal(ErrorCode.OVERLOADED, "this host has enough background work");
+  private long restedAtNanos;
+  private Scheduler.@Nullable Timer timer;
+  private long timerDueNanos;
+  private long stepBeganNanos;
+  private long stepBytes;
+  private boolean stepping;
+
+  Background(Scheduler scheduler, Lag lag, Foreground clients) {
+    this.scheduler = scheduler;
+    this.lag = lag;
+    this.clients = clients;
+    restedAtNanos = scheduler.nowNanos();
+    Arrays.stream(Work.values())
+        .filter(Work::isBackground)
+        .forEach(kind -> lanes.put(kind, new Lane(kind, restedAtNanos)));
+  }
+
+  <T> Async<T> run(Work kind, int bytes, long patienceNanos, Supplier<Async<T>> step) {
+    Lane lane = laneOf(kind);
+    if (lane.jobs.size() >= MOST_WAITING && patienceNanos != Long.MAX_VALUE) {
+      return Async.refused(busy);
+    }
+    var job = new Job<>(scheduler.nowNanos(), patienceNanos, bytes, step, new Async<>());
+    lane.jobs.add(job);
+    setTimer();
+    return job.result();
+  }
+
+  boolean moved(long bytes) {
+    stepBytes += bytes;
+    return scheduler.nowNanos() - stepBeganNanos < SLICE_NANOS
+        && stepBytes * NANOS_PER_BYTE < 2 * SLICE_NANOS;
+  }
+
+  void charge(Work kind, long costNanos) {
+    long now = scheduler.nowNanos();
+    Lane lane = laneOf(kind);
+    // While clients are turned away there is nothing to spare, and only the floors are left.
+    double turns = clients.isPressed(now) ? Double.MAX_VALUE : (double) lag.nanos() / SLICE_NANOS;
+    double rest = Math.clamp(turns, LEAST_REST, 1 / kind.floor);
+    restedAtNanos = later(restedAtNanos, now, now, costNanos * rest);
+    lane.owedAtNanos =
+        later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, costNanos / kind.floor);
+  }
+
+  private static long later(long time, long notBefore, long now, double byNanos) {
+    long from = time - notBefore > 0 ? time : notBefore;
+    return now + (long) Math.min(from - now + byNanos, (double) MOST_DEBT_NANOS);
+  }
+
+  private void slice() {
+    timer = null;
+    stepping = true;
+    for (Lane lane = due(); lane != null; lane = due()) {
+      step(lane);
+    }
+    stepping = false;
+    setTimer();
+  }
+
+  /** A class that is under its floor, or else the most important if the shared rest is over. */
+  private @Nullable Lane due() {
+    long now = scheduler.nowNanos();
+    Lane first = null;
+    for (Lane lane : lanes.values()) {
+      while (!lane.jobs.isEmpty() && lane.jobs.element().isLate(now)) {
+        lane.jobs.remove().result().refuse(busy);
+      }
+      if (!lane.jobs.isEmpty() && now - lane.owedAtNanos >= 0) {
+        return lane;
+      }
+      first = first == null && !lane.jobs.isEmpty() ? lane : first;
+    }
+    return now - restedAtNanos >= 0 ? first : null;
+  }
+
+  private void step(Lane lane) {
+    Job<?> job = lane.jobs.remove();
+    stepBeganNanos = scheduler.nowNanos();
+    stepBytes = job.bytes();
+    long owedBefore = lane.owedAtNanos;
+    job.start();
+    long tookNanos = scheduler.nowNanos() - stepBeganNanos;
+    charge(lane.kind, tookNanos + STEP_NANOS + (long) (stepBytes * NANOS_PER_BYTE));
+    // What a class gets beyond its floor in quiet times is no debt.
+    if (stepBeganNanos - owedBefore < 0) {
+      lane.owedAtNanos = owedBefore;
+    }
+  }
+
+  private void setTimer() {
+    long now = scheduler.nowNanos();
+    long delay = Long.MAX_VALUE;
+    for (Lane lane : lanes.values()) {
+      if (!lane.jobs.isEmpty()) {
+        delay = Math.min(delay, Math.max(0, Math.min(restedAtNanos - now, lane.owedAtNanos - now)));
+      }
+    }
+    if (stepping || delay == Long.MAX_VALUE || (timer != null && timerDueNanos - now <= delay)) {
+      return;
+    }
+    if (timer != null) {
+      timer.cancel();
+    }
+    timerDueNanos = now + delay;
+    timer = lag.after(delay, this::slice);
+  }
+
+  private Lane laneOf(Work kind) {
+    return Objects.requireNonNull(lanes.get(kind));
+  }
+}

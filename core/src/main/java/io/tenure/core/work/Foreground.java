@@ -1,0 +1,185 @@
+package io.tenure.core.work;
+
+import io.tenure.core.port.Probe;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Starts clients' calls a slice at a time, so that renewals, votes and replication get the thread
+ * in between however much is offered. Calls start in the order in which they came, until there are
+ * too many. Then there is a <em>rush</em>: owners go first, and queues are kept short.
+ */
+final class Foreground {
+  /** A millisecond or two of small calls, whose data is still in the cache when it is sent on. */
+  private static final int SLICE = 128;
+
+  /** So many bytes of state cost about as much as a small call. */
+  private static final int BYTES_PER_CALL = 8 << 10;
+
+  /**
+   * What a host puts up with before it turns claims away as they come.
+   *
+   * @param waitNanos of the oldest claim that has not started
+   * @param uncommitted changes, by count alone, so that a few large states turn nobody away
+   * @param fairNanos how long an owner waits before it overtakes claims
+   */
+  private record Limits(long waitNanos, int uncommitted, long fairNanos) {}
+
+  private static final Limits CALM =
+      new Limits(Timings.CLAIM_PATIENCE_NANOS, 11_000, Duration.ofMillis(100).toNanos());
+
+  /**
+   * Once it is clear that there is too much, a queue only costs. What waits in it outlives cache
+   * and collections, so that the host slows down and the queue grows further.
+   */
+  private static final Limits RUSH = new Limits(Duration.ofMillis(25).toNanos(), 2_000, 0);
+
+  /** A rush lasts until no limit has been passed for this long. */
+  private static final long RUSH_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final Scheduler scheduler;
+  private final Probe probe;
+  private final Lag lag;
+  private final Queue<Job<?>> owners = new ArrayDeque<>(0);
+  private final Queue<Job<?>> claims = new ArrayDeque<>(0);
+  private final Queue<Job<?>> prefetches = new ArrayDeque<>(0);
+  private final Refusal overloaded =
+      new Refusal(
+          ErrorCode.OVERLOADED, "this host has more work than it can do", Timings.RETRY_AFTER_MS);
+  private IntSupplier uncommitted = () -> 0;
+  private int sliceLeft = SLICE;
+  private boolean queueing;
+  private long rushEndsNanos;
+  private long pressedUntilNanos;
+
+  Foreground(Scheduler scheduler, Probe probe, Lag lag) {
+    this.scheduler = scheduler;
+    this.probe = probe;
+    this.lag = lag;
+    rushEndsNanos = scheduler.nowNanos();
+    pressedUntilNanos = rushEndsNanos;
+  }
+
+  void watch(IntSupplier uncommittedChanges) {
+    uncommitted = uncommittedChanges;
+  }
+
+  <T> Async<T> run(Work kind, int bytes, long patienceNanos, Supplier<Async<T>> work) {
+    long now = scheduler.nowNanos();
+    if (turnsAway(kind, now)) {
+      return Async.refused(shed(kind));
+    }
+    if (!queueing && sliceLeft > 0) {
+      spend(bytes);
+      return Async.attempt(work);
+    }
+    var job = new Job<>(now, patienceNanos, bytes, work, new Async<>());
+    queueOf(kind).add(job);
+    if (!queueing) {
+      queueing = true;
+      lag.after(0, this::nextSlice);
+    }
+    return job.result();
+  }
+
+  /** Whether a client has just been turned away. */
+  boolean isPressed(long now) {
+    return now - pressedUntilNanos < 0;
+  }
+
+  Refusal shed(Work kind) {
+    if (kind == Work.PREFETCH) {
+      probe.count("prefetch_shed");
+    } else {
+      probe.count("call_shed");
+      pressedUntilNanos = scheduler.nowNanos() + RUSH_NANOS;
+    }
+    return overloaded;
+  }
+
+  private boolean turnsAway(Work kind, long now) {
+    if (kind == Work.PREFETCH) {
+      return isPressed(now) || isPast(RUSH, now);
+    }
+    boolean past = kind == Work.CLAIM && isPast(limits(now), now);
+    if (past) {
+      rushEndsNanos = now + RUSH_NANOS;
+    }
+    return past;
+  }
+
+  private void nextSlice() {
+    long now = scheduler.nowNanos();
+    shedLate(Work.OWNER, now);
+    shedLate(Work.CLAIM, now);
+    shedLate(Work.PREFETCH, now);
+    sliceLeft = SLICE;
+    while (sliceLeft > 0 && hasWaiting()) {
+      Work kind = next(now);
+      Job<?> job = queueOf(kind).remove();
+      // One with little patience may have stood behind another with more.
+      if (job.isLate(now)) {
+        job.result().refuse(shed(kind));
+      } else {
+        spend(job.bytes());
+        job.start();
+      }
+    }
+    queueing = hasWaiting();
+    if (queueing) {
+      lag.after(0, this::nextSlice);
+    }
+  }
+
+  private Work next(long now) {
+    long owedNanos = Math.min(longestWaitNanos(claims, now), limits(now).fairNanos());
+    if (!owners.isEmpty() && longestWaitNanos(owners, now) >= owedNanos) {
+      return Work.OWNER;
+    }
+    return claims.isEmpty() ? Work.PREFETCH : Work.CLAIM;
+  }
+
+  private void shedLate(Work kind, long now) {
+    Queue<Job<?>> queue = queueOf(kind);
+    while (!queue.isEmpty() && queue.element().isLate(now)) {
+      Job<?> job = queue.remove();
+      // A caller that came with no time to spare says nothing about the host.
+      if (kind != Work.PREFETCH && job.waitNanos(now) > CALM.waitNanos()) {
+        rushEndsNanos = now + RUSH_NANOS;
+      }
+      job.result().refuse(shed(kind));
+    }
+  }
+
+  private boolean isPast(Limits limits, long now) {
+    return longestWaitNanos(claims, now) > limits.waitNanos()
+        || uncommitted.getAsInt() >= limits.uncommitted();
+  }
+
+  private Limits limits(long now) {
+    return now - rushEndsNanos < 0 ? RUSH : CALM;
+  }
+
+  private Queue<Job<?>> queueOf(Work kind) {
+    return kind == Work.OWNER ? owners : kind == Work.CLAIM ? claims : prefetches;
+  }
+
+  private boolean hasWaiting() {
+    return !owners.isEmpty() || !claims.isEmpty() || !prefetches.isEmpty();
+  }
+
+  private void spend(int bytes) {
+    sliceLeft -= 1 + bytes / BYTES_PER_CALL;
+  }
+
+  private static long longestWaitNanos(Queue<Job<?>> queue, long now) {
+    return queue.isEmpty() ? 0 : queue.element().waitNanos(now);
+  }
+}

@@ -1,0 +1,150 @@
+package io.tenure.core.work;
+
+import io.tenure.core.port.Probe;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * The one account of a host's heap. It is dealt into three parts, so that none can crowd another
+ * out: what the host <em>keeps</em> (its index, and the state of its shards), the calls that are
+ * open, and the large states that are passing through. The rest is the collector's.
+ */
+public final class Memory {
+  /** What an open call holds beside a large state: its messages, listeners and timers. */
+  private static final int CALL_BYTES = 1 << 10;
+
+  /** A state of up to this size counts with its call, so large ones cannot crowd it out. */
+  private static final int SMALL_BYTES = 4 << 10;
+
+  /** What a host with no data and no load needs. */
+  private static final long BASE_BYTES = 16 << 20;
+
+  private static final double KEPT_SHARE = 0.5;
+  private static final double CALLS_SHARE = 0.15;
+  private static final double STATES_SHARE = 0.2;
+
+  /** More calls than this would only be late, however much room there is. */
+  private static final long MOST_CALLS_BYTES = 200 << 20;
+
+  /** New objects are refused from here. What is kept still grows a little, by what was agreed. */
+  private static final double FULL = 0.9;
+
+  /** What large states are held for. Each has a bound of its own, which keeps its queue short. */
+  public enum Use {
+    WRITING(16, "states being written"),
+    AWAITING_PRIMARY(4, "states waiting for a primary"),
+    GRANTING(16, "states being granted"),
+    READING(32, "states being read"),
+    REQUESTS(48, "requests from other hosts"),
+    MOVING(64, "records on their way in or out"),
+    UNREAD(128, "answers that are not yet read");
+
+    private final long mostBytes;
+    private final String what;
+
+    Use(int mebibytes, String what) {
+      mostBytes = (long) mebibytes << 20;
+      this.what = what;
+    }
+  }
+
+  private final Probe probe;
+  private final long keptLimit;
+  private final long callsLimit;
+  private final long statesLimit;
+  private final List<LongSupplier> kept = new ArrayList<>();
+  private final Map<Use, Long> statesByUse = new EnumMap<>(Use.class);
+  private long callsBytes;
+  private long statesBytes;
+
+  public Memory(Probe probe, long heapBytes) {
+    this.probe = probe;
+    long usable = Math.max(heapBytes - BASE_BYTES, heapBytes / 4);
+    keptLimit = (long) (usable * KEPT_SHARE);
+    callsLimit = Math.min((long) (usable * CALLS_SHARE), MOST_CALLS_BYTES);
+    statesLimit = (long) (usable * STATES_SHARE);
+  }
+
+  /** Counts something that stays for as long as the data does. It is read often. */
+  public void keep(LongSupplier bytes) {
+    kept.add(bytes);
+  }
+
+  public long keptBytes() {
+    long sum = 0;
+    for (LongSupplier part : kept) {
+      sum += part.getAsLong();
+    }
+    return sum;
+  }
+
+  /** How much may be kept before the host takes no more records. */
+  public long keepableBytes() {
+    return (long) (keptLimit * FULL);
+  }
+
+  /** Whether the host should take no more records. Those that it has can still be changed. */
+  public boolean isFull() {
+    return keptBytes() >= keepableBytes();
+  }
+
+  /** Whether even what was agreed to must be refused, so that the host can always start again. */
+  public boolean isExhausted() {
+    return keptBytes() >= keptLimit;
+  }
+
+  /** What open calls and their states hold just now. */
+  public long passingBytes() {
+    return callsBytes + statesBytes;
+  }
+
+  /**
+   * Counts a call and its state until the work ends, or throws {@code OVERLOADED} without starting
+   * it. Only owners may have the last third of the room, since claims can stay open for a minute.
+   */
+  public <T> Async<T> open(Work kind, Use use, int stateBytes, Supplier<Async<T>> work) {
+    int bytes = CALL_BYTES + (stateBytes <= SMALL_BYTES ? stateBytes : 0);
+    if (callsBytes + bytes > (kind == Work.OWNER ? callsLimit : callsLimit / 3 * 2)) {
+      throw refusal("this host has as many calls open as its memory allows");
+    }
+    Async<T> result = hold(use, stateBytes, work);
+    callsBytes += bytes;
+    result.always(() -> callsBytes -= bytes);
+    return result;
+  }
+
+  /**
+   * Holds a large state until the work ends, or throws {@code OVERLOADED} without starting it. One
+   * for each use always fits, so that a small heap is slow and not stuck.
+   */
+  public <T> Async<T> hold(Use use, int bytes, Supplier<Async<T>> work) {
+    if (bytes <= SMALL_BYTES) {
+      return work.get();
+    }
+    long held = statesByUse.getOrDefault(use, 0L);
+    if (held > 0 && (held + bytes > use.mostBytes || statesBytes + bytes > statesLimit)) {
+      throw refusal("this host already holds as much as it can of " + use.what);
+    }
+    Async<T> result = work.get();
+    count(use, bytes);
+    result.always(() -> count(use, -bytes));
+    return result;
+  }
+
+  private void count(Use use, int bytes) {
+    statesByUse.merge(use, (long) bytes, Long::sum);
+    statesBytes += bytes;
+  }
+
+  private Refusal refusal(String reason) {
+    probe.count("refused_for_memory");
+    return new Refusal(ErrorCode.OVERLOADED, reason, Timings.RETRY_AFTER_MS);
+  }
+}

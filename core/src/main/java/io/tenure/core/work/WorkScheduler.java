@@ -1,0 +1,78 @@
+package io.tenure.core.work;
+
+import io.tenure.core.port.Probe;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Decides when each piece of a host's work starts, or that it does not. Nothing else in the core
+ * paces itself, so this bounds the sum.
+ *
+ * <p>Only a start waits here; what follows from it runs when its input comes. So ask before taking
+ * a key's lock, and a client will never wait behind background work that waits for a slice.
+ */
+public final class WorkScheduler {
+  /** In place of a patience, for a step of this host's own that nobody would give up on. */
+  public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  private final Lag lag;
+  private final Memory memory;
+  private final Foreground foreground;
+  private final Background background;
+
+  public WorkScheduler(Scheduler scheduler, Probe probe, long heapBytes) {
+    lag = new Lag(scheduler);
+    memory = new Memory(probe, heapBytes);
+    foreground = new Foreground(scheduler, probe, lag);
+    background = new Background(scheduler, lag, foreground);
+  }
+
+  /**
+   * Starts the work now or later, or refuses it as {@code OVERLOADED}, untouched. Background work
+   * never starts inside this call, and each step of it should end once {@link #moved} says so.
+   *
+   * @param bytes how much state it handles on this thread, as far as that is known beforehand
+   * @param patienceNanos how long it may wait to start
+   */
+  public <T> Async<T> run(Work kind, int bytes, long patienceNanos, Supplier<Async<T>> work) {
+    return kind.isBackground()
+        ? background.run(kind, bytes, patienceNanos, work)
+        : foreground.run(kind, bytes, patienceNanos, work);
+  }
+
+  /** A background step of this host's own, which waits for as long as it takes. */
+  public <T> Async<T> run(Work kind, Supplier<Async<T>> step) {
+    return background.run(kind, 0, NO_DEADLINE, step);
+  }
+
+  /** Inside a background step: it has handled so many more bytes. Returns whether it may go on. */
+  public boolean moved(long bytes) {
+    return background.moved(bytes);
+  }
+
+  /** Pays for thread time that background work has taken, or will take, outside its steps. */
+  public void charge(Work kind, long nanos) {
+    background.charge(kind, nanos);
+  }
+
+  /** The refusal of a client's call that would be too late for some other reason, counted. */
+  public Refusal shed(Work kind) {
+    return foreground.shed(kind);
+  }
+
+  /** Gives the number of changes that wait for their replicas, which is the queue at the disks. */
+  public void watch(IntSupplier uncommittedChanges) {
+    foreground.watch(uncommittedChanges);
+  }
+
+  public Lag lag() {
+    return lag;
+  }
+
+  public Memory memory() {
+    return memory;
+  }
+}

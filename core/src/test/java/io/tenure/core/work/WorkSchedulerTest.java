@@ -1,0 +1,162 @@
+package io.tenure.core.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.junit.jupiter.api.Test;
+
+/** Who gets how much of a thread whose turns the test makes as long as it likes. */
+class WorkSchedulerTest {
+  private static final long MICRO = 1_000;
+  private static final long MILLI = 1_000_000;
+  private static final long SECOND = 1_000 * MILLI;
+
+  private final Turns thread = new Turns();
+  private final WorkScheduler work = new WorkScheduler(thread, _ -> {}, 1L << 30);
+  private final Map<Work, Long> usedNanos = new EnumMap<>(Work.class);
+
+  @Test
+  void onAnIdleThreadTheMostImportantClassGetsMuchAndTheOthersTheirFloors() {
+    List.of(Work.TIDY, Work.BULK, Work.REPAIR).forEach(this::keepBusy);
+    thread.run(SECOND, 10 * MICRO);
+    assertThat(share(Work.REPAIR)).isBetween(0.3, 0.5);
+    assertThat(share(Work.BULK)).isBetween(0.025, 0.045);
+    assertThat(share(Work.TIDY)).isBetween(0.003, 0.006);
+  }
+
+  @Test
+  void theShareFallsAsTurnsGrowButNeverBelowTheFloor() {
+    keepBusy(Work.REPAIR);
+    var shares = new ArrayList<Double>();
+    for (long turn : List.of(10 * MICRO, MILLI, 20 * MILLI)) {
+      thread.run(SECOND, turn);
+      usedNanos.clear();
+      thread.run(SECOND, turn);
+      shares.add(share(Work.REPAIR));
+    }
+    assertThat(shares.get(0)).isGreaterThan(0.3);
+    assertThat(shares.get(1)).isBetween(0.05, 0.15);
+    assertThat(shares.get(2)).isBetween(0.025, 0.045);
+  }
+
+  @Test
+  void whileClientsAreTurnedAwayOnlyTheFloorsRun() {
+    keepBusy(Work.URGENT);
+    keepBusy(Work.BULK);
+    for (int i = 0; i < 10; i++) {
+      work.shed(Work.CLAIM);
+      thread.run(SECOND / 10, 10 * MICRO);
+    }
+    assertThat(share(Work.URGENT)).isCloseTo(0.2, within(0.05));
+    assertThat(share(Work.BULK)).isCloseTo(0.033, within(0.01));
+  }
+
+  @Test
+  void aStepEndsByTheClockOrByItsBytes() {
+    var counts = new ArrayList<Integer>();
+    for (long[] each : new long[][] {{10 * MICRO, 0}, {0, 10_000}}) {
+      work.run(
+          Work.BULK,
+          () -> {
+            int items = 0;
+            do {
+              items++;
+              thread.now += each[0];
+            } while (work.moved(each[1]));
+            return Async.of(counts.add(items));
+          });
+    }
+    thread.run(SECOND, 10 * MICRO);
+    assertThat(counts).containsExactly(10, 10);
+  }
+
+  @Test
+  void aStepThatRunsOutOfPatienceIsRefusedUntouched() {
+    work.charge(Work.REPAIR, SECOND);
+    Async<Long> late = work.run(Work.REPAIR, 0, MILLI, () -> Async.of(use(Work.REPAIR)));
+    Async<Long> patient = work.run(Work.REPAIR, () -> Async.of(0L));
+    thread.run(2 * SECOND, MILLI);
+    assertThat(late.recover(refusal -> Async.of(-1L)).now()).isEqualTo(-1);
+    assertThat(patient.now()).isZero();
+    assertThat(usedNanos).isEmpty();
+  }
+
+  @Test
+  void prefetchesGoLastAndAreShedFirstWithoutStartingARush() {
+    var started = new ArrayList<Work>();
+    var refused = new ArrayList<Work>();
+    for (Work kind : List.of(Work.PREFETCH, Work.CLAIM)) {
+      long patience = kind == Work.CLAIM ? SECOND : 50 * MILLI;
+      for (int i = 0; i < 1_000; i++) {
+        work.run(kind, 0, patience, () -> Async.of(kind))
+            .whenDone(started::add, _ -> refused.add(kind));
+      }
+    }
+    thread.run(SECOND, 10 * MILLI);
+    assertThat(started.subList(128, started.size())).hasSize(1_000).containsOnly(Work.CLAIM);
+    assertThat(refused).hasSize(872).containsOnly(Work.PREFETCH);
+  }
+
+  private void keepBusy(Work kind) {
+    work.run(kind, () -> Async.of(use(kind))).always(() -> keepBusy(kind));
+  }
+
+  private long use(Work kind) {
+    thread.now += Background.SLICE_NANOS;
+    return usedNanos.merge(kind, Background.SLICE_NANOS, Long::sum);
+  }
+
+  private double share(Work kind) {
+    return (double) usedNanos.getOrDefault(kind, 0L) / SECOND;
+  }
+
+  /** Each turn is other work of a given length, and then the timers that were due by its end. */
+  private static final class Turns implements Scheduler {
+    private record Task(long due, Runnable work) {}
+
+    private final PriorityQueue<Task> tasks =
+        new PriorityQueue<>(Comparator.comparingLong(Task::due));
+    private long now;
+
+    void run(long nanos, long turnNanos) {
+      for (long end = now + nanos; now < end; ) {
+        now += turnNanos;
+        var due = new ArrayList<Task>();
+        while (!tasks.isEmpty() && tasks.element().due() <= now) {
+          due.add(tasks.remove());
+        }
+        due.forEach(task -> task.work().run());
+      }
+    }
+
+    @Override
+    public long nowNanos() {
+      return now;
+    }
+
+    @Override
+    public long wallMillis() {
+      return now / MILLI;
+    }
+
+    @Override
+    public Timer after(long delayNanos, Runnable work) {
+      var task = new Task(now + delayNanos, work);
+      tasks.add(task);
+      return () -> tasks.remove(task);
+    }
+
+    @Override
+    public void soon(Runnable work) {
+      after(0, work);
+    }
+  }
+}
