@@ -44,11 +44,20 @@ public final class Node {
     Roster roster = controller.roster();
     group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
-    shards = new ShardService(ports, messenger, work, controller, roster, new LogStore(ports));
+    shards =
+        new ShardService(ports, messenger, work, controller, roster, new LogStore(ports, work));
     new Reopener(ports.scheduler(), controller, group, shards.map()).listen();
     layout =
         new Layout(
-            ports, messenger, controller, roster, group, shards, shards.map(), shards.health());
+            ports,
+            messenger,
+            work.memory(),
+            controller,
+            roster,
+            group,
+            shards,
+            shards.map(),
+            shards.health());
     shards.setPolicy(layout.hostPolicy());
     objects =
         new ObjectService(

@@ -16,6 +16,7 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
+import io.tenure.core.work.Memory;
 import io.tenure.placement.Rule;
 import io.tenure.protocol.wire.ErrorCode;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
@@ -50,6 +51,7 @@ final class Gatekeeper implements HostPolicy {
   private final OwnDisk disk;
   private final Tables tables;
   private final Orders orders;
+  private final Memory memory;
   private final BooleanSupplier storeHasRoom;
   private final Pacer pacer;
   private final TermJudge terms;
@@ -77,6 +79,7 @@ final class Gatekeeper implements HostPolicy {
       Roster roster,
       Tables tables,
       Orders orders,
+      Memory memory,
       BooleanSupplier storeHasRoom) {
     this.storeHasRoom = storeHasRoom;
     this.ports = ports;
@@ -85,6 +88,7 @@ final class Gatekeeper implements HostPolicy {
     disk = new OwnDisk(ports, roster, tables);
     this.tables = tables;
     this.orders = orders;
+    this.memory = memory;
     pacer = new Pacer(ports.scheduler(), orders.bytesPerSecond());
     orders.onChange(() -> pacer.setRate(orders.bytesPerSecond()));
     notice = new Coalesced(ports.scheduler(), 0, this::notifyLeader);
@@ -190,7 +194,8 @@ final class Gatekeeper implements HostPolicy {
 
   private boolean fits(int table, long bytes, double headroom) {
     long floor = Math.min(MAX_FLOOR_BYTES, ports.disk().capacityBytes() / 100 * FLOOR_PERCENT);
-    return ports.disk().freeBytes() - reservedBytes - bytes > Math.max(floor, 2 * exhaustedAtBytes)
+    return memory.level() == Memory.Level.ROOMY
+        && ports.disk().freeBytes() - reservedBytes - bytes > Math.max(floor, 2 * exhaustedAtBytes)
         && disk.excluding(table, reservedBytes + bytes, headroom) == null;
   }
 

@@ -20,6 +20,7 @@ import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.LayoutCommand;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.work.Memory;
 import io.tenure.placement.Site;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ public final class Layout {
   public Layout(
       Ports ports,
       Messenger messenger,
+      Memory memory,
       Controller controller,
       Roster roster,
       Group group,
@@ -67,7 +69,8 @@ public final class Layout {
     roster.domains().define(tables::domainsOf);
     surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
     gatekeeper =
-        new Gatekeeper(ports, messenger, controller, roster, tables, orders, shards::hasRoom);
+        new Gatekeeper(
+            ports, messenger, controller, roster, tables, orders, memory, shards::hasRoom);
     map.onChange(gatekeeper::shardsChanged);
     previews = new Previews(cluster, messenger, controller, group, this::terrain);
     new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health).watch();

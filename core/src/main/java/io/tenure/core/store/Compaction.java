@@ -2,7 +2,10 @@ package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.work.Work;
+import io.tenure.core.work.WorkScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -34,6 +37,7 @@ final class Compaction {
   private static final int MOST_HURRIED_BYTES = 4 << 20;
 
   private final Scheduler scheduler;
+  private final WorkScheduler work;
   private final Log log;
   private final Segments segments;
   private final Deque<LogReplica> unmoved;
@@ -60,6 +64,7 @@ final class Compaction {
    */
   Compaction(
       Scheduler scheduler,
+      WorkScheduler work,
       Log log,
       Segments segments,
       List<LogReplica> replicas,
@@ -67,6 +72,7 @@ final class Compaction {
       double leisure,
       Runnable done) {
     this.scheduler = scheduler;
+    this.work = work;
     this.log = log;
     this.segments = segments;
     this.replicas = new ArrayDeque<>(replicas);
@@ -115,9 +121,28 @@ final class Compaction {
       log.anchor(firstSegment, this::finish);
     } else if (log.isBackedUp() || (!behind && ownBytes - ownBytesSynced > MOST_BYTES_AHEAD)) {
       ownBytesSynced = ownBytes;
-      log.sync(this::step);
+      log.sync(this::goOn);
     } else {
-      scheduler.after(behind ? 0 : PAUSE_NANOS, this::step);
+      scheduler.after(behind ? 0 : PAUSE_NANOS, this::goOn);
+    }
+  }
+
+  /**
+   * What is owed is a tax on the clients' writes, and cannot wait; the other background work then
+   * makes way for it. The rest is done when the host has time.
+   */
+  private void goOn() {
+    if (owedBytes() > 0) {
+      long began = scheduler.nowNanos();
+      step();
+      work.charge(Work.URGENT, scheduler.nowNanos() - began);
+    } else {
+      work.run(
+          Work.REPAIR,
+          () -> {
+            step();
+            return Async.DONE;
+          });
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tenure.core.store;
 
 import io.tenure.core.port.Ports;
+import io.tenure.core.work.WorkScheduler;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ final class Compactor {
   private static final int SPARE_ROOM_PARTS = 16;
 
   private final Ports ports;
+  private final WorkScheduler work;
   private final Log log;
   private final Segments segments;
   private final Collection<LogReplica> replicas;
@@ -44,8 +46,14 @@ final class Compactor {
   private long usefulSpareBytes;
   private boolean hasRoom = true;
 
-  Compactor(Ports ports, Log log, Segments segments, Collection<LogReplica> replicas) {
+  Compactor(
+      Ports ports,
+      WorkScheduler work,
+      Log log,
+      Segments segments,
+      Collection<LogReplica> replicas) {
     this.ports = ports;
+    this.work = work;
     this.log = log;
     this.segments = segments;
     this.replicas = replicas;
@@ -167,7 +175,7 @@ final class Compactor {
 
   /**
    * The most garbage that a compaction leaves of its own: its checkpoint, a page for each file that
-   * it fills, and the file that it cuts short. Unless it frees more, an idle store could compaction
+   * it fills, and the file that it cuts short. Unless it frees more, an idle store could compact
    * for ever.
    */
   private long wasteBytes(List<Segment> condemned, long checkpoint) {
@@ -199,7 +207,14 @@ final class Compactor {
         };
     var begun =
         new Compaction(
-            ports.scheduler(), log, segments, List.copyOf(replicas), condemned, leisure, done);
+            ports.scheduler(),
+            work,
+            log,
+            segments,
+            List.copyOf(replicas),
+            condemned,
+            leisure,
+            done);
     compaction = begun;
     return begun;
   }

@@ -79,7 +79,7 @@ final class Index {
     Row old = found == RowTable.ABSENT ? null : rows.get(found);
     if (old == null) {
       rows.add(row);
-      segments.chargeCheckpoint(Row.BYTES);
+      segments.chargeRows(1);
     } else {
       count(old, -1);
       rows.set(found, row);
@@ -159,7 +159,7 @@ final class Index {
   private void remove(int number) {
     count(rows.get(number), -1);
     rows.remove(number);
-    segments.chargeCheckpoint(-Row.BYTES);
+    segments.chargeRows(-1);
   }
 
   private void count(Row row, int sign) {

@@ -2,6 +2,7 @@ package io.tenure.core.store;
 
 import io.tenure.core.port.Ports;
 import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.work.WorkScheduler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
@@ -23,6 +24,11 @@ public final class LogStore implements Store {
   /** Spare files go back to the file system after this long without a new segment. */
   private static final int SPARE_TICKS = 30;
 
+  /** Of the heap, as measured: a row with its table's slack, and a replica with its primary. */
+  private static final long ROW_BYTES = 64;
+
+  private static final long REPLICA_BYTES = 1_300;
+
   private final Ports ports;
   private final Segments segments;
   private final Log log;
@@ -39,19 +45,20 @@ public final class LogStore implements Store {
   private boolean inDoubt;
 
   /** Recovers what the disk holds. */
-  public LogStore(Ports ports) {
+  public LogStore(Ports ports, WorkScheduler work) {
     this.ports = ports;
     segments = new Segments(ports.disk());
     log = new Log(ports, segments);
-    compactor = new Compactor(ports, log, segments, replicas.values());
+    compactor = new Compactor(ports, work, log, segments, replicas.values());
     rollCall = new RollCall(log);
     marks = new CommitMarks(ports.disk(), log, () -> rollCall.take(replicas.values()));
-    scrub = new Scrub(ports.scheduler(), replicas.values());
+    scrub = new Scrub(ports.scheduler(), work, replicas.values());
     log.onNewSegment(
         () -> {
           ticksInSegment = 0;
           compactor.consider();
         });
+    work.memory().keep(() -> segments.rows() * ROW_BYTES + replicas.size() * REPLICA_BYTES);
     recover();
     ports.scheduler().soon(compactor::consider);
     ports.scheduler().every(TICK_NANOS, this::tick);
@@ -166,6 +173,6 @@ public final class LogStore implements Store {
       segments.spares.drop();
     }
     compactor.trimSpare();
-    scrub.step();
+    scrub.request();
   }
 }

@@ -1,6 +1,10 @@
 package io.tenure.core.store;
 
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.work.Work;
+import io.tenure.core.work.WorkScheduler;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -11,22 +15,34 @@ final class Scrub {
   private static final long LEAST_ROUND_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Scheduler scheduler;
+  private final WorkScheduler work;
   private final Collection<LogReplica> replicas;
   private final Deque<LogReplica> round = new ArrayDeque<>(0);
   private int rowsLeft = Integer.MAX_VALUE;
   private long nextRound;
+  private boolean requested;
 
-  Scrub(Scheduler scheduler, Collection<LogReplica> replicas) {
+  Scrub(Scheduler scheduler, WorkScheduler work, Collection<LogReplica> replicas) {
     this.scheduler = scheduler;
+    this.work = work;
     this.replicas = replicas;
     nextRound = scheduler.nowNanos();
   }
 
-  void step() {
+  /** Reads a little more, when the host has time. */
+  void request() {
     if (round.isEmpty() && scheduler.nowNanos() - nextRound >= 0) {
       replicas.stream().filter(replica -> replica.state.index.size() > 0).forEach(round::add);
       nextRound = scheduler.nowNanos() + LEAST_ROUND_NANOS;
     }
+    if (!requested && !round.isEmpty()) {
+      requested = true;
+      work.run(Work.TIDY, this::step);
+    }
+  }
+
+  private Async<Done> step() {
+    requested = false;
     var budget = new Budget(scheduler, Budget.MOST_BYTES);
     while (!round.isEmpty() && budget.isLeft()) {
       LogReplica replica = round.getFirst();
@@ -40,5 +56,6 @@ final class Scrub {
         budget.spendOnRead(row.bodyBytes());
       }
     }
+    return Async.DONE;
   }
 }

@@ -21,6 +21,7 @@ final class Segments {
       new Long2ObjectLinkedOpenHashMap<>(4);
   private long liveBytes;
   private long checkpointBytes;
+  private long rows;
   private boolean foundBadHeader;
 
   Segments(Disk disk) {
@@ -92,6 +93,16 @@ final class Segments {
    */
   void chargeCheckpoint(int bytes) {
     checkpointBytes += bytes;
+  }
+
+  /** Counts rows that an index has gained, or if negative, lost. */
+  void chargeRows(int count) {
+    rows += count;
+    chargeCheckpoint(count * Row.BYTES);
+  }
+
+  long rows() {
+    return rows;
   }
 
   long checkpointBytes() {

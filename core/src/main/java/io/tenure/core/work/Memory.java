@@ -33,8 +33,27 @@ public final class Memory {
   /** More calls than this would only be late, however much room there is. */
   private static final long MOST_CALLS_BYTES = 200 << 20;
 
-  /** New objects are refused from here. What is kept still grows a little, by what was agreed. */
-  private static final double FULL = 0.9;
+  /** How much a host keeps, as a share of its limit, and what it refuses from there on. */
+  public enum Level {
+    ROOMY(0),
+    /** It takes no more replicas, and no objects that are doing well in another cluster. */
+    TIGHT(0.9),
+    /** It takes no new records. Those that it has can still be changed, and removed. */
+    FULL(1),
+    /**
+     * It saves nothing. Only a substitute can come this far, as it gains a row for each record that
+     * changes, and it must stop while it could still restart.
+     */
+    OVERDRAWN(1.3);
+
+    private final double share;
+
+    Level(double share) {
+      this.share = share;
+    }
+  }
+
+  private static final Level[] LEVELS = Level.values();
 
   /** What large states are held for. Each has a bound of its own, which keeps its queue short. */
   public enum Use {
@@ -85,19 +104,18 @@ public final class Memory {
     return sum;
   }
 
-  /** How much may be kept before the host takes no more records. */
+  /** How much may be kept before the host is {@link Level#FULL}. */
   public long keepableBytes() {
-    return (long) (keptLimit * FULL);
+    return keptLimit;
   }
 
-  /** Whether the host should take no more records. Those that it has can still be changed. */
-  public boolean isFull() {
-    return keptBytes() >= keepableBytes();
-  }
-
-  /** Whether even what was agreed to must be refused, so that the host can always start again. */
-  public boolean isExhausted() {
-    return keptBytes() >= keptLimit;
+  public Level level() {
+    long bytes = keptBytes();
+    Level reached = Level.ROOMY;
+    for (Level level : LEVELS) {
+      reached = bytes >= keptLimit * level.share ? level : reached;
+    }
+    return reached;
   }
 
   /** What open calls and their states hold just now. */

@@ -13,7 +13,7 @@ public enum Work {
   PREFETCH(0),
   /** What cannot wait for a quiet moment: a shard's last copy, space that is running out. */
   URGENT(0.25),
-  /** Copying a replica, for repair, balance or a drain. */
+  /** Keeping replicas in order: copying for repair, balance or a drain, and compaction. */
   REPAIR(0.04),
   /** Moving records between clusters or into the group: handover, the directory, import. */
   BULK(0.04),

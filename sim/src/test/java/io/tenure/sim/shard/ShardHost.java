@@ -33,8 +33,8 @@ final class ShardHost implements HostPolicy {
     var messenger = new Messenger(ports);
     controller =
         new ClusterController(ports, Settings.DEFAULTS, messenger, Map.of("rack", rack), seeds);
-    store = new LogStore(ports);
     work = new WorkScheduler(ports.scheduler(), ports.probe(), ports.heapBytes());
+    store = new LogStore(ports, work);
     shards = new ShardService(ports, messenger, work, controller, controller.roster(), store);
     shards.setPolicy(this);
   }

@@ -6,6 +6,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.work.WorkScheduler;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
@@ -20,7 +21,13 @@ final class Rig {
   Rig(long seed, long diskBytes) {
     world = new World(seed);
     random = new Random(seed);
-    machine = world.machine("use", "h1", LogStore::new);
+    machine =
+        world.machine(
+            "use",
+            "h1",
+            ports ->
+                new LogStore(
+                    ports, new WorkScheduler(ports.scheduler(), ports.probe(), ports.heapBytes())));
     machine.disk().capacity(diskBytes);
     machine.start();
   }
