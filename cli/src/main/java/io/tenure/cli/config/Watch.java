@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** Follows a change until it is settled and all that can be handed over has been. */
 final class Watch {
-  private static final Duration PAUSE = Duration.ofMillis(400);
+  private static final Duration PAUSE = Duration.ofMillis(200);
 
   private final HostClient client;
   private final Output out;

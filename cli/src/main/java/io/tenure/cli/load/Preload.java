@@ -79,10 +79,17 @@ final class Preload {
   }
 
   private void load(String id, long began, int triesLeft) {
+    int loadedBefore = loaded;
     Consumer<Failure> again =
         failure -> {
           if (triesLeft > 1 && failure.getCode() != ErrorCode.INVALID) {
-            site.loop.after(PAUSE_NANOS, () -> load(id, began, triesLeft - 1));
+            // A group that is loading others meanwhile is only busy, and is asked for less.
+            int tries =
+                loaded > loadedBefore && failure.getCode() == ErrorCode.OVERLOADED
+                    ? triesLeft
+                    : triesLeft - 1;
+            window = Math.max(FEWEST_AT_ONCE, window - 1);
+            site.loop.after(PAUSE_NANOS, () -> load(id, began, tries));
           } else {
             finished.completeExceptionally(
                 CommandFailure.refused(

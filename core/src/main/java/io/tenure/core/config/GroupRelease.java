@@ -71,7 +71,7 @@ final class GroupRelease {
         .filter(seat -> seat.getAbandonedVersion() == 0);
   }
 
-  private static Release leastOf(Stream<Seat> seats, Knowledge knowledge) {
+  static Release leastOf(Stream<Seat> seats, Knowledge knowledge) {
     return seats
         .map(seat -> of(seat, knowledge))
         .min(Comparator.naturalOrder())

@@ -3,6 +3,7 @@ package io.tenure.core.config;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.config.change.Surroundings;
 import io.tenure.core.gossip.Knowledge;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
@@ -65,6 +66,12 @@ record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caugh
   @Override
   public long roundTripMicros(long one, long other) {
     return knowledge.cards().roundTripMicros(one, other);
+  }
+
+  @Override
+  public boolean keepsPlaces() {
+    return GroupRelease.leastOf(Seats.joined(knowledge.held().get()).stream(), knowledge)
+        .atLeast(Release.V0_3);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tenure.core.directory;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.gossip.Places;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
@@ -14,6 +15,7 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.wire.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
@@ -47,30 +49,51 @@ public final class Acceptor {
 
   private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest request) {
     DirectoryCall call = request.getDirectory();
-    boolean earlier = call.getStep() == DirectoryCall.Step.READ_EARLIER;
-    int list = earlier ? call.getEarlier() : request.getList();
-    KeeperList asked =
-        ConfigView.list(configView.chain(served.table(), request.getSubject()), list);
-    if (asked != null) {
-      configView.losses().requireMemory(request.getToSeat(), asked, served);
+    ListChain chain = configView.chain(served.table(), request.getSubject());
+    KeeperList current = ConfigView.current(chain);
+    ByteString key;
+    Async<Done> pinned;
+    if (call.getStep() == DirectoryCall.Step.READ_EARLIER) {
+      KeeperList asked = ConfigView.list(chain, call.getEarlier());
+      if (asked != null) {
+        configView.losses().requireMemory(request.getToSeat(), asked, served);
+      }
+      key = key(request, call.getEarlier());
+      // Members vote only in the current list, so pinning the configuration seals the earlier ones.
+      pinned = served.pin(configView.version());
+    } else {
+      key = key(request, Places.keyIndex(current));
+      // No later primary may change or remove the entry under a configuration without this list.
+      pinned =
+          call.getStep() == DirectoryCall.Step.LOOK
+              ? Async.DONE
+              : served.pin(current.getInPlaceSince());
     }
-    ByteString key = key(request, list);
-    // Members vote only in the current list, so pinning the configuration seals the earlier ones.
-    Async<Done> closed = earlier ? served.pin(configView.version()) : Async.DONE;
-    return closed.then(done -> served.withKeyLock(key, () -> vote(served, key, request)));
+    return pinned.then(done -> served.withKeyLock(key, () -> vote(served, key, request)));
   }
 
-  private Async<ClusterAnswer> vote(ServedShard served, ByteString key, ClusterRequest request) {
-    if (ConfigView.current(configView.chain(served.table(), request.getSubject())).getIndex()
-        != request.getList()) {
+  private void requireUpToDate(ServedShard served, ClusterRequest request) {
+    KeeperList current = ConfigView.current(configView.chain(served.table(), request.getSubject()));
+    // A proposer that knows of a lost shard leaves that keeper's answer out of its quorums.
+    boolean unawareOfLoss =
+        request.getVersion() < configView.version()
+            && configView.losses().forgot(request.getToSeat(), served.table(), request.getId());
+    if (current.getIndex() != request.getList() || unawareOfLoss) {
       throw Refusals.superseded();
     }
     DirectoryCall call = request.getDirectory();
+    if (Places.isInPlace(current)
+        && call.getOldestList() < current.getIndex()
+        && call.getStep() != DirectoryCall.Step.LEARN) {
+      Keeping.requireOpen(served, request.getSubject(), call.getOldestList());
+    }
+  }
+
+  private Async<ClusterAnswer> vote(ServedShard served, ByteString key, ClusterRequest request) {
+    requireUpToDate(served, request);
+    DirectoryCall call = request.getDirectory();
     DirectoryEntry before = served.read(key, DirectoryEntry.getDefaultInstance());
-    // Two proposers may draw the same ballot; only the first is promised it.
-    if (call.getStep() == DirectoryCall.Step.PREPARE
-        && !before.getDecided()
-        && call.getEntry().getBallot() <= before.getPromised()) {
+    if (call.getStep() == DirectoryCall.Step.PREPARE && !mayPromise(before, call)) {
       throw outbid();
     }
     DirectoryEntry after = next(before, call);
@@ -91,12 +114,23 @@ public final class Acceptor {
                 .build());
   }
 
+  /**
+   * Two proposers may draw the same ballot; only the first is promised it. And a proposer reads the
+   * fast votes of its oldest list, so that list must not be older than the one they were cast
+   * under.
+   */
+  private static boolean mayPromise(DirectoryEntry entry, DirectoryCall call) {
+    return entry.getDecided()
+        || (call.getEntry().getBallot() > entry.getPromised()
+            && call.getOldestList() >= entry.getOldestList());
+  }
+
   /** Most members stay when a list changes, and can answer for a name that is not carried yet. */
   private @Nullable DirectoryEntry chosenEarlier(ServedShard served, ClusterRequest request) {
     for (KeeperList list :
         configView.unfinished(configView.chain(served.table(), request.getSubject()))) {
       DirectoryEntry entry =
-          served.read(key(request, list.getIndex()), DirectoryEntry.getDefaultInstance());
+          served.read(key(request, Places.keyIndex(list)), DirectoryEntry.getDefaultInstance());
       if (Carrier.isChosen(entry)) {
         return entry;
       }
@@ -121,10 +155,17 @@ public final class Acceptor {
         if (ballot >= entry.getPromised() && ballot > entry.getBallot()) {
           next.setPromised(ballot).setBallot(ballot).setFirstHome(offered.getFirstHome());
         }
+        if (ballot == FAST_BALLOT) {
+          next.setOldestList(Math.max(entry.getOldestList(), call.getOldestList()));
+        }
       }
       case LEARN -> {
         if (offered.getDecided()) {
-          next.clearPromised().clearBallot().setFirstHome(offered.getFirstHome()).setDecided(true);
+          next.clearPromised()
+              .clearBallot()
+              .clearOldestList()
+              .setFirstHome(offered.getFirstHome())
+              .setDecided(true);
         }
       }
       case LOOK, READ_EARLIER, UNRECOGNIZED -> {}

@@ -10,9 +10,12 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 
 /**
- * Takes an entry of an earlier list into the current one. A value that is known to be chosen is
- * safe at any ballot, so it needs no preparing: one round of accepts is all. The ballot is marked,
- * so that whoever meets it later knows the value to be chosen, and nothing need be learned.
+ * Takes an entry of an earlier list into the current one, for a change that was made while some
+ * host still ran release 0.2. Later changes are the {@link Shipper}'s.
+ *
+ * <p>A value that is known to be chosen is safe at any ballot, so it needs no preparing: one round
+ * of accepts is all. The ballot is marked, so that whoever meets it later knows the value to be
+ * chosen, and nothing need be learned.
  *
  * <p>The entry is not stored as decided, since that also says that a majority of its list has it.
  */

@@ -6,6 +6,7 @@ import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
@@ -13,10 +14,12 @@ import io.tenure.core.wire.ShardLoss;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.function.Function;
 
 /** The directory as its users see it, from any host. */
 public final class Directory {
   private static final int MAX_DUELS = 4;
+  private static final int BUSY_RETRY_MS = 200;
 
   private final Ports ports;
   private final ConfigView configView;
@@ -71,16 +74,21 @@ public final class Directory {
     ShardLoss loss =
         configView.losses().ofOnlyCopy(ShardId.DIRECTORY, configView.slot(Ids.hash(name)), name);
     if (loss == null) {
-      return resolve(name, proposal, 1, 0);
+      return resolve(name, proposal, Proposer::resolve, 1, 0);
     }
     return finder
         .find(tableOf(name), idOf(name), loss.getVersion())
         .then(
             seat ->
                 seat == 0
-                    ? resolve(name, proposal, 1, 0)
+                    ? resolve(name, proposal, Proposer::resolve, 1, 0)
                     : Async.of(
                         DirectoryEntry.newBuilder().setFirstHome(seat).setDecided(true).build()));
+  }
+
+  /** As {@link #resolve} without a proposal, by a ballot higher than the one that was promised. */
+  Async<DirectoryEntry> settle(String name, long promised) {
+    return resolve(name, 0, Proposer::settle, 1, promised);
   }
 
   /** What the nearest copy has, which may be old or nothing. */
@@ -93,7 +101,7 @@ public final class Directory {
    */
   public boolean isAtHand(String name) {
     Slot slot = slot(name);
-    return isOn(slot.current) && slot.earlier.stream().allMatch(this::isOn);
+    return slot.voting.stream().allMatch(this::isOn) && slot.earlier.stream().allMatch(this::isOn);
   }
 
   /** The clusters that keep the name's entry. */
@@ -108,24 +116,37 @@ public final class Directory {
     slot(name).tell(DirectoryEntry.newBuilder().setHintSeat(seat).setHintGeneration(generation));
   }
 
-  private Async<DirectoryEntry> resolve(String name, int proposal, int attempt, long promised) {
-    return Async.attempt(
-        () -> duel(name, proposal, attempt, new Proposer(ports, slot(name), proposal, promised)));
-  }
-
   /** Rivals that tried again in step would outbid each other for ever, so each waits at random. */
-  private Async<DirectoryEntry> duel(String name, int proposal, int attempt, Proposer proposer) {
+  private Async<DirectoryEntry> resolve(
+      String name,
+      int proposal,
+      Function<Proposer, Async<DirectoryEntry>> way,
+      int attempt,
+      long promised) {
     long began = ports.scheduler().nowNanos();
-    return Async.attempt(proposer::resolve)
-        .recover(
-            refusal -> {
-              if (refusal.code() != ErrorCode.CONFLICT || attempt == MAX_DUELS) {
-                throw Refusals.unavailable("the directory did not answer: " + refusal.reason());
-              }
-              long tookNanos = ports.scheduler().nowNanos() - began + 1;
-              return Delays.after(ports.scheduler(), ports.random().nextLong(tookNanos << attempt))
-                  .then(_ -> resolve(name, proposal, attempt + 1, proposer.promised()));
-            });
+    return Async.attempt(() -> Async.of(new Proposer(ports, slot(name), proposal, promised)))
+        .then(
+            proposer ->
+                Async.attempt(() -> way.apply(proposer))
+                    .recover(
+                        refusal -> {
+                          if (refusal.code() != ErrorCode.CONFLICT || attempt == MAX_DUELS) {
+                            throw proposer.metOverload()
+                                ? new Refusal(
+                                    ErrorCode.OVERLOADED,
+                                    "the directory has more work than it can do",
+                                    BUSY_RETRY_MS)
+                                : Refusals.unavailable(
+                                    "the directory did not answer: " + refusal.reason());
+                          }
+                          long tookNanos = ports.scheduler().nowNanos() - began + 1;
+                          return Delays.after(
+                                  ports.scheduler(), ports.random().nextLong(tookNanos << attempt))
+                              .then(
+                                  _ ->
+                                      resolve(
+                                          name, proposal, way, attempt + 1, proposer.promised()));
+                        }));
   }
 
   private boolean isOn(KeeperList list) {

@@ -1,15 +1,21 @@
 package io.tenure.core.directory;
 
+import io.tenure.core.gossip.Places;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.DirectoryCall.Step;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
-import java.util.Collections;
-import java.util.Comparator;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
-/** One try at learning, or deciding, one name's first home. */
+/**
+ * One try at learning, or deciding, one name's first home. While a slot changes hands, each round
+ * needs a quorum of the old keepers and one of the new, who are mostly the same.
+ */
 final class Proposer {
   private static final DirectoryEntry NEVER_CREATED = DirectoryEntry.getDefaultInstance();
 
@@ -20,6 +26,8 @@ final class Proposer {
 
   /** Gathers the best hint and the highest promise of all answers. */
   private final DirectoryEntry.Builder heard = DirectoryEntry.newBuilder();
+
+  private boolean overloaded;
 
   /**
    * @param promised the highest ballot that an earlier try heard of. With members dark, the first
@@ -32,6 +40,11 @@ final class Proposer {
     heard.setPromised(promised);
   }
 
+  /** Whether some keeper has turned this try away for lack of time. */
+  boolean metOverload() {
+    return overloaded;
+  }
+
   long promised() {
     return heard.getPromised();
   }
@@ -42,22 +55,27 @@ final class Proposer {
    */
   Async<DirectoryEntry> resolve() {
     boolean fast = proposal != 0 && slot.earlier.isEmpty();
-    int members = slot.current.getMembersCount();
-    Async<List<DirectoryEntry>> firstRound =
+    Async<Votes> firstRound =
         fast
-            ? round(Step.ACCEPT, offer(Acceptor.FAST_BALLOT, proposal), fastQuorum(members))
-            : round(Step.LOOK, DirectoryEntry.newBuilder(), majority(slot.current));
+            ? round(Step.ACCEPT, offer(Acceptor.FAST_BALLOT, proposal), Proposer::fastQuorum)
+            : round(Step.LOOK, DirectoryEntry.newBuilder(), Places::majority);
     firstRound
         .handle(
             votes -> {
-              if (fast && allAre(votes, Acceptor.FAST_BALLOT, proposal)) {
+              if (fast && votes.allAre(Acceptor.FAST_BALLOT, proposal)) {
                 return Async.of(decide(proposal));
               }
-              boolean blank = proposal == 0 && slot.earlier.isEmpty() && allAre(votes, 0, 0);
+              boolean blank = proposal == 0 && slot.earlier.isEmpty() && votes.allAre(0, 0);
               return blank ? Async.of(NEVER_CREATED) : classicBallot();
             },
             refusal -> fast ? classicBallot() : Async.refused(refusal))
         .forwardTo(result);
+    return result;
+  }
+
+  /** Goes straight to a ballot, so that no vote or promise from before it can count any more. */
+  Async<DirectoryEntry> settle() {
+    classicBallot().forwardTo(result);
     return result;
   }
 
@@ -67,8 +85,8 @@ final class Proposer {
     }
     ports.probe().count("directory_classic_ballot");
     long ballot = ((heard.getPromised() >>> 32) + 1) << 32 | ports.random().nextInt(1 << 30);
-    return round(Step.PREPARE, offer(ballot, 0), majority(slot.current))
-        .then(promises -> orFromEarlier(mustPropose(promises), 0))
+    return round(Step.PREPARE, offer(ballot, 0), Places::majority)
+        .then(promises -> orFromEarlier(promises.mustPropose(), 0))
         .then(
             bound -> {
               int home = bound != 0 ? bound : proposal;
@@ -80,10 +98,10 @@ final class Proposer {
   }
 
   private Async<DirectoryEntry> accept(long ballot, int home) {
-    return round(Step.ACCEPT, offer(ballot, home), majority(slot.current))
+    return round(Step.ACCEPT, offer(ballot, home), Places::majority)
         .map(
             votes -> {
-              if (!allAre(votes, ballot, home)) {
+              if (!votes.allAre(ballot, home)) {
                 throw Acceptor.outbid();
               }
               return decide(home);
@@ -97,33 +115,27 @@ final class Proposer {
     }
     ports.probe().count("directory_earlier_list_read");
     KeeperList list = slot.earlier.get(next);
-    return Async.first(majority(list), slot.readEarlier(list))
+    return Async.first(Places.majority(list), slot.readEarlier(list))
         .then(
             entries -> {
               entries.forEach(entry -> Acceptor.raiseHint(heard, entry));
-              return orFromEarlier(mustPropose(entries), next + 1);
+              return orFromEarlier(new Votes(List.of(entries)).mustPropose(), next + 1);
             });
   }
 
-  /**
-   * The one value that a majority's answers leave possibly chosen, or 0. A fast quorum is large
-   * enough that a value chosen by it is the commonest in any majority.
-   */
-  private static int mustPropose(List<DirectoryEntry> entries) {
-    long highest = entries.stream().mapToLong(Proposer::rank).max().orElse(0);
-    List<Integer> homes =
-        entries.stream().filter(e -> rank(e) == highest).map(DirectoryEntry::getFirstHome).toList();
-    return Collections.max(homes, Comparator.comparingInt(h -> Collections.frequency(homes, h)));
+  private Async<Votes> round(
+      Step step, DirectoryEntry.Builder offer, ToIntFunction<KeeperList> quorum) {
+    List<List<Async<DirectoryEntry>>> answers = slot.askAll(step, offer);
+    var quorums = new ArrayList<Async<List<DirectoryEntry>>>();
+    for (int i = 0; i < answers.size(); i++) {
+      answers.get(i).forEach(answer -> answer.whenDone(this::hear, this::hear));
+      quorums.add(Async.first(quorum.applyAsInt(slot.voting.get(i)), answers.get(i)));
+    }
+    return Async.all(quorums).map(Votes::new);
   }
 
-  private static long rank(DirectoryEntry entry) {
-    return entry.getDecided() ? Long.MAX_VALUE : entry.getBallot();
-  }
-
-  private Async<List<DirectoryEntry>> round(Step step, DirectoryEntry.Builder offer, int quorum) {
-    List<Async<DirectoryEntry>> answers = slot.askAll(step, offer);
-    answers.forEach(answer -> answer.whenDone(this::hear, unreachable -> {}));
-    return Async.first(quorum, answers);
+  private void hear(Refusal refusal) {
+    overloaded |= refusal.code() == ErrorCode.OVERLOADED;
   }
 
   private void hear(DirectoryEntry entry) {
@@ -146,16 +158,8 @@ final class Proposer {
         .setFirstHome(home);
   }
 
-  private static boolean allAre(List<DirectoryEntry> votes, long ballot, int home) {
-    return votes.stream().allMatch(v -> v.getBallot() == ballot && v.getFirstHome() == home);
-  }
-
-  private static int majority(KeeperList list) {
-    return list.getMembersCount() / 2 + 1;
-  }
-
   /** The least size at which any two fast quorums and a majority share a member: 4 of 5. */
-  private static int fastQuorum(int members) {
-    return (2 * members - (members / 2 + 1)) / 2 + 1;
+  private static int fastQuorum(KeeperList list) {
+    return (2 * list.getMembersCount() - Places.majority(list)) / 2 + 1;
   }
 }

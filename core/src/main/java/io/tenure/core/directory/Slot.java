@@ -1,7 +1,9 @@
 package io.tenure.core.directory;
 
+import io.tenure.core.gossip.Places;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Losses;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
@@ -13,7 +15,9 @@ import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.Ids;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -25,7 +29,10 @@ final class Slot {
   private final ListChain chain;
   final KeeperList current;
 
-  /** Newest first. */
+  /** The lists whose quorums a ballot needs, oldest first. The last is the current one. */
+  final List<KeeperList> voting;
+
+  /** The unfinished lists that have entries of their own, as in release 0.2; newest first. */
   final List<KeeperList> earlier;
 
   Slot(ConfigView configView, ClusterRpc rpc, String name) {
@@ -34,11 +41,27 @@ final class Slot {
     this.name = name;
     chain = configView.chain(ShardId.DIRECTORY, configView.slot(Ids.hash(name)));
     current = ConfigView.current(chain);
-    earlier = configView.unfinished(chain);
+    voting = Keeping.voting(configView, chain);
+    earlier = Places.isInPlace(current) ? List.of() : configView.unfinished(chain);
   }
 
-  List<Async<DirectoryEntry>> askAll(Step step, DirectoryEntry.Builder entry) {
-    return askAll(current, DirectoryCall.newBuilder().setStep(step).setEntry(entry));
+  /** Asks each cluster once, and gives the answers that count for each of the voting lists. */
+  List<List<Async<DirectoryEntry>>> askAll(Step step, DirectoryEntry.Builder entry) {
+    var call = DirectoryCall.newBuilder().setStep(step).setEntry(entry);
+    var byCluster = new HashMap<Long, Async<DirectoryEntry>>();
+    var answers = new ArrayList<List<Async<DirectoryEntry>>>();
+    for (KeeperList list : voting.reversed()) {
+      var ofList = new ArrayList<Async<DirectoryEntry>>();
+      for (int member : list.getMembersList()) {
+        ofList.add(
+            configView.losses().abstains(member, list, name)
+                ? Async.refused(Losses.forgotten())
+                : byCluster.computeIfAbsent(
+                    configView.seat(member).getClusterId(), _ -> ask(member, call)));
+      }
+      answers.addFirst(ofList);
+    }
+    return answers;
   }
 
   List<Async<DirectoryEntry>> readEarlier(KeeperList list) {
@@ -65,7 +88,15 @@ final class Slot {
   /** The votes come as they are stored. */
   List<Async<DirectoryEntry>> offerInBackground(
       List<Integer> members, DirectoryEntry.Builder entry) {
-    var call = DirectoryCall.newBuilder().setStep(Step.ACCEPT).setEntry(entry);
+    return inBackground(members, DirectoryCall.newBuilder().setStep(Step.ACCEPT).setEntry(entry));
+  }
+
+  List<Async<DirectoryEntry>> tellInBackground(List<Integer> members, DirectoryEntry.Builder news) {
+    return inBackground(members, DirectoryCall.newBuilder().setStep(Step.LEARN).setEntry(news));
+  }
+
+  private List<Async<DirectoryEntry>> inBackground(
+      List<Integer> members, DirectoryCall.Builder call) {
     ClusterRequest.Builder request = request(call).setPriority(ClusterRequest.Priority.SWEEP);
     return members.stream()
         .map(member -> rpc.ask(member, request).map(ClusterAnswer::getEntry))
@@ -80,9 +111,13 @@ final class Slot {
     int nearest =
         current.getMembersList().stream()
             .filter(member -> !rpc.seemsDark(member))
-            .min(Comparator.comparingLong(this::distanceNanos))
+            .min(Comparator.comparing(this::isBeingFilled).thenComparingLong(this::distanceNanos))
             .orElseThrow(() -> Refusals.unavailable("no copy of the directory can be reached"));
     return ask(nearest, DirectoryCall.newBuilder().setStep(Step.LOOK));
+  }
+
+  private boolean isBeingFilled(int member) {
+    return !voting.getFirst().getMembersList().contains(member);
   }
 
   private long distanceNanos(int member) {
@@ -100,6 +135,9 @@ final class Slot {
   }
 
   private ClusterRequest.Builder request(DirectoryCall.Builder call) {
+    if (Places.isInPlace(current)) {
+      call.setOldestList(voting.getFirst().getIndex());
+    }
     return ClusterRpc.request(ShardId.DIRECTORY, chain.getSubject(), name)
         .setList(current.getIndex())
         .setDirectory(call);

@@ -11,6 +11,7 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.directory.Acceptor;
 import io.tenure.core.directory.Carrier;
 import io.tenure.core.directory.Directory;
+import io.tenure.core.directory.Shipper;
 import io.tenure.core.handover.BulkHandover;
 import io.tenure.core.handover.Chores;
 import io.tenure.core.handover.HandoverTally;
@@ -48,6 +49,7 @@ import java.util.List;
 /** Everything above the shards, wired together from the bottom up. */
 public final class ObjectService {
   private final Dispatcher dispatcher;
+  private final Directory directory;
   private final Inspector inspector;
   private final Pages pages;
   private final Restorer restorer;
@@ -81,7 +83,7 @@ public final class ObjectService {
     var grants = new Grants(configView, sessions, records, owners, work.memory());
     var ownerCalls = new OwnerCalls(configView, sessions, records, waiters, work.memory());
 
-    var directory = new Directory(ports, configView, rpc);
+    directory = new Directory(ports, configView, rpc);
     new Acceptor(configView).serve(rpc);
 
     var arrivals = new Arrivals(ports.probe(), configView, rpc, records, directory);
@@ -98,7 +100,8 @@ public final class ObjectService {
     new Predecessor(configView, records, owners).serve(rpc);
     var looseEnds = new LooseEnds(ports, configView, rpc, sessions, records, arrivals);
     var carrier = new Carrier(configView, rpc, directory);
-    var chores = new Chores(configView, rpc, sessions, records, carrier, looseEnds);
+    var shipper = new Shipper(ports.probe(), configView, rpc, directory);
+    var chores = new Chores(configView, rpc, sessions, records, carrier, shipper, looseEnds);
     var notices = new Notices(Pace.brisk(ports.scheduler(), work), records, owners);
     tally = new HandoverTally(ports.scheduler(), messenger, controller, configView);
     bulkHandover =
@@ -130,6 +133,10 @@ public final class ObjectService {
 
   public Gateway gateway() {
     return dispatcher;
+  }
+
+  public Directory directory() {
+    return directory;
   }
 
   public Inspector inspector() {

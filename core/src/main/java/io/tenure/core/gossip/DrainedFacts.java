@@ -35,6 +35,10 @@ public final class DrainedFacts {
         members.stream()
             .filter(seat -> any(key, fact -> fact.getIndex() == index && fact.getMember() == seat))
             .toList();
+    Places places = Places.after(chain, index);
+    if (places != null && places.leaversSuffice() && drained.containsAll(places.leavers())) {
+      return true;
+    }
     return ChainId.isDirectory(chain)
         ? drained.size() > members.size() / 2
         : drained.contains(members.getFirst())

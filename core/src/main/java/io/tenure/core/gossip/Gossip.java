@@ -33,7 +33,7 @@ public final class Gossip {
   private static final long CARD_BATCH_NANOS = MILLISECONDS.toNanos(50);
 
   /** Lists finish by the dozen, and each fact would otherwise flood the group by itself. */
-  private static final long FACT_GAP_NANOS = MILLISECONDS.toNanos(2_000);
+  private static final long FACT_GAP_NANOS = MILLISECONDS.toNanos(250);
 
   private static final int DOORS_TOLD = 3;
 

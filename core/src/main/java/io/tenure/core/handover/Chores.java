@@ -2,6 +2,8 @@ package io.tenure.core.handover;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Carrier;
+import io.tenure.core.directory.Keeping;
+import io.tenure.core.directory.Shipper;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
@@ -24,6 +26,7 @@ public final class Chores {
   private final Sessions sessions;
   private final SeatRecords records;
   private final Carrier carrier;
+  private final Shipper shipper;
   private final LooseEnds looseEnds;
 
   public Chores(
@@ -32,12 +35,14 @@ public final class Chores {
       Sessions sessions,
       SeatRecords records,
       Carrier carrier,
+      Shipper shipper,
       LooseEnds looseEnds) {
     this.configView = configView;
     bequests = new Bequests(configView, rpc, records);
     this.sessions = sessions;
     this.records = records;
     this.carrier = carrier;
+    this.shipper = shipper;
     this.looseEnds = looseEnds;
   }
 
@@ -63,9 +68,8 @@ public final class Chores {
         return switch (duty.role()) {
           case RECOMMIT -> recommit(served, key, duty);
           case BEQUEATH, STAND_IN -> bequests.bequeath(served, key, duty, bytes);
-          case CARRY ->
-              carrier.carry(
-                  key.id(), served.read(key.bytes(), DirectoryEntry.getDefaultInstance()));
+          case SHIP -> shipper.ship(key, entry(served, key), duty.index());
+          case CARRY -> carrier.carry(key.id(), entry(served, key));
         };
       }
     };
@@ -85,7 +89,12 @@ public final class Chores {
         if (isGarbage(served, key)) {
           return served
               .pin(configView.version())
-              .then(pinned -> served.withKeyLock(stored, () -> served.primary().remove(stored)));
+              .then(
+                  pinned ->
+                      key.kind() == Key.Kind.DIRECTORY
+                          ? Keeping.close(configView, served, key)
+                          : Async.DONE)
+              .then(closed -> served.withKeyLock(stored, () -> removeIfStillGarbage(served, key)));
         }
         if (key.kind() == Key.Kind.HOME) {
           looseEnds.note(
@@ -96,11 +105,21 @@ public final class Chores {
     };
   }
 
+  private static DirectoryEntry entry(ServedShard served, Key key) {
+    return served.read(key.bytes(), DirectoryEntry.getDefaultInstance());
+  }
+
+  /** A directory slot may have come back to this cluster meanwhile. */
+  private Async<Done> removeIfStillGarbage(ServedShard served, Key key) {
+    return isGarbage(served, key) ? served.primary().remove(key.bytes()) : Async.DONE;
+  }
+
   private boolean isGarbage(ServedShard served, Key key) {
     return switch (key.kind()) {
       case MARK -> !key.id().isEmpty() && sessions.live(Long.parseLong(key.id())) == null;
       case HOME -> isPassedOn(served, key, KeeperList::getHolderSince);
-      case COPY, DIRECTORY -> isPassedOn(served, key, KeeperList::getIndex);
+      case COPY -> isPassedOn(served, key, KeeperList::getIndex);
+      case DIRECTORY -> Keeping.isOver(configView, key.subject(), key.list());
     };
   }
 

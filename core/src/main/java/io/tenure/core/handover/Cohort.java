@@ -97,7 +97,7 @@ final class Cohort {
   void noteSwept(ServedShard served) {
     swept.set(served.index());
     for (Duty duty : duties()) {
-      if (duty.role() != Duty.Role.CARRY
+      if (duty.table() != ShardId.DIRECTORY
           && served.mark(ServedShard.seatMark(duty.subject())).getFinishedBelow() >= duty.index()) {
         coverEarlier.add(duty);
       }
@@ -118,7 +118,7 @@ final class Cohort {
                     .setSubject(duty.subject())
                     .setIndex(duty.index())
                     .setMember(duty.member())
-                    .setCoversEarlier(coverEarlier.contains(duty))
+                    .setCoversEarlier(duty.role() == Duty.Role.SHIP || coverEarlier.contains(duty))
                     .setVersion(version)
                     .build())
         .toList();

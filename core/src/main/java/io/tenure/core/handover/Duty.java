@@ -1,18 +1,24 @@
 package io.tenure.core.handover;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tenure.core.Settings;
+import io.tenure.core.gossip.ChainId;
+import io.tenure.core.gossip.Places;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Seat;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * A superseded list whose records this cluster must pass on.
  *
+ * @param holderSince in the directory, the list's part of its entries' keys
  * @param member the seat as which this cluster is on the list
  * @param members how many the list has
  */
@@ -25,9 +31,14 @@ record Duty(
     BEQUEATH,
     /** A standby does the same for a retired holder that has not done it. */
     STAND_IN,
-    /** A directory member carries each entry into the current list. */
+    /** A directory member ships each entry to those who take over its slot's places. */
+    SHIP,
+    /** As release 0.2 did, a directory member carries each entry into the current list. */
     CARRY
   }
+
+  /** Far more than a sound cluster needs to ship its places. */
+  private static final Duration LEAVERS_TIME = Duration.ofMinutes(2);
 
   static List<Duty> all(ConfigView configView, Settings settings) {
     var duties = new ArrayList<Duty>();
@@ -39,14 +50,20 @@ record Duty(
           continue;
         }
         Role role = role(chain, list, member);
-        if (role != Role.STAND_IN || isOutwaited(configView, settings, list)) {
+        boolean due =
+            switch (role) {
+              case STAND_IN -> isOutwaited(configView, settings, list);
+              case SHIP -> mustShip(configView, chain, list, member);
+              case RECOMMIT, BEQUEATH, CARRY -> true;
+            };
+        if (due) {
           duties.add(
               new Duty(
                   role,
                   chain.getTable(),
                   chain.getSubject(),
                   list.getIndex(),
-                  list.getHolderSince(),
+                  ChainId.isDirectory(chain) ? Places.keyIndex(list) : list.getHolderSince(),
                   member,
                   list.getMembersCount()));
         }
@@ -60,19 +77,41 @@ record Duty(
         && switch (role) {
           case RECOMMIT, BEQUEATH -> key.kind() == Key.Kind.HOME && key.list() == holderSince;
           case STAND_IN -> key.kind() == Key.Kind.COPY && key.list() == index;
-          case CARRY -> key.kind() == Key.Kind.DIRECTORY && key.list() == index;
+          case SHIP, CARRY -> key.kind() == Key.Kind.DIRECTORY && key.list() == holderSince;
         };
   }
 
   private static Role role(ListChain chain, KeeperList list, int member) {
     if (chain.getTable() == ShardId.DIRECTORY) {
-      return Role.CARRY;
+      return Places.isInPlace(ConfigView.current(chain)) ? Role.SHIP : Role.CARRY;
     }
     if (member != ConfigView.holder(list)) {
       return Role.STAND_IN;
     }
     boolean stays = list.getHolderSince() == ConfigView.current(chain).getHolderSince();
     return stays ? Role.RECOMMIT : Role.BEQUEATH;
+  }
+
+  /**
+   * A slot's changes are shipped one after the other, since each needs what the last delivered.
+   * Those who stay leave it to the leavers, unless one of these cannot or does not do it.
+   */
+  private static boolean mustShip(
+      ConfigView configView, ListChain chain, KeeperList list, int member) {
+    Places places = requireNonNull(Places.after(chain, list.getIndex()));
+    if (list.getIndex() != configView.unfinished(chain).getLast().getIndex()) {
+      return false;
+    }
+    List<Integer> leavers = places.leavers();
+    return !places.leaversSuffice()
+        || leavers.contains(member)
+        || leavers.stream().anyMatch(leaver -> cannotShip(configView, leaver))
+        || configView.group().heldForNanos(places.to().getInPlaceSince()) > LEAVERS_TIME.toNanos();
+  }
+
+  private static boolean cannotShip(ConfigView configView, int leaver) {
+    return configView.losses().hasAny(leaver)
+        || (!configView.isOurs(leaver) && configView.group().seemsDark(configView.seat(leaver)));
   }
 
   private static boolean isOutwaited(ConfigView configView, Settings settings, KeeperList list) {

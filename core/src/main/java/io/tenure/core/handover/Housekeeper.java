@@ -1,5 +1,8 @@
 package io.tenure.core.handover;
 
+import io.tenure.core.directory.Keeping;
+import io.tenure.core.gossip.ChainId;
+import io.tenure.core.gossip.Places;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Pace;
@@ -8,6 +11,7 @@ import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.wire.ListChain;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -81,7 +85,9 @@ public final class Housekeeper {
     for (Iterator<ConfigView.Superseded> each = watched.iterator(); each.hasNext(); ) {
       ConfigView.Superseded list = each.next();
       if (configView.group().finished(list.chain(), list.list())) {
-        tables.set(list.chain().getTable());
+        if (leavesGarbage(list)) {
+          tables.set(list.chain().getTable());
+        }
         each.remove();
       }
     }
@@ -90,6 +96,12 @@ public final class Housekeeper {
           .filter(primary -> tables.get(primary.shard().table()))
           .forEach(due::add);
     }
+  }
+
+  private boolean leavesGarbage(ConfigView.Superseded finished) {
+    ListChain chain = finished.chain();
+    return !ChainId.isDirectory(chain)
+        || Keeping.isOver(configView, chain.getSubject(), Places.keyIndex(finished.list()));
   }
 
   private void sweepNext() {

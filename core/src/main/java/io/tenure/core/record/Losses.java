@@ -1,5 +1,6 @@
 package io.tenure.core.record;
 
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.LostShards;
@@ -52,15 +53,34 @@ public final class Losses {
    * lost}, and the other of two directory members has every entry.
    */
   public boolean abstains(int member, int members, ShardId shard) {
-    return members > (shard.table() == ShardId.DIRECTORY ? 2 : 1)
+    return canSpareOne(members, shard.table())
         && anyOf(member, loss -> has(loss, shard.table(), shard.index(), _ -> true));
+  }
+
+  /** Whether the cluster of a list's member has lost any shard that it had as that member. */
+  public boolean hasAny(int member) {
+    return anyOf(member, _ -> true);
+  }
+
+  /** Whether a member of a directory list {@link #abstains} on the name. */
+  public boolean abstains(int member, KeeperList list, String name) {
+    return canSpareOne(list.getMembersCount(), ShardId.DIRECTORY)
+        && forgot(member, ShardId.DIRECTORY, name);
+  }
+
+  public static Refusal forgotten() {
+    return Refusals.unavailable("the shard that kept this record was lost and given up");
   }
 
   /** Refuses if this cluster {@link #abstains}. */
   public void requireMemory(int member, KeeperList list, ServedShard served) {
     if (abstains(member, list.getMembersCount(), served.primary().shard())) {
-      throw Refusals.unavailable("the shard that kept this record was lost and given up");
+      throw forgotten();
     }
+  }
+
+  private static boolean canSpareOne(int members, int table) {
+    return members > (table == ShardId.DIRECTORY ? 2 : 1);
   }
 
   private boolean anyOf(int member, Predicate<ShardLoss> test) {

@@ -35,6 +35,7 @@ public final class ServedShard {
   private final int table;
   private final long leastVersion;
   private long stamps;
+  private long pinned;
 
   ServedShard(PrimaryHandle primary, Scheduler scheduler, long givenUpIn) {
     this.primary = primary;
@@ -140,7 +141,15 @@ public final class ServedShard {
 
   /** Makes sure that no later primary of the shard acts under an earlier configuration. */
   public Async<Done> pin(long version) {
-    return raise(SHARD_MARK, mark -> mark.setVersion(Math.max(mark.getVersion(), version)));
+    if (version <= pinned) {
+      return Async.DONE;
+    }
+    return raise(SHARD_MARK, mark -> mark.setVersion(Math.max(mark.getVersion(), version)))
+        .map(
+            done -> {
+              pinned = Math.max(pinned, version);
+              return done;
+            });
   }
 
   /**

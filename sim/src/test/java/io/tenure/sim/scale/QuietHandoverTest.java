@@ -8,6 +8,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.group.SimClient;
@@ -30,6 +31,7 @@ class QuietHandoverTest {
 
   private final World world = new World(1);
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private Release release = Release.CURRENT;
 
   /** Messages of every kind count, heartbeats and the leader's own included. */
   @ParameterizedTest
@@ -72,7 +74,8 @@ class QuietHandoverTest {
   }
 
   @Test
-  void eachOldKeeperOffersANameToOnlyAMajority() {
+  void beforeAnUpgradeEachOldKeeperOffersANameToOnlyAMajority() {
+    release = Release.V0_2;
     populate(3, 4, 4);
     int[] offers = {0};
     world
@@ -141,6 +144,7 @@ class QuietHandoverTest {
   private void populate(int hosts, int shards, int shardsElsewhere) {
     group.skipComparingMaps();
     group.addCluster("big", hosts, 3);
+    group.hosts("big").forEach(host -> host.install(release));
     group.init(shards);
     SMALL.forEach(cluster -> group.addCluster(cluster, 3, 3));
     group.init(shardsElsewhere);

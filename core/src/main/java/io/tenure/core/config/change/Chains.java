@@ -1,6 +1,7 @@
 package io.tenure.core.config.change;
 
 import io.tenure.core.gossip.ChainId;
+import io.tenure.core.gossip.Places;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -37,10 +38,15 @@ public final class Chains {
     for (int slot = 0; slot < DirectorySlots.COUNT; slot++) {
       slots.add(chain(ChainId.DIRECTORY, slot));
     }
-    List<List<Integer>> keepers =
-        new DirectorySlots(joined, world).fill(slots.stream().map(Chains::members).toList());
+    var chooser = new DirectorySlots(joined, world, slots.stream().map(Chains::members).toList());
+    chooser.fill();
+    if (world.keepsPlaces()) {
+      List<Seat> added =
+          joined.stream().filter(seat -> seat.getJoinedVersion() == next.getVersion()).toList();
+      chooser.shareWith(added, slot -> slots.get(slot).getListsCount() == 1);
+    }
     for (int slot = 0; slot < DirectorySlots.COUNT; slot++) {
-      chains.add(extended(slots.get(slot), keepers.get(slot)));
+      chains.add(extended(slots.get(slot), chooser.keepers(slot)));
     }
     List<Seat> holders = Seats.holders(next);
     for (ObjectClass type : next.getClassesList()) {
@@ -118,7 +124,7 @@ public final class Chains {
         .thenComparingInt(Seat::getId);
   }
 
-  private static ListChain extended(ListChain chain, List<Integer> members) {
+  private ListChain extended(ListChain chain, List<Integer> members) {
     if (members.equals(members(chain))) {
       return chain;
     }
@@ -132,6 +138,11 @@ public final class Chains {
       list.setIndex(last.getIndex() + 1)
           .setHolderSince(sameHolder ? last.getHolderSince() : last.getIndex() + 1)
           .setAfterLoss(last.getAfterLoss());
+      // The two ways of changing a slot do not mix, so one that is begun the old way goes on so.
+      if (Places.isInPlace(last)
+          || (ChainId.isDirectory(chain) && chain.getListsCount() == 1 && world.keepsPlaces())) {
+        list.setInPlaceSince(next.getVersion()).setHolderSince(Places.keyIndex(last));
+      }
     }
     return chain.toBuilder().addLists(list).build();
   }

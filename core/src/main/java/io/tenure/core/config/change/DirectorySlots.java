@@ -2,8 +2,12 @@ package io.tenure.core.config.change;
 
 import io.tenure.core.wire.Seat;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the clusters that keep each directory slot: all regions near a copy, and the load shared
@@ -17,26 +21,84 @@ public final class DirectorySlots {
   private final Surroundings world;
   private final List<List<Seat>> slots = new ArrayList<>();
 
-  DirectorySlots(List<Seat> joined, Surroundings world) {
+  /** The slots that this change has altered. */
+  private final BitSet altered = new BitSet();
+
+  /** Each slot keeps those of its present keepers that are still joined. */
+  DirectorySlots(List<Seat> joined, Surroundings world, List<List<Integer>> present) {
     this.joined = joined;
     this.world = world;
-  }
-
-  /** Each slot keeps its keepers that are still joined, and gains what it lacks. */
-  List<List<Integer>> fill(List<List<Integer>> present) {
     for (List<Integer> keepers : present) {
       slots.add(
           new ArrayList<>(joined.stream().filter(seat -> keepers.contains(seat.getId())).toList()));
     }
+  }
+
+  List<Integer> keepers(int slot) {
+    return slots.get(slot).stream().map(Seat::getId).toList();
+  }
+
+  /** Gives each slot the keepers that it lacks. */
+  void fill() {
     // A round at a time, so that the last slots are not left with what the first did not want.
     for (int size = 1; size <= Math.min(KEEPERS, joined.size()); size++) {
-      for (List<Seat> slot : slots) {
-        if (slot.size() < size) {
-          slot.add(best(slot));
+      for (int slot = 0; slot < COUNT; slot++) {
+        if (slots.get(slot).size() < size) {
+          slots.get(slot).add(best(slots.get(slot)));
+          altered.set(slot);
         }
       }
     }
-    return slots.stream().map(slot -> slot.stream().map(Seat::getId).toList()).toList();
+  }
+
+  /**
+   * Gives added clusters their shares, at the cost of those that keep most for their size. A slot
+   * passes on one place at most, so that its other keepers are a fast quorum of both its lists.
+   */
+  void shareWith(List<Seat> added, IntPredicate atRest) {
+    boolean moved = true;
+    while (moved) {
+      moved = false;
+      for (Seat taker : added) {
+        moved |= load(taker) + 1 <= share(taker) && takePlace(taker, atRest);
+      }
+    }
+  }
+
+  private boolean takePlace(Seat taker, IntPredicate atRest) {
+    record Place(int slot, Seat giver) {}
+    Optional<Place> best =
+        IntStream.range(0, COUNT)
+            .filter(
+                slot -> atRest.test(slot) && !altered.get(slot) && !slots.get(slot).contains(taker))
+            .filter(
+                slot ->
+                    slots.get(slot).stream().allMatch(seat -> world.answers(seat.getClusterId())))
+            .boxed()
+            .flatMap(slot -> slots.get(slot).stream().map(giver -> new Place(slot, giver)))
+            .filter(place -> load(place.giver()) > share(place.giver()))
+            .min(
+                Comparator.<Place>comparingDouble(
+                        place -> share(place.giver()) - load(place.giver()))
+                    .thenComparingDouble(
+                        place -> remoteness(without(place.slot(), place.giver()), taker)));
+    best.ifPresent(
+        place -> {
+          slots
+              .get(place.slot())
+              .replaceAll(keeper -> keeper.equals(place.giver()) ? taker : keeper);
+          altered.set(place.slot());
+        });
+    return best.isPresent();
+  }
+
+  private List<Seat> without(int slot, Seat keeper) {
+    return slots.get(slot).stream().filter(other -> !other.equals(keeper)).toList();
+  }
+
+  /** How many of all places fall to a cluster by its size. */
+  private double share(Seat seat) {
+    return (double) COUNT * KEEPERS * hosts(seat) / joined.stream().mapToLong(this::hosts).sum();
   }
 
   private Seat best(List<Seat> slot) {

@@ -16,6 +16,9 @@ public interface Surroundings {
 
   long roundTripMicros(long one, long other);
 
+  /** Whether every host of the joined clusters can change a directory slot in place. */
+  boolean keepsPlaces();
+
   boolean finished(ListChain chain, KeeperList list);
 
   /** For how long this host has known of the version. */

@@ -23,6 +23,7 @@ final class Globe implements Surroundings {
   final DrainedFacts facts = new DrainedFacts();
   final Set<String> dark = new HashSet<>();
   Duration held = Duration.ZERO;
+  boolean upgraded = true;
   long wallMillis = 1_000;
   Configuration now =
       Configuration.newBuilder()
@@ -120,6 +121,11 @@ final class Globe implements Surroundings {
   @Override
   public long roundTripMicros(long one, long other) {
     return 10_000 * Math.abs(one - other);
+  }
+
+  @Override
+  public boolean keepsPlaces() {
+    return upgraded;
   }
 
   @Override

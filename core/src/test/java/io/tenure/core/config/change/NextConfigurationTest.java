@@ -8,6 +8,8 @@ import static io.tenure.core.config.change.Globe.names;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.core.gossip.ChainId;
+import io.tenure.core.gossip.Places;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
@@ -45,6 +47,39 @@ class NextConfigurationTest {
   }
 
   @Test
+  void anAddedClusterTakesOnePlaceInSomeSlotsAndEveryRegionStaysNearACopy() {
+    var globe = new Globe("abcdefhijklmn");
+    globe.add("g");
+    List<List<String>> slots =
+        IntStream.range(0, DirectorySlots.COUNT).mapToObj(s -> globe.lists(0, s)).toList();
+
+    assertThat(slots)
+        .filteredOn(lists -> lists.size() > 1)
+        .hasSize(5 * DirectorySlots.COUNT / 14)
+        .allMatch(
+            lists -> lists.getLast().replaceAll("[" + lists.getFirst() + "]", "").equals("g"));
+    for (char region = 'a'; region <= 'n'; region++) {
+      int here = region;
+      assertThat(slots)
+          .allMatch(lists -> lists.getLast().chars().anyMatch(c -> Math.abs(c - here) <= 4));
+    }
+  }
+
+  @Test
+  void aSlotIsChangedInPlaceOnlyOnceAllHostsCanAndItsOldChangesAreFinished() {
+    var globe = new Globe("abc");
+    globe.upgraded = false;
+    globe.add("d");
+    globe.upgraded = true;
+    globe.add("e");
+    assertThat(globe.chain(0, 0).getListsList()).noneMatch(Places::isInPlace);
+
+    globe.drainEverything();
+    globe.retire("a");
+    assertThat(globe.chain(0, 0).getListsList()).extracting(Places::keyIndex).containsExactly(2, 2);
+  }
+
+  @Test
   void aSmallRemoteClusterKeepsFewSlots() {
     var globe = new Globe("abcdefghijklmz", letter -> letter == 'z' ? 20 : 200);
     assertThat(IntStream.range(0, DirectorySlots.COUNT).mapToObj(s -> globe.lists(0, s).getLast()))
@@ -54,11 +89,13 @@ class NextConfigurationTest {
   }
 
   @Test
-  void addingToALargeGroupChangesNoList() {
+  void addingToALargeGroupChangesNoListOfAClass() {
     var globe = new Globe("acegi");
     Configuration before = globe.now;
     globe.add("b");
-    assertThat(globe.now.getChainsList()).containsAll(before.getChainsList());
+    assertThat(globe.now.getChainsList())
+        .containsAll(
+            before.getChainsList().stream().filter(chain -> !ChainId.isDirectory(chain)).toList());
     assertThat(globe.lists(CLUSTER, 6)).containsExactly("bac");
   }
 
@@ -246,7 +283,9 @@ class NextConfigurationTest {
       globe.retire(cluster);
       globe.drainEverything();
       globe.add(cluster);
+      globe.drainEverything();
     }
+    globe.touch();
     assertThat(globe.now.getChainsList()).allMatch(chain -> chain.getListsCount() == 1);
     assertThat(globe.now.getSerializedSize()).isLessThan(24 << 10);
   }

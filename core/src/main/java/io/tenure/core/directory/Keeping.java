@@ -1,0 +1,62 @@
+package io.tenure.core.directory;
+
+import io.tenure.core.gossip.Places;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Which entries this cluster still has to keep, and how it lets go of the others. */
+public final class Keeping {
+  private Keeping() {}
+
+  /** The lists whose quorums a ballot needs, oldest first. They share one entry in each cluster. */
+  static List<KeeperList> voting(ConfigView configView, ListChain chain) {
+    KeeperList current = ConfigView.current(chain);
+    if (!Places.isInPlace(current)) {
+      return List.of(current);
+    }
+    var lists = new ArrayList<>(configView.unfinished(chain).reversed());
+    lists.add(current);
+    return lists;
+  }
+
+  /** Whether no list that has this cluster on it, and is not finished, keeps entries so keyed. */
+  public static boolean isOver(ConfigView configView, int slot, int keyIndex) {
+    ListChain chain = configView.chain(ShardId.DIRECTORY, slot);
+    KeeperList current = ConfigView.current(chain);
+    return keyIndex <= Places.keyIndex(current)
+        && !keeps(configView, current, keyIndex)
+        && configView.unfinished(chain).stream().noneMatch(l -> keeps(configView, l, keyIndex));
+  }
+
+  /**
+   * Must be done before an entry is removed. A proposer that has not heard of a list's end would
+   * otherwise take this cluster's blank for a vote in that list.
+   */
+  public static Async<Done> close(ConfigView configView, ServedShard served, Key key) {
+    ListChain chain = configView.chain(ShardId.DIRECTORY, key.subject());
+    int oldest = voting(configView, chain).getFirst().getIndex();
+    return served.raise(
+        ServedShard.seatMark(key.subject()),
+        mark -> mark.setOpenFrom(Math.max(mark.getOpenFrom(), oldest)));
+  }
+
+  static void requireOpen(ServedShard served, int slot, int oldestList) {
+    if (oldestList < served.mark(ServedShard.seatMark(slot)).getOpenFrom()) {
+      throw Refusals.unavailable("the directory slot has changed hands meanwhile");
+    }
+  }
+
+  private static boolean keeps(ConfigView configView, KeeperList list, int keyIndex) {
+    return Places.keyIndex(list) == keyIndex
+        && list.getMembersList().stream().anyMatch(configView::isOurs);
+  }
+}

@@ -1,0 +1,153 @@
+package io.tenure.sim.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.DirectoryCall.Step;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Directory slots that change hands. The homes proposed here are mere numbers. */
+class PlacesTest {
+  private static final String NAME = "1/p";
+  private static final List<String> NAMES =
+      IntStream.range(0, 200).mapToObj(i -> "1/n" + i).toList();
+
+  @Test
+  void aRetiredKeeperShipsEachOfItsEntriesOnceAndTheOthersNothing() {
+    var rig = new Rig("abcdefg", "");
+    NAMES.forEach(name -> rig.homeOf("a", name, 1));
+    long kept = NAMES.stream().filter(name -> rig.keepers(name).contains("g")).count();
+    rig.run(1);
+    rig.drop(call -> call.isShipped() && !call.from().equals("g"));
+
+    rig.retire("a", "g");
+    rig.awaitRest("a");
+    rig.run(35);
+
+    assertThat(rig.world.probe("directory_entry_shipped")).isPositive().isEqualTo(kept);
+    assertThat(rig.entries("g")).isZero();
+    assertThat(Rig.names("abcdef").stream().mapToInt(rig::entries).sum())
+        .isEqualTo(5 * NAMES.size());
+  }
+
+  @Test
+  void anAddedClusterTakesItsShareFromTheOthers() {
+    var rig = new Rig("abcde", "f");
+    NAMES.forEach(name -> rig.homeOf("a", name, 1));
+
+    rig.add("a", "f");
+    rig.awaitRest("a");
+    rig.run(35);
+
+    assertThat(rig.world.probe("directory_entry_shipped")).isEqualTo(rig.entries("f"));
+    assertThat(Rig.names("abcdef"))
+        .allMatch(cluster -> Math.abs(rig.entries(cluster) - 5 * NAMES.size() / 6) < 30);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "abc, d, '', ''",
+    "abcde, f, '', ''",
+    "abcdef, '', f, ''",
+    "abcdef, '', f, f",
+    "abcd, '', d, ''"
+  })
+  void aNewNameTakesOneRoundTripMeanwhile(
+      String joined, String added, String retired, String dark) {
+    var rig = new Rig(joined, added);
+    rig.drop(Rig.Call::isShipped);
+    NAMES.forEach(name -> rig.homeOf("a", name, 1));
+    Rig.names(dark).forEach(cluster -> rig.host(cluster).powerOff());
+    if (added.isEmpty()) {
+      rig.retire("a", retired);
+    } else {
+      rig.add("a", added);
+    }
+    rig.run(10);
+
+    for (String name : NAMES.subList(0, 40)) {
+      long began = rig.world.nowNanos();
+      assertThat(rig.homeOf("b", name + "-new", 2)).isEqualTo(2);
+      assertThat(Duration.ofNanos(rig.world.nowNanos() - began))
+          .isLessThan(Rig.ROUND_TRIP.multipliedBy(3).dividedBy(2));
+    }
+    assertThat(rig.isAtRest("a")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aNameThatABareMajorityHadOutlivesThemAll(boolean learned, boolean leaverIsDark) {
+    var rig = new Rig("abcdef", "");
+    String old = rig.keepers(NAME);
+    String leaver = old.substring(0, 1);
+    String knowing = old.substring(1, 3);
+    String unaware = old.substring(3);
+    var losses = rig.drop(call -> unaware.contains(call.to()) || (!learned && call.is(Step.LEARN)));
+    assertThat(rig.homeOf(rig.outsider(NAME), NAME, 1)).isEqualTo(1);
+    rig.run(6);
+    losses.heal();
+    if (leaverIsDark) {
+      rig.host(leaver).powerOff();
+    }
+
+    rig.retire(unaware.substring(1), leaver);
+    rig.awaitRest(unaware.substring(1));
+    Rig.names(leaver + knowing).forEach(cluster -> rig.host(cluster).powerOff());
+
+    assertThat(rig.homeOf(unaware.substring(1), NAME, 2)).isEqualTo(1);
+  }
+
+  @Test
+  void aKeeperThatHasForgottenItsEntriesIsNotCountedByOneWhoMissedThat() {
+    var rig = new Rig("a", "bcd");
+    rig.homeOf("a", NAME, 1);
+    var shipments = rig.hold(Rig.Call::isShipped);
+    rig.keepIgnorant("d");
+    rig.add("a", "bc");
+    rig.retire("b", "a");
+    // Its next clearing up is then 30 s away.
+    rig.host("a").restart();
+    rig.world.runFor(Duration.ofMillis(27_700));
+    var late = rig.hold(call -> call.from().equals("d") && call.to().equals("a"));
+
+    Async<Integer> look = rig.resolve("d", NAME, 0);
+    rig.world.runFor(Duration.ofMillis(100));
+    shipments.heal();
+    rig.world.runUntil(() -> rig.entries("a") == 0);
+    assertThat(look.isDone()).isFalse();
+    late.heal();
+
+    assertThatThrownBy(() -> rig.world.await(look))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining("changed hands");
+  }
+
+  @Test
+  void entriesOfTheLastReleaseAreKeptWhereTheyAreOnceEveryHostIsUpgraded() {
+    var rig = new Rig(1, "abcdefg", "", "c");
+    NAMES.forEach(name -> rig.homeOf("a", name, 1));
+    rig.retire("a", "g");
+    rig.awaitRest("a");
+    assertThat(rig.world.probe("directory_entry_shipped")).isZero();
+
+    rig.host("c").install(Release.V0_3);
+    rig.host("c").restart();
+    rig.run(10);
+    long kept = NAMES.stream().filter(name -> rig.keepers(name).contains("f")).count();
+    rig.retire("a", "f");
+    rig.awaitRest("a");
+    rig.run(35);
+    Rig.names("efg").forEach(cluster -> rig.host(cluster).powerOff());
+
+    assertThat(rig.world.probe("directory_entry_shipped")).isEqualTo(kept);
+    assertThat(NAMES).allMatch(name -> rig.homeOf("a", name, 2) == 1);
+  }
+}

@@ -1,0 +1,172 @@
+package io.tenure.sim.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.config.Group;
+import io.tenure.core.config.change.Chains;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.DirectorySlots;
+import io.tenure.core.port.Release;
+import io.tenure.core.record.Key;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.DirectoryCall;
+import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.core.wire.GossipNews;
+import io.tenure.core.wire.GossipReply;
+import io.tenure.protocol.Ids;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Clusters of one host each, named by letters and 80 ms apart, that keep only a directory. */
+final class Rig {
+  static final Duration ROUND_TRIP = Duration.ofMillis(80);
+
+  final World world;
+  final SimGroup group;
+
+  /** A directory call on its way between two clusters. */
+  record Call(String from, String to, ClusterRequest request) {
+    boolean isShipped() {
+      return request.getPriority() == ClusterRequest.Priority.SWEEP;
+    }
+
+    boolean is(DirectoryCall.Step step) {
+      return request.getDirectory().getStep() == step;
+    }
+  }
+
+  Rig(String joined, String spare) {
+    this(1, joined, spare, "");
+  }
+
+  /** The clusters named in {@code old} run release 0.2. */
+  Rig(long seed, String joined, String spare, String old) {
+    world = new World(seed);
+    group = new SimGroup(world, Settings.DEFAULTS);
+    names(joined + spare).forEach(cluster -> group.addCluster(cluster, 1, 1));
+    names(old).forEach(cluster -> host(cluster).install(Release.V0_2));
+    group.init(1);
+    group.found(names(joined), List.of());
+    run(3);
+  }
+
+  static List<String> names(String letters) {
+    return letters.chars().mapToObj(Character::toString).toList();
+  }
+
+  Machine<Node> host(String cluster) {
+    return group.hosts(cluster).getFirst();
+  }
+
+  void run(int seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+
+  /** The name's first home, which is {@code proposal} if it is new; 0 proposes nothing. */
+  Async<Integer> resolve(String cluster, String name, int proposal) {
+    var home = new Async<Integer>();
+    Machine<Node> host = host(cluster);
+    host.submit(
+        () ->
+            Async.attempt(() -> host.get().objects().directory().resolve(name, proposal))
+                .map(DirectoryEntry::getFirstHome)
+                .forwardTo(home));
+    return home;
+  }
+
+  int homeOf(String cluster, String name, int proposal) {
+    return world.await(group.persist(() -> resolve(cluster, name, proposal)));
+  }
+
+  void add(String from, String clusters) {
+    group.change(from, new Change.Add(names(clusters)));
+  }
+
+  void retire(String from, String clusters) {
+    group.change(from, new Change.Retire(names(clusters), true, null));
+  }
+
+  SimNetwork.Fault drop(Predicate<Call> filter) {
+    return world.network().drop(flight -> matches(flight, filter));
+  }
+
+  SimNetwork.Fault hold(Predicate<Call> filter) {
+    return world.network().hold(flight -> matches(flight, filter));
+  }
+
+  /** The cluster hears nothing of which lists are finished. */
+  SimNetwork.Fault keepIgnorant(String cluster) {
+    return world
+        .network()
+        .drop(flight -> flight.to().cluster().equals(cluster) && hasFacts(flight.body()));
+  }
+
+  /** The clusters on the current list of the name's slot. */
+  String keepers(String name) {
+    var latest = group.configurations().latest();
+    var chain = latest.getChains((int) (Ids.hash(name) % DirectorySlots.COUNT));
+    return String.join(
+        "",
+        chain.getListsList().getLast().getMembersList().stream()
+            .map(seat -> latest.getSeats(seat - 1).getCluster())
+            .toList());
+  }
+
+  /** A cluster that does not keep the name. */
+  String outsider(String name) {
+    return group.clusters().stream()
+        .filter(cluster -> !keepers(name).contains(cluster))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  int entries(String cluster) {
+    int entries = 0;
+    for (PrimaryHandle primary : host(cluster).get().shards().primaries()) {
+      PrimaryHandle.Scan scan = primary.scan();
+      for (List<ByteString> keys = scan.next(64); !keys.isEmpty(); keys = scan.next(64)) {
+        entries +=
+            (int) keys.stream().filter(key -> Key.parse(key).kind() == Key.Kind.DIRECTORY).count();
+      }
+    }
+    return entries;
+  }
+
+  boolean isAtRest(String cluster) {
+    Group view = host(cluster).get().group();
+    return view.configuration().getVersion() == group.configurations().latest().getVersion()
+        && view.configuration().getChainsList().stream()
+            .allMatch(
+                chain ->
+                    Chains.superseded(chain).stream().allMatch(list -> view.finished(chain, list)));
+  }
+
+  void awaitRest(String cluster) {
+    assertThat(world.pollWithin(Duration.ofMinutes(5), () -> isAtRest(cluster)))
+        .as("every superseded list finishes")
+        .isTrue();
+  }
+
+  private static boolean hasFacts(Message message) {
+    return message instanceof GossipNews news
+        ? news.getFactsCount() > 0
+        : message instanceof GossipReply reply && hasFacts(reply.getNews());
+  }
+
+  private static boolean matches(SimNetwork.Flight flight, Predicate<Call> filter) {
+    return flight.body() instanceof ClusterRequest request
+        && request.hasDirectory()
+        && filter.test(new Call(flight.from().cluster(), flight.to().cluster(), request));
+  }
+}
