@@ -152,7 +152,7 @@ public final class OwnerCalls {
           if (sessions.live(hold.getSession()) == null) {
             throw Refusals.sessionExpired();
           }
-          return work.apply(record);
+          return served.primary().patiently(() -> work.apply(record));
         });
   }
 
