@@ -32,6 +32,7 @@ tests:
       - { series: 'tenure_cluster_repair_backlog{cluster="us",host="h1"}', values: 9x40 }
       - { series: 'tenure_cluster_hosts{cluster="us",host="h1",state="down"}', values: 1x35 stale }
       - { series: 'tenure_cluster_hosts{cluster="us",host="h2",state="down"}', values: _x36 1x4 }
+      - { series: 'tenure_cluster_host_sick{cluster="us",host="h1",peer="h7",reason="slow_disk"}', values: 1x40 }
       - { series: 'tenure_certificate_expiry_timestamp_seconds{cluster="us",host="h1"}', values: 86400x40 }
       - { series: 'tenure_group_cluster_dark{cluster="us",host="h1",peer="eu"}', values: 1x40 }
       - { series: 'tenure_group_cluster_dark{cluster="us",host="h1",peer="us"}', values: 0x40 }
@@ -45,6 +46,7 @@ tests:
           - { labels: '{alertname="TenureClusterDark",peer="eu"}', value: 1 }
           - { labels: '{alertname="TenureClusterInactive",cluster="eu"}', value: 1 }
           - { labels: '{alertname="TenureDiskDamaged",cluster="eu"}', value: 1 }
+          - { labels: '{alertname="TenureHostSick",cluster="us",peer="h7"}', value: 1 }
           - { labels: '{alertname="TenureHostsDown",cluster="us"}', value: 1 }
           - { labels: '{alertname="TenureNoLeader",cluster="eu"}', value: 1 }
           - { labels: '{alertname="TenureRepairStalled",cluster="us"}', value: 1 }

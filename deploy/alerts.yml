@@ -86,6 +86,14 @@ groups:
           summary: "{{ $value }} hosts of {{ $labels.cluster }} are down"
           action: "`tenure status` names them. Restart or replace them."
 
+      - alert: TenureHostSick
+        expr: max by (cluster, peer, reason) (tenure_cluster_host_sick{reason!="stopping"}) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cluster }}/{{ $labels.peer }} is set aside: {{ $labels.reason }}"
+          action: "`tenure status` gives the figures. It rejoins by itself once it is mended."
+
       - alert: TenureHostInactive
         expr: tenure_active == 0 and tenure_joined == 1 and on (cluster) max by (cluster) (tenure_active) == 1
         for: 5m

@@ -43,13 +43,15 @@ export function racksPanel(cluster) {
 /** @param {Cluster} cluster */
 function racks({ hosts, layout }) {
   const drained = new Set(layout?.drains.flatMap((drain) => drain.hosts));
+  const sick = new Map(layout?.sick.map((host) => [host.name, `set aside: ${host.reason}`]));
   const dense = hosts.length > MOST_NAMED;
   /** @type {Map<string, Element[]>} */
   const byRack = new Map();
   for (const host of hosts.toSorted((one, other) => naturally(one.name, other.name))) {
     const rack = host.tags.rack ?? "no rack";
     if (!byRack.has(rack)) byRack.set(rack, []);
-    byRack.get(rack)?.push(square(host, drained.has(host.name), dense));
+    const trouble = sick.get(host.name) ?? (drained.has(host.name) ? "drained" : undefined);
+    byRack.get(rack)?.push(square(host, trouble, dense));
   }
   const boxes = [...byRack]
     .sort(([one], [other]) => naturally(one, other))
@@ -57,9 +59,9 @@ function racks({ hosts, layout }) {
   return h("div", { class: dense ? "racks dense" : "racks" }, ...boxes);
 }
 
-/** @param {Host} host @param {boolean} drained @param {boolean} dense */
-function square({ name, address, up, voter, tags }, drained, dense) {
-  const [tone, state] = !up ? ["bad", "down"] : drained ? ["warn", "drained"] : ["good", "up"];
+/** @param {Host} host @param {string | undefined} trouble @param {boolean} dense */
+function square({ name, address, up, voter, tags }, trouble, dense) {
+  const [tone, state] = !up ? ["bad", "down"] : trouble ? ["warn", trouble] : ["good", "up"];
   const tagged = Object.entries(tags).map(([tag, value]) => `${tag}=${value}`);
   const title = [`${name} is ${state}`, address, ...tagged].join("\n");
   return h("li", { class: `host ${tone}${voter ? " voter" : ""}`, title }, !dense && name);

@@ -44,6 +44,7 @@ export interface Layout {
   unavailableShards: number;
   lostShards: number;
   unavailable: { className: string; shard: number; reason: string }[];
+  sick: { name: string; reason: string }[];
   pace: { paused: boolean };
   drains: { target: string; hosts: string[]; replicasLeft: number; stall?: string }[];
 }

@@ -43,6 +43,7 @@ function cluster([name, hostCount]) {
       shardsAtOneCopy: 0,
       unavailableShards: 0,
       lostShards: 0,
+      sick: [],
       unavailable: [],
       pace: { paused: false },
       drains: [],

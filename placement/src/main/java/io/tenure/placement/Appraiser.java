@@ -1,5 +1,6 @@
 package io.tenure.placement;
 
+import io.tenure.placement.Placer.Access;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class Appraiser {
   // Dearer than any copy: a crowded replica moves to a roomy host, and never to a crowded one.
   private static final int CROWDED = Copy.State.ABSENT.price + 1;
+
+  /** Dearer than a fresh copy on a crowded host. */
+  private static final int AVOIDED = 2 * CROWDED;
 
   private final Policy policy;
   private final double headroom;
@@ -35,7 +39,7 @@ final class Appraiser {
    *
    * @param load its replicas of this class now
    */
-  @Nullable Candidate appraise(Site now, int load, Copy.State state, boolean leaving) {
+  @Nullable Candidate appraise(Site now, int load, Copy.State state, Access access) {
     int added = state.counted() ? 0 : 1;
     Site site = now.withShards(now.shards() + added);
     if (policy.excluding(site) != null) {
@@ -44,6 +48,7 @@ final class Appraiser {
     // Arriving takes twice the headroom that staying does, so a copy does not bounce between hosts.
     Site tight = site.withHeadroom(headroom * (1 + added));
     int copying = state.price + (headroom > 0 && policy.excluding(tight) != null ? CROWDED : 0);
+    copying += access == Access.AVOIDED ? AVOIDED : 0;
     Site judged = state.counted() ? site : tight;
     int breaches = 0;
     long miss = 0;
@@ -66,6 +71,8 @@ final class Appraiser {
       groups[i] =
           free ? Candidate.FREE : groupNumbers.computeIfAbsent(group, _ -> groupNumbers.size());
     }
+    boolean leaving =
+        access == Access.LEAVING || (access == Access.FULL && state != Copy.State.COMPLETE);
     var cost = new Cost(leaving ? 1 : 0, breaches, copying, miss, (long) load + added);
     return new Candidate(site, cost, groups, caps);
   }

@@ -23,6 +23,8 @@ public final class Placer {
   /** How willing a host is, whatever the rules say. */
   public enum Access {
     OPEN,
+    /** It has a replica only where any other host would break or bend a rule. */
+    AVOIDED,
     /** It keeps its complete replicas, and has others only if they can go nowhere else. */
     FULL,
     /** It has only replicas that can go nowhere else. */
@@ -242,10 +244,10 @@ public final class Placer {
 
   private @Nullable Candidate appraise(Host host, Copy.State state) {
     if (state != Copy.State.COMPLETE) {
-      return appraiser.appraise(host.site, host.load, state, host.access != Access.OPEN);
+      return appraiser.appraise(host.site, host.load, state, host.access);
     }
     if (host.holder == null) {
-      host.holder = appraiser.appraise(host.site, host.load, state, host.access == Access.LEAVING);
+      host.holder = appraiser.appraise(host.site, host.load, state, host.access);
     }
     return host.holder;
   }

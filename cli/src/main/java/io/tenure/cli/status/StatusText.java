@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A line for each cluster, and then only what needs an operator's eye. */
 final class StatusText {
@@ -63,7 +64,9 @@ final class StatusText {
               cluster.dark() ? "-" : cluster.version(),
               cluster.dark()
                   ? "-"
-                  : hosts.isEmpty() ? cluster.hostCount() : up + "/" + hosts.size(),
+                  : hosts.isEmpty()
+                      ? cluster.hostCount()
+                      : up + "/" + hosts.size() + sickCount(cluster.layout()),
               Objects.requireNonNullElse(cluster.leader(), "-"),
               cluster.roundTripMs() == null ? "-" : cluster.roundTripMs() + " ms",
               cluster.layout() == null ? "-" : shards(cluster.layout()),
@@ -80,6 +83,10 @@ final class StatusText {
 
   private static String release(Member host) {
     return Objects.requireNonNullElse(host.release(), "unknown");
+  }
+
+  private static String sickCount(@Nullable LayoutStatus layout) {
+    return layout == null || layout.sick().isEmpty() ? "" : ", " + layout.sick().size() + " sick";
   }
 
   private static String shards(LayoutStatus layout) {
@@ -109,6 +116,9 @@ final class StatusText {
                   .toList(),
               false));
     }
+    if (layout != null) {
+      text.append(list(layout.sick().stream().map(StatusText::sick).toList(), all));
+    }
     if (layout != null && (all || !atRest(layout))) {
       text.append(LayoutText.conformance(layout));
     }
@@ -120,6 +130,16 @@ final class StatusText {
                         .formatted(p.keeps(), p.shardsDone(), p.shards()))
             .toList();
     return text.append(list(progress, all)).toString();
+  }
+
+  private static String sick(LayoutStatus.SickHost host) {
+    return "%s is set aside: %s%s"
+        .formatted(
+            host.name(),
+            host.reason(),
+            host.replicasLeft() == 0
+                ? ""
+                : "; %d of its replicas have no substitute".formatted(host.replicasLeft()));
   }
 
   private static List<String> row(Member host) {

@@ -328,6 +328,21 @@ public final class ClusterController implements Controller {
   }
 
   @Override
+  public long ownGraceNanos() {
+    return strain.ownGraceNanos();
+  }
+
+  @Override
+  public void suspectLeader(Address leader) {
+    consensus.suspectLeader(leader);
+  }
+
+  @Override
+  public void handOver(String voter) {
+    consensus.handOver(voter);
+  }
+
+  @Override
   public long graceNanos(String host) {
     return graces.beforeBlameNanos(host);
   }

@@ -80,6 +80,15 @@ public interface Controller {
    */
   long graceNanos();
 
+  /** That part of {@link #graceNanos} which is due to this host's own lag. */
+  long ownGraceNanos();
+
+  /** On a voter: stands for election soon, unless that leader is heard from first. */
+  void suspectLeader(Address leader);
+
+  /** On the leader: invites a voter to take over. Only once the cluster runs 0.3. */
+  void handOver(String voter);
+
   /** On the leader: how much later than usual that host may be, before replacing it would help. */
   long graceNanos(String host);
 }

@@ -45,7 +45,8 @@ final class Census {
         lost.size(),
         Stream.concat(lost.stream(), otherwiseUnavailable.stream()).limit(MAX_LISTED).toList(),
         pace,
-        drains);
+        drains,
+        terrain.sick());
   }
 
   private void count(Table table) {

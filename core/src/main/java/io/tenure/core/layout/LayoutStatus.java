@@ -1,6 +1,7 @@
 package io.tenure.core.layout;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * How far one cluster's shards are from where they should be.
@@ -21,7 +22,21 @@ public record LayoutStatus(
     int lostShards,
     List<UnavailableShard> unavailable,
     RepairPace pace,
-    List<DrainProgress> drains) {
+    List<DrainProgress> drains,
+    List<SickHost> sick) {
+
+  /** A cluster whose leader runs 0.2.0 says nothing of sick hosts. */
+  public LayoutStatus {
+    sick = Objects.requireNonNullElse(sick, List.of());
+  }
+
+  /**
+   * A host that is up, but is kept out of every shard that can do without it.
+   *
+   * @param kind a word for metrics, such as {@code slow_disk}
+   * @param replicasLeft those that have no substitute
+   */
+  public record SickHost(String name, String kind, String reason, int replicasLeft) {}
 
   /**
    * One class's conformance.

@@ -312,7 +312,7 @@ final class Planner {
 
   private void noteLosses(HostSurvey survey) {
     for (SurveyedHost host : survey.getHostsList()) {
-      if (host.getWhyUnusable().isEmpty()) {
+      if (host.getWhyUnusable().isEmpty() && host.getWhySick().isEmpty()) {
         lostAtNanos.remove(host.getName());
       } else if (lostAtNanos.putIfAbsent(host.getName(), ports.scheduler().nowNanos()) == null) {
         ports.scheduler().after(GRACE_NANOS, this::planSoon);

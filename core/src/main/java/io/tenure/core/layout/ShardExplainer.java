@@ -65,6 +65,7 @@ final class ShardExplainer {
     return switch (terrain.access(site.name(), table.number())) {
       case OPEN -> byRules;
       case FULL -> "it has no room for a copy; by the rules, " + byRules;
+      case AVOIDED -> "it is sick, and `tenure status` says how";
       case LEAVING -> terrain.draining(site.name()) ? "it is drained" : "its disk is nearly full";
     };
   }

@@ -15,8 +15,10 @@ import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.HostSurveyRequest;
 import io.tenure.core.wire.SurveyedHost;
+import io.tenure.core.wire.Verdict;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,12 @@ final class Surveyor {
       String why = health.whyUnusable(entry.getName());
       if (why != null) {
         entry.setWhyUnusable(why);
+      }
+      Verdict verdict = health.verdict(entry.getName());
+      if (verdict != null) {
+        entry
+            .setWhySick(verdict.getReason())
+            .setSickness(verdict.getKind().name().toLowerCase(Locale.ROOT));
       }
       DiskNotice disk = disk(host.peer());
       if (disk != null) {

@@ -148,7 +148,7 @@ final class TablePlan {
     return now.getReplicas() == policy.replicas()
         && !now.getRelaxed()
         && now.getUnmet().isEmpty()
-        && (now.getAwaitedCount() == 0 || now.getAwaitedList().stream().noneMatch(terrain::usable))
+        && (now.getAwaitedCount() == 0 || now.getAwaitedList().stream().noneMatch(terrain::well))
         && placer.content(Progress.copies(shard, now.getHostsList()));
   }
 
@@ -219,7 +219,8 @@ final class TablePlan {
   }
 
   private boolean unwilling(ShardState shard, String host) {
-    return terrain.brimming(host, table)
+    return !terrain.well(host)
+        || terrain.brimming(host, table)
         || (!shard.getCompleteList().contains(host)
             && terrain.access(host, table.number()) != Placer.Access.OPEN);
   }
@@ -307,7 +308,8 @@ final class TablePlan {
     }
     lost.removeIf(
         host ->
-            terrain.usable(host)
+            terrain.well(host)
+                || (terrain.usable(host) && hosts.contains(host))
                 || terrain.gone(host)
                 || terrain.draining(host)
                 || !mayReturn.test(host));

@@ -1,6 +1,7 @@
 package io.tenure.core.layout;
 
 import io.tenure.core.controller.Roster;
+import io.tenure.core.layout.LayoutStatus.SickHost;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.HostSurvey;
@@ -113,6 +114,27 @@ final class Terrain {
     return host.surveyed().getWhyUnusable().isEmpty() ? null : host.surveyed().getWhyUnusable();
   }
 
+  /** Whether the host is usable, and has not been set aside as sick. */
+  boolean well(String name) {
+    Host host = hosts.get(name);
+    return host != null && usable(name) && host.surveyed().getWhySick().isEmpty();
+  }
+
+  /** Those that are up, and have been set aside. */
+  List<SickHost> sick() {
+    var sick = new ArrayList<SickHost>();
+    hosts.forEach(
+        (name, host) -> {
+          SurveyedHost seen = host.surveyed();
+          if (host.up() && !seen.getWhySick().isEmpty()) {
+            sick.add(
+                new SickHost(
+                    name, seen.getSickness(), seen.getWhySick(), held.getOrDefault(name, 0)));
+          }
+        });
+    return sick;
+  }
+
   List<String> completeInReach(ShardState shard) {
     return shard.getCompleteList().stream().filter(this::usable).toList();
   }
@@ -163,6 +185,9 @@ final class Terrain {
     Host host = hosts.get(name);
     if (host == null || host.draining() || exhausted(name)) {
       return Access.LEAVING;
+    }
+    if (!well(name)) {
+      return Access.AVOIDED;
     }
     return host.surveyed().getDisk().getFullTablesList().contains(table)
         ? Access.FULL

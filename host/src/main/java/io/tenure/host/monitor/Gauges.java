@@ -126,6 +126,10 @@ final class Gauges {
       add("cluster_shards_relaxed", "Shards that bend a prefer rule", each.relaxed(), label);
       add("cluster_shards_unmet", "Shards whose strict rules cannot be met", each.unmet(), label);
     }
+    for (LayoutStatus.SickHost host : layout.sick()) {
+      String help = "A host that is set aside, and why";
+      add("cluster_host_sick", help, 1, "peer", host.name(), "reason", host.kind());
+    }
     add("cluster_shards_lost", "Shards of which no disk has a current copy", layout.lostShards());
     add("cluster_shards_unavailable", "Shards that refuse all calls", layout.unavailableShards());
     add("cluster_shards_at_one_copy", "Shards down to their last copy", layout.shardsAtOneCopy());

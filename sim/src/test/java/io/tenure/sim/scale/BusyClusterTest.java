@@ -31,6 +31,7 @@ class BusyClusterTest {
     }
     assertThat(world.probe("shard_lateness_put_down_to_load")).isPositive();
     assertThat(world.probe("shard_host_blamed")).isZero();
+    assertThat(world.probe("shard_host_set_aside")).isZero();
     group.check();
   }
 

@@ -47,6 +47,7 @@ class SlowReplicasTest {
     saveTooMuch();
     assertThat(world.probe("shard_lateness_shared")).isPositive();
     assertThat(world.probe("shard_host_blamed")).isZero();
+    assertThat(world.probe("shard_host_set_aside")).isZero();
   }
 
   @Test

@@ -42,6 +42,7 @@ class StarvedHostsTest {
     assertThat(held).allMatch(Holding::isOwned);
     assertThat(world.probe("shard_peer_late")).isPositive();
     assertThat(world.probe("shard_host_blamed")).isZero();
+    assertThat(world.probe("shard_host_set_aside")).isZero();
     assertThat(world.probe("controller_host_down")).isZero();
     assertThat(world.probe("controller_elected")).isEqualTo(elections);
     group.check("use");
@@ -65,13 +66,15 @@ class StarvedHostsTest {
   }
 
   @Test
-  void oneHostsBurstIsWaitedOutButNotItsLastingHunger() {
-    starve(
-        group.hosts().stream().filter(h -> !h.equals(leader())).findFirst().orElseThrow(), 1_800);
+  void oneStarvedHostIsSetAsideOnceAndStaysOut() {
+    var hungry = group.hosts().stream().filter(h -> !h.equals(leader())).findFirst().orElseThrow();
+    starve(hungry, 1_800);
     play(12);
+    assertThat(leader().get().shards().health().verdict(hungry.name())).isNotNull();
     assertThat(world.probe("shard_host_blamed")).isZero();
     play(30);
-    assertThat(world.probe("shard_host_blamed")).isPositive();
+    assertThat(world.probe("shard_host_set_aside")).isOne();
+    assertThat(world.probe("shard_host_proved_well")).isZero();
     assertThat(held).allMatch(Holding::isOwned);
   }
 

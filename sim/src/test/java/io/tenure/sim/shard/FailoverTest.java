@@ -97,7 +97,8 @@ class FailoverTest {
     cluster.world.network().cutOneWay(unheard, List.of(cluster.machine(other)));
     var blamed = new HashSet<String>();
     var health = cluster.host(leader).shards.health();
-    health.onChange(() -> names.stream().filter(name -> !health.usable(name)).forEach(blamed::add));
+    health.onChange(
+        () -> names.stream().filter(name -> health.verdict(name) != null).forEach(blamed::add));
 
     writeToEveryShard();
     assertThat(blamed).containsExactly(other);

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -208,18 +209,19 @@ final class ShardCluster {
     return host.start();
   }
 
-  /** The least that a planner does: puts a usable host in the place of one that is not. */
+  /** The least that a planner does: puts a well host in the place of one that is not. */
   private void substitute(ShardHost host) {
     if (!substituting || !host.controller.leading()) {
       return;
     }
     HostHealth health = host.shards.health();
+    Predicate<String> well = name -> health.usable(name) && health.verdict(name) == null;
     var changes = new ArrayList<ShardPlacement>();
     for (ShardState state : host.shards.map().states()) {
       ShardPlacement old = state.getPlacement();
-      var hosts = new ArrayList<>(old.getHostsList().stream().filter(health::usable).toList());
+      var hosts = new ArrayList<>(old.getHostsList().stream().filter(well).toList());
       machines.keySet().stream()
-          .filter(name -> health.usable(name) && !old.getHostsList().contains(name))
+          .filter(name -> well.test(name) && !old.getHostsList().contains(name))
           .limit(old.getHostsCount() - hosts.size())
           .forEach(hosts::add);
       if (hosts.size() == old.getHostsCount() && !hosts.equals(old.getHostsList())) {

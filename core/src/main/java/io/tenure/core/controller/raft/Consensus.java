@@ -68,7 +68,7 @@ public final class Consensus {
     messenger.on(VoterQuestion.class, Scope.CLUSTER, this::answer);
     messenger.on(VoterAnswer.class, Scope.CLUSTER, this::answered);
     messenger.serve(VoterAppointment.class, Scope.CLUSTER, this::accept);
-    messenger.onDisconnect(this::disconnected);
+    messenger.onDisconnect(this::suspectLeader);
   }
 
   /** Resumes whatever the disk holds of that era; 0 for a host that belongs to no cluster. */
@@ -295,7 +295,16 @@ public final class Consensus {
     }
   }
 
-  private void disconnected(Address address) {
+  /** Does nothing unless this host leads, and the other is a voter. */
+  public void handOver(String name) {
+    RaftMember leader = member;
+    if (leader != null && leader.leadingTerm() != 0) {
+      leader.voters().stream().filter(voter -> voter.name().equals(name)).forEach(leader::handOver);
+    }
+  }
+
+  /** Does nothing unless that is where this voter's leader is. */
+  public void suspectLeader(Address address) {
     Voter leader = member == null ? null : member.leader();
     if (member != null && leader != null && runs.addressOf(leader).equals(address)) {
       member.suspectLeader(leader);

@@ -17,6 +17,7 @@ import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.tenure.core.wire.ControlBatch;
@@ -120,7 +121,10 @@ final class RaftCodec {
           out.setPreVoteRequest(Marks.of(0, m.getLastLogTerm(), m.getLastLogIndex()));
       case PreVoteResponse m -> out.setPreVoteGranted(m.isGranted());
       case VoteRequest m ->
-          out.setVoteRequest(Marks.of(0, m.getLastLogTerm(), m.getLastLogIndex()));
+          out.setVoteRequest(Marks.of(0, m.getLastLogTerm(), m.getLastLogIndex()))
+              .setInvited(!m.isSticky());
+      case TriggerLeaderElectionRequest m ->
+          out.setStandNow(Marks.of(0, m.getLastLogTerm(), m.getLastLogIndex()));
       case VoteResponse m -> out.setVoteGranted(m.isGranted());
       default -> throw new IllegalArgumentException("no encoding for " + message);
     };
@@ -234,7 +238,16 @@ final class RaftCodec {
               .setTerm(in.getTerm())
               .setLastLogTerm(in.getVoteRequest().getTerm())
               .setLastLogIndex(in.getVoteRequest().getIndex())
-              .setSticky(true)
+              .setSticky(!in.getInvited())
+              .build();
+      case STAND_NOW ->
+          MODELS
+              .createTriggerLeaderElectionRequestBuilder()
+              .setGroupId(GROUP)
+              .setSender(sender)
+              .setTerm(in.getTerm())
+              .setLastLogTerm(in.getStandNow().getTerm())
+              .setLastLogIndex(in.getStandNow().getIndex())
               .build();
       case VOTE_GRANTED ->
           MODELS

@@ -42,6 +42,10 @@ final class RaftMember {
   static final int SNAPSHOT_EVERY = 256;
 
   private static final long STAGGER_NANOS = Duration.ofMillis(40).toNanos();
+
+  /** Time for the other voters to miss the leader too, or they would refuse the first to stand. */
+  private static final long FIRST_TURN_NANOS = Duration.ofMillis(15).toNanos();
+
   private static final long AFTER_VOTING_NANOS = Duration.ofMillis(300).toNanos();
 
   /** In the library's time, in which a second is 250 ms. */
@@ -191,9 +195,17 @@ final class RaftMember {
         });
   }
 
+  /** Commands are refused until the heir has won, or a leader's timeout has passed. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Whoever asked sees who leads.
+  void handOver(Voter heir) {
+    ports.probe().count("controller_handed_over");
+    loop.enter(() -> node.transferLeadership(heir));
+  }
+
   /**
-   * The leader's connection broke, so its timeout is taken as over. Voters stand in turn, to spare
-   * a split vote. If the leader lives, the others refuse the pre-vote and nothing changes.
+   * The leader's connection broke, or it fails a probe, so its timeout is taken as over. Voters
+   * stand in turn, to spare a split vote. If the leader lives, the others refuse the pre-vote and
+   * nothing changes.
    */
   void suspectLeader(Voter leader) {
     loop.skipLeaderTimeout();
@@ -211,7 +223,7 @@ final class RaftMember {
             node.runPreVote();
           }
         };
-    ports.scheduler().after((turn + 1) * STAGGER_NANOS, () -> loop.execute(stand));
+    ports.scheduler().after(FIRST_TURN_NANOS + turn * STAGGER_NANOS, () -> loop.execute(stand));
   }
 
   private boolean belowFloor(RaftEnvelope.Builder envelope) {

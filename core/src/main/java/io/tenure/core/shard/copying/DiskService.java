@@ -2,20 +2,16 @@ package io.tenure.core.shard.copying;
 
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Peer;
-import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.Replicas;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.replication.Primaries;
-import io.tenure.core.store.Store;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.DiskInquiry;
 import io.tenure.core.wire.DiskReport;
 import io.tenure.core.wire.DiskReports;
-import io.tenure.core.wire.HealthProbe;
-import io.tenure.core.wire.HealthProbeReply;
 
 /** Answers other hosts' questions about this disk, whether or not it belongs to any term. */
 public final class DiskService {
@@ -23,15 +19,12 @@ public final class DiskService {
   private static final int PAGE_BYTES = 256 << 10;
 
   private final Peer self;
-  private final Store store;
   private final Replicas replicas;
   private final Primaries primaries;
   private final CopySteps steps;
 
-  public DiskService(
-      Peer self, Store store, Replicas replicas, Primaries primaries, CopySteps steps) {
+  public DiskService(Peer self, Replicas replicas, Primaries primaries, CopySteps steps) {
     this.self = self;
-    this.store = store;
     this.replicas = replicas;
     this.primaries = primaries;
     this.steps = steps;
@@ -42,7 +35,6 @@ public final class DiskService {
         CopyRequest.class,
         Messenger.Scope.CLUSTER,
         (from, asked) -> steps.inTurn(ShardId.unpack(asked.getShard()), from, () -> page(asked)));
-    messenger.serve(HealthProbe.class, Messenger.Scope.CLUSTER, (from, probe) -> afterSync());
     messenger.serve(
         DiskInquiry.class,
         Messenger.Scope.CLUSTER,
@@ -83,14 +75,5 @@ public final class DiskService {
       }
     }
     return reports.build();
-  }
-
-  private Async<HealthProbeReply> afterSync() {
-    var reply = new Async<HealthProbeReply>();
-    store.sync(
-        () ->
-            reply.complete(
-                HealthProbeReply.newBuilder().setIncarnation(self.incarnation()).build()));
-    return reply;
   }
 }

@@ -1,6 +1,5 @@
 package io.tenure.core.shard.health;
 
-import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
@@ -8,21 +7,10 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.HealthProbe;
 import io.tenure.core.wire.HealthProbeReply;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.function.LongSupplier;
 
-/** Tries whether a process answers, and its disk syncs. Those who ask meanwhile share one try. */
+/** Tries whether a process answers. */
 final class Prober {
-  /**
-   * Waits are counted in ticks, so that this host's own pause does not make another seem silent.
-   */
-  private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
-
-  private static final int PATIENCE_TICKS = 4;
-
-  /** Whoever is silent in a roll call has mostly been so throughout the election already. */
-  private static final int ROLL_CALL_TICKS = 2;
-
   /** Well past any wait, so that a call is refused in time only if its connection is. */
   private static final long CALL_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -34,35 +22,21 @@ final class Prober {
 
   private final Scheduler scheduler;
   private final Messenger messenger;
-  private final Controller controller;
-  private final Map<Peer, Async<Finding>> open = new HashMap<>();
 
-  Prober(Scheduler scheduler, Messenger messenger, Controller controller) {
+  Prober(Scheduler scheduler, Messenger messenger) {
     this.scheduler = scheduler;
     this.messenger = messenger;
-    this.controller = controller;
   }
 
-  /** Never refused. */
-  Async<Finding> probe(Peer process) {
-    return probe(process, PATIENCE_TICKS);
-  }
-
-  Async<Finding> callName(Peer process) {
-    return probe(process, ROLL_CALL_TICKS);
-  }
-
-  private Async<Finding> probe(Peer process, int patienceTicks) {
-    Async<Finding> shared = open.get(process);
-    if (shared != null) {
-      return shared;
-    }
+  /**
+   * Never refused.
+   *
+   * @param syncs how often its disk must sync before it answers
+   * @param patienceNanos read at each tick, as it grows when hosts turn out to be short of CPU
+   */
+  Async<Finding> probe(Peer process, int syncs, LongSupplier patienceNanos) {
     var finding = new Async<Finding>();
-    open.put(process, finding);
-    finding.always(() -> open.remove(process));
-    messenger
-        .call(
-            process.address(), HealthProbe.getDefaultInstance(), HealthProbeReply.class, CALL_NANOS)
+    call(process, syncs, CALL_NANOS)
         .whenDone(
             reply ->
                 finding.complete(
@@ -70,15 +44,22 @@ final class Prober {
                         ? Finding.ANSWERS
                         : Finding.GONE),
             refusal -> finding.complete(Finding.GONE));
-    countDown(process, finding, patienceTicks);
+    await(finding, 0, patienceNanos);
     return finding;
   }
 
-  private void countDown(Peer process, Async<Finding> finding, int ticks) {
-    if (ticks * TICK_NANOS + controller.graceNanos(process.name()) <= 0) {
+  Async<HealthProbeReply> call(Peer process, int syncs, long timeoutNanos) {
+    HealthProbe probe = HealthProbe.newBuilder().setSyncs(syncs).build();
+    return messenger.call(process.address(), probe, HealthProbeReply.class, timeoutNanos);
+  }
+
+  private void await(Async<Finding> finding, long waitedNanos, LongSupplier patienceNanos) {
+    if (waitedNanos >= patienceNanos.getAsLong()) {
       finding.complete(Finding.SILENT);
     } else if (!finding.isDone()) {
-      scheduler.after(TICK_NANOS, () -> countDown(process, finding, ticks - 1));
+      scheduler.after(
+          Lateness.TICK_NANOS,
+          () -> await(finding, waitedNanos + Lateness.TICK_NANOS, patienceNanos));
     }
   }
 }

@@ -3,7 +3,7 @@ package io.tenure.core.shard.replication;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Prefetcher;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.wire.PeerComplaint;
+import io.tenure.core.shard.health.PeerTimer;
 import io.tenure.core.wire.RunRemark;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardBatchAck;
@@ -27,11 +27,6 @@ final class Link {
   private static final int SMALL_WINDOW = 16;
 
   private static final int BATCH_BYTES = 1 << 20;
-
-  /** Ages are counted in ticks, so that a host's own pause does not make its peers seem late. */
-  private static final int LATE_TICKS = 5;
-
-  private static final int STUCK_TICKS = 20;
 
   /** A larger batch is more likely queued than lost, and repeating it would lengthen the queue. */
   private static final int CHEAP_BYTES = 16 << 10;
@@ -59,13 +54,13 @@ final class Link {
   private final Messenger messenger;
   private final ShardLookahead lookahead;
   private final Arrears arrears;
+  private final PeerTimer timer;
   private final Consumer<Link> onReady;
   private final Queue<BackupProgress> waiting = new ArrayDeque<>();
   private final List<Flight> flights = new ArrayList<>(WINDOW);
   private long flightBytes;
   private long lastBatch;
   private int users;
-  private int quietTicks;
   private boolean ready;
 
   /**
@@ -79,6 +74,7 @@ final class Link {
       Messenger messenger,
       ShardLookahead lookahead,
       Arrears arrears,
+      PeerTimer timer,
       Consumer<Link> onReady) {
     this.peer = peer;
     this.address = address;
@@ -86,6 +82,7 @@ final class Link {
     this.messenger = messenger;
     this.lookahead = lookahead;
     this.arrears = arrears;
+    this.timer = timer;
     this.onReady = onReady;
   }
 
@@ -101,7 +98,11 @@ final class Link {
     users--;
   }
 
-  boolean unused() {
+  /** Says whether no shard uses the link, which is then at an end. */
+  boolean closeIfUnused() {
+    if (users == 0) {
+      timer.close();
+    }
     return users == 0;
   }
 
@@ -145,9 +146,9 @@ final class Link {
     }
     Prefetcher.inGroups(answered, lookahead::forAdvancing, Primary::advance);
     if (!flight.early) {
+      timer.answered(ack.getId(), flights.indexOf(flight) == 0);
       land(flight);
       arrears.clear(flight.lot);
-      quietTicks = 0;
     }
     if (busy() && flights.getFirst().early && !flights.getFirst().sentAsOldest) {
       transmit(flights.getFirst());
@@ -155,8 +156,8 @@ final class Link {
     checkReady();
   }
 
-  /** Repeats what is unanswered, less and less often, and complains of a late peer. */
-  void tick(PeerComplaint.Builder complaint) {
+  /** Repeats what is unanswered, less and less often. */
+  void tick() {
     dropRetired();
     for (Flight flight : flights) {
       int ticks = ++flight.ticks;
@@ -165,19 +166,12 @@ final class Link {
       }
     }
     checkReady();
-    // A peer that works its way through a queue is not late, however long the queue.
-    int age = busy() ? Math.min(flights.getFirst().ticks, ++quietTicks) : 0;
-    // A slow disk may take two long syncs to answer, and its host is still better than none.
-    if (age >= (arrears.slow() ? 2 * STUCK_TICKS : STUCK_TICKS)) {
-      complaint.addStuck(peer);
-    } else if (age >= LATE_TICKS) {
-      complaint.addLate(peer);
-    }
   }
 
   private void dropRetired() {
     for (Flight flight : List.copyOf(flights)) {
       if (flight.runs.stream().allMatch(run -> run.backup().retired())) {
+        timer.dropped(flight.batch.getId());
         land(flight);
         arrears.forgive(flight.lot.work());
       }
@@ -235,6 +229,7 @@ final class Link {
       var flight = new Flight(batch.setPatient(!hurried).build(), runs, arrears.begin(work));
       flights.add(flight);
       flightBytes += flight.batch.getSerializedSize();
+      timer.sent(flight.batch.getId(), flightBytes);
       transmit(flight);
     }
   }

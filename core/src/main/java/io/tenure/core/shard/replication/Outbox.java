@@ -5,9 +5,8 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Prefetcher;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.shard.health.Complaints;
+import io.tenure.core.shard.health.Lookout;
 import io.tenure.core.store.Store;
-import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardMember;
 import java.time.Duration;
@@ -30,7 +29,7 @@ public final class Outbox {
   private final Roster roster;
   private final Store store;
   private final ShardLookahead lookahead;
-  private final Complaints complaints;
+  private final Lookout lookout;
   private final Map<PeerKey, Link> links = new LinkedHashMap<>();
   private final List<Link> ready = new ArrayList<>();
   private final List<Primary> unsynced = new ArrayList<>();
@@ -41,8 +40,7 @@ public final class Outbox {
   private boolean flushDue;
   private boolean ticking;
 
-  public Outbox(
-      Ports ports, Messenger messenger, Roster roster, Store store, Complaints complaints) {
+  public Outbox(Ports ports, Messenger messenger, Roster roster, Store store, Lookout lookout) {
     this.ports = ports;
     this.messenger = messenger;
     this.roster = roster;
@@ -50,7 +48,7 @@ public final class Outbox {
     lookahead = new ShardLookahead(store);
     syncs = new SharedSyncs(ports.scheduler(), store::sync);
     ownArrears = new Arrears(ports.scheduler());
-    this.complaints = complaints;
+    this.lookout = lookout;
     messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);
   }
 
@@ -67,6 +65,7 @@ public final class Outbox {
               messenger,
               lookahead,
               new Arrears(ports.scheduler()),
+              lookout.timer(member),
               this::ready);
         });
   }
@@ -98,7 +97,7 @@ public final class Outbox {
   }
 
   void dropUnusedLinks() {
-    links.values().removeIf(Link::unused);
+    links.values().removeIf(Link::closeIfUnused);
   }
 
   private void ready(Link link) {
@@ -169,21 +168,11 @@ public final class Outbox {
 
   private void tick() {
     ticking = false;
-    PeerComplaint.Builder complaint = PeerComplaint.newBuilder();
     for (Link link : links.values()) {
       if (link.busy()) {
-        link.tick(complaint);
+        link.tick();
         tickSoon();
       }
-    }
-    // Then all disks are likely to be overloaded, and a change of terms would only add to it.
-    if (complaint.getLateCount() > 0 && ownArrears.slow()) {
-      ports.probe().count("shard_lateness_shared");
-      complaint.clearLate();
-    }
-    if (complaint.getLateCount() + complaint.getStuckCount() > 0) {
-      ports.probe().count("shard_peer_late");
-      complaints.send(complaint);
     }
   }
 }

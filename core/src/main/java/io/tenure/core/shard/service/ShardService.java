@@ -24,8 +24,8 @@ import io.tenure.core.shard.Terms;
 import io.tenure.core.shard.copying.Copier;
 import io.tenure.core.shard.copying.CopySteps;
 import io.tenure.core.shard.copying.DiskService;
-import io.tenure.core.shard.health.Complaints;
-import io.tenure.core.shard.health.Suspicions;
+import io.tenure.core.shard.health.Judge;
+import io.tenure.core.shard.health.Lookout;
 import io.tenure.core.shard.replication.Backup;
 import io.tenure.core.shard.replication.Outbox;
 import io.tenure.core.shard.replication.Primaries;
@@ -51,7 +51,8 @@ public final class ShardService implements Shards {
   private final Ports ports;
   private final Roster roster;
   private final ShardMapMachine map;
-  private final Suspicions suspicions;
+  private final HostHealth health;
+  private final Lookout lookout;
   private final Replicas replicas;
   private final Primaries primaries;
   private final Copier copier;
@@ -70,13 +71,13 @@ public final class ShardService implements Shards {
     this.ports = ports;
     this.roster = roster;
     map = new ShardMapMachine(controller);
-    suspicions = new Suspicions(ports, messenger, controller, roster, map);
-    new TermIssuer(ports, messenger, controller, roster, map, suspicions).listen();
+    health = new Judge(ports, messenger, controller, roster, map::mostReplicas).health();
+    new TermIssuer(ports, messenger, controller, roster, map, health).listen();
 
     placementCheck = new PlacementCheck(ports.scheduler(), store);
     replicas = new Replicas(store, ports.probe());
-    var complaints = new Complaints(ports.scheduler(), messenger, controller, roster);
-    var outbox = new Outbox(ports, messenger, roster, store, complaints);
+    lookout = new Lookout(ports, messenger, controller, roster, health);
+    var outbox = new Outbox(ports, messenger, roster, store, lookout);
     primaries = new Primaries(ports, map, replicas, outbox, placementCheck);
     failoverWaits = new FailoverWaits(ports.scheduler());
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;
@@ -96,7 +97,7 @@ public final class ShardService implements Shards {
     backup =
         new Backup(
             ports, messenger, store, map, replicas, primaries, placementCheck, copier::consider);
-    new DiskService(ports.self(), store, replicas, primaries, steps).serve(messenger, controller);
+    new DiskService(ports.self(), replicas, primaries, steps).serve(messenger, controller);
 
     map.onChange(
         new Backlog<ShardId>(ports.scheduler(), SHARDS_AT_A_TIME, all -> all.forEach(this::follow))
@@ -118,7 +119,12 @@ public final class ShardService implements Shards {
   }
 
   public HostHealth health() {
-    return suspicions;
+    return health;
+  }
+
+  /** Has this process's shards moved to other hosts. It cannot be taken back. */
+  public void announceStopping() {
+    lookout.announceStopping();
   }
 
   /** How many replicas are on this host's disk, former ones included. */

@@ -30,6 +30,19 @@ final class Succession {
     }
   }
 
+  /** The same hosts, but for some that are better left out. */
+  record Without(Hosts all, List<String> leftOut) implements Hosts {
+    @Override
+    public @Nullable Peer usable(String host) {
+      return leftOut.contains(host) ? null : all.usable(host);
+    }
+
+    @Override
+    public boolean givenUp(String host) {
+      return all.givenUp(host);
+    }
+  }
+
   private Succession() {}
 
   /**

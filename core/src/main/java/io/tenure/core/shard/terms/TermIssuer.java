@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,7 +142,8 @@ public final class TermIssuer implements Succession.Hosts {
   }
 
   private @Nullable TermIssue plan(ShardId shard, ShardState state) {
-    if (Succession.stands(state, this)) {
+    Succession.Hosts hosts = withoutSick(state);
+    if (Succession.stands(state, hosts)) {
       canvass.forget(shard);
       return null;
     }
@@ -149,13 +151,13 @@ public final class TermIssuer implements Succession.Hosts {
       return null;
     }
     TermIssue.Builder issue = TermIssue.newBuilder();
-    String primary = Succession.survivor(state, this);
+    String primary = Succession.survivor(state, hosts);
     if (primary == null) {
       primary = chooseByDisk(shard, state, issue);
     } else if (!Terms.lacksCompleteMember(state)) {
       canvass.forget(shard);
     }
-    ShardTerm term = primary == null ? null : Succession.term(state, primary, this);
+    ShardTerm term = primary == null ? null : Succession.term(state, primary, hosts);
     if (term != null && !isCurrent(state, term)) {
       issue.setTerm(term);
     } else if (state.getLost() || !isLost(shard, state, primary)) {
@@ -204,6 +206,28 @@ public final class TermIssuer implements Succession.Hosts {
         shard,
         Math.max(state.getOpen().getNumber(), map.recoveredAt()),
         hosts.stream().map(this::usable).filter(Objects::nonNull).toList());
+  }
+
+  /**
+   * A sick host that has a substitute goes at once, where a healthy one would stay until that is
+   * complete. But it stays while the shard would have no complete member without it.
+   */
+  private Succession.Hosts withoutSick(ShardState state) {
+    List<String> replaced =
+        Stream.concat(Terms.hosts(state.getOpen()).stream(), Terms.hosts(state.getNext()).stream())
+            .filter(host -> health.verdict(host) != null)
+            .filter(host -> !state.getPlacement().getHostsList().contains(host))
+            .toList();
+    if (replaced.isEmpty()) {
+      return this;
+    }
+    var others = new Succession.Without(this, replaced);
+    String primary = Succession.survivor(state, others);
+    boolean canGoOn =
+        primary != null
+            && state.getCompleteList().contains(primary)
+            && Succession.term(state, primary, others) != null;
+    return canGoOn ? others : this;
   }
 
   private @Nullable String chooseByDisk(ShardId shard, ShardState state, TermIssue.Builder issue) {

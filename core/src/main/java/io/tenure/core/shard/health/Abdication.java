@@ -1,0 +1,61 @@
+package io.tenure.core.shard.health;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Ports;
+import java.util.List;
+
+/**
+ * Has a leader that was set aside hand its office to a healthy voter. Leases and every change of
+ * terms go through the leader, and from a sick one all other hosts look sick too.
+ */
+final class Abdication {
+  private static final long RETRY_NANOS = SECONDS.toNanos(1);
+
+  private final Ports ports;
+  private final Controller controller;
+  private final Roster roster;
+  private final Quarantine quarantine;
+  private final VerdictMachine verdicts;
+  private boolean waiting;
+
+  Abdication(
+      Ports ports,
+      Controller controller,
+      Roster roster,
+      Quarantine quarantine,
+      VerdictMachine verdicts) {
+    this.ports = ports;
+    this.controller = controller;
+    this.roster = roster;
+    this.quarantine = quarantine;
+    this.verdicts = verdicts;
+  }
+
+  void listen() {
+    verdicts.onChange(this::consider);
+  }
+
+  private void consider() {
+    if (waiting || !controller.leading() || verdicts.of(ports.self().name()) == null) {
+      return;
+    }
+    List<String> heirs = roster.voters().stream().filter(quarantine::well).toList();
+    // The successor must know the verdict, or it would have to reach it all over again.
+    boolean ready = verdicts.saved();
+    if (ready && !heirs.isEmpty()) {
+      controller.handOver(heirs.get(ports.random().nextInt(heirs.size())));
+    }
+    waiting = true;
+    ports
+        .scheduler()
+        .after(
+            ready ? RETRY_NANOS : Lateness.TICK_NANOS,
+            () -> {
+              waiting = false;
+              consider();
+            });
+  }
+}

@@ -1,0 +1,155 @@
+package io.tenure.core.shard.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Peer;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.health.Prober.Finding;
+import io.tenure.core.wire.Verdict;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Tries hosts that are said to be silent, since a half-connected host accuses healthy ones. It
+ * tries their racks with them, because the best substitute for a host is its rack-mate.
+ */
+final class Hearings {
+  /** The accused has been quiet for longer already, and the probe needs no disk. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Going on short-handed refuses writes, so it takes a longer silence. */
+  static final long BEFORE_EXCLUDING_NANOS = MILLISECONDS.toNanos(400);
+
+  private final Controller controller;
+  private final Quarantine quarantine;
+  private final Prober prober;
+  private final Predicate<String> accused;
+  private final BooleanSupplier hasSpareHost;
+  private final Set<String> openRacks = new HashSet<>();
+  private final Set<Peer> tried = new HashSet<>();
+
+  /**
+   * @param accused whether a host is said to be silent
+   */
+  Hearings(
+      Controller controller,
+      Quarantine quarantine,
+      Prober prober,
+      Predicate<String> accused,
+      BooleanSupplier hasSpareHost) {
+    this.controller = controller;
+    this.quarantine = quarantine;
+    this.prober = prober;
+    this.accused = accused;
+    this.hasSpareHost = hasSpareHost;
+  }
+
+  /** Whatever took the last leader may have taken others, and the complaints went to it. */
+  void callRoll() {
+    quarantine.callRollUntil(
+        Async.all(
+            quarantine.up().stream()
+                .map(Roster.Host::rack)
+                .distinct()
+                .map(rack -> hear(rack, 0))
+                .toList()));
+  }
+
+  void quiet(Roster.Host host, long usualNanos) {
+    if (quarantine.hasRoom(Verdict.Kind.SILENT) && openRacks.add(host.rack())) {
+      hear(host.rack(), usualNanos).always(() -> openRacks.remove(host.rack()));
+    }
+  }
+
+  /** A connection to the process broke. */
+  void reset(Peer process) {
+    tryOnce(process, 0, _ -> {});
+  }
+
+  /** Tries a process at length, unless that is under way, and excludes it if it is gone. */
+  void tryOnce(Peer process, int syncs, Consumer<Finding> then) {
+    if (tried.add(process)) {
+      Async<Finding> finding =
+          probe(
+              process, syncs, () -> BEFORE_EXCLUDING_NANOS + controller.graceNanos(process.name()));
+      finding.always(
+          () -> {
+            tried.remove(process);
+            then.accept(finding.now());
+          });
+    }
+  }
+
+  /** On a voter: a leader that does not answer it either need not be waited for. */
+  void leaderQuiet(Peer leader, long usualNanos) {
+    if (tried.add(leader)) {
+      Async<Finding> finding =
+          prober.probe(leader, 0, () -> PATIENCE_NANOS + usualNanos + controller.ownGraceNanos());
+      finding.always(
+          () -> {
+            tried.remove(leader);
+            if (finding.now() != Finding.ANSWERS) {
+              controller.suspectLeader(leader.address());
+            }
+          });
+    }
+  }
+
+  private Async<Done> hear(String rack, long usualNanos) {
+    List<Peer> hosts =
+        quarantine.up().stream()
+            .filter(host -> host.rack().equals(rack) && quarantine.usable(host.peer().name()))
+            .map(Roster.Host::peer)
+            .toList();
+    LongSupplier patience = () -> PATIENCE_NANOS + usualNanos + controller.graceNanos();
+    return Async.all(hosts.stream().map(host -> probe(host, 0, patience)).toList())
+        .map(
+            findings -> {
+              judge(
+                  IntStream.range(0, hosts.size())
+                      .filter(at -> findings.get(at) == Finding.SILENT)
+                      .mapToObj(hosts::get)
+                      .toList(),
+                  hosts.size());
+              return Done.DONE;
+            });
+  }
+
+  private void judge(List<Peer> silent, int asked) {
+    boolean wholeRack =
+        silent.size() * 2 > asked && silent.stream().map(Peer::name).anyMatch(accused);
+    for (Peer process : silent) {
+      if (wholeRack || accused.test(process.name())) {
+        quarantine.setAside(process, Verdict.Kind.SILENT, "it has stopped answering");
+        tryOnce(process, 0, finding -> excludeIfSilent(process, finding));
+      }
+    }
+  }
+
+  /** With nobody to take its place, excluding a host would turn slow writes into refused ones. */
+  private void excludeIfSilent(Peer process, Finding finding) {
+    if (finding == Finding.SILENT && hasSpareHost.getAsBoolean()) {
+      quarantine.exclude(process, Verdict.Kind.SILENT, "it has stopped answering");
+    }
+  }
+
+  private Async<Finding> probe(Peer process, int syncs, LongSupplier patienceNanos) {
+    Async<Finding> finding = prober.probe(process, syncs, patienceNanos);
+    finding.always(
+        () -> {
+          if (finding.now() == Finding.GONE) {
+            quarantine.exclude(process, Verdict.Kind.GONE, "its process is gone");
+          }
+        });
+    return finding;
+  }
+}

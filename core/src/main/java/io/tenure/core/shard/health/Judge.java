@@ -1,0 +1,252 @@
+package io.tenure.core.shard.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Lane;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.HostHealth;
+import io.tenure.core.shard.health.Prober.Finding;
+import io.tenure.core.wire.PeerComplaint;
+import io.tenure.core.wire.ShardMember;
+import io.tenure.core.wire.Verdict;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+
+/**
+ * The one judge of hosts' health. On the controller's leader it weighs what each host's {@link
+ * Lookout} says of its peers. Nothing safe depends on its being right.
+ *
+ * <p>One witness shows a bad link, and several a bad host. If many hosts are accused at once the
+ * cause is load, and moving shards would add to it.
+ */
+public final class Judge {
+  /** Complaints that stop sooner were of a hiccup. */
+  private static final long SLOW_FOR_NANOS = MILLISECONDS.toNanos(125);
+
+  private static final long QUIET_FOR_NANOS = MILLISECONDS.toNanos(300);
+
+  /** A complaint is repeated within this time for as long as it holds. */
+  private static final long QUIET_LAPSE_NANOS = MILLISECONDS.toNanos(225);
+
+  /** Slowness is seen only in answers, which are few at a light load. */
+  private static final long SLOW_LAPSE_NANOS = MILLISECONDS.toNanos(750);
+
+  private static final long MEMORY_NANOS = SECONDS.toNanos(3);
+
+  private final Ports ports;
+  private final Controller controller;
+  private final Roster roster;
+  private final Quarantine quarantine;
+  private final Hearings hearings;
+  private final Testimony slow = new Testimony();
+  private final Testimony quiet = new Testimony();
+  private final Testimony stuck = new Testimony();
+  private final Map<String, String> slowness = new HashMap<>();
+  private final Map<String, Long> quietAtNanos = new HashMap<>();
+  private long crowdedUntilNanos;
+  private boolean reviewing;
+
+  /**
+   * @param mostReplicas the most that any class has
+   */
+  public Judge(
+      Ports ports,
+      Messenger messenger,
+      Controller controller,
+      Roster roster,
+      IntSupplier mostReplicas) {
+    this.ports = ports;
+    this.controller = controller;
+    this.roster = roster;
+    crowdedUntilNanos = now();
+    var verdicts = new VerdictMachine(ports.scheduler(), controller, roster);
+    var prober = new Prober(ports.scheduler(), messenger);
+    quarantine = new Quarantine(ports, controller, roster, verdicts);
+    hearings =
+        new Hearings(
+            controller,
+            quarantine,
+            prober,
+            host -> !quiet.witnesses(host).isEmpty(),
+            () -> quarantine.count(quarantine::usable) > mostReplicas.getAsInt());
+    new ProbeService(ports).serve(messenger);
+    new Probation(ports, controller, quarantine, verdicts, prober).listen();
+    new Abdication(ports, controller, roster, quarantine, verdicts).listen();
+    messenger.on(PeerComplaint.class, Messenger.Scope.CLUSTER, this::hear);
+    controller.onLeadership(
+        () -> {
+          if (controller.leading()) {
+            hearings.callRoll();
+          }
+        });
+  }
+
+  public HostHealth health() {
+    return quarantine;
+  }
+
+  private void hear(Peer witness, PeerComplaint complaint) {
+    if (complaint.getStopping()) {
+      quarantine.setAside(witness, Verdict.Kind.STOPPING, "it is stopping");
+    }
+    if (!quarantine.usable(witness.name())) {
+      return;
+    }
+    // A voter keeps these too, for the roll call that it will hold if it is elected.
+    for (Roster.Host host : running(complaint.getLateList())) {
+      quiet.add(witness.name(), host.peer().name(), now());
+      if (controller.leading() && quarantine.well(host.peer().name())) {
+        hearings.quiet(host, complaint.getUsualNanos());
+      } else if (!controller.leading() && host.peer().address().equals(controller.leader())) {
+        hearings.leaderQuiet(host.peer(), complaint.getUsualNanos());
+      }
+    }
+    if (controller.leading()) {
+      running(complaint.getResetList()).forEach(host -> hearings.reset(host.peer()));
+      running(complaint.getStuckList()).forEach(host -> hearOfStuck(witness, host.peer()));
+      for (Roster.Host host : running(complaint.getSlowList())) {
+        slow.add(witness.name(), host.peer().name(), now());
+        slowness.put(
+            host.peer().name(),
+            "it often takes %s to answer, where others take %s at most"
+                .formatted(
+                    Lateness.text(complaint.getSlowNanos()),
+                    Lateness.text(complaint.getUsualNanos())));
+      }
+    }
+    reviewSoon();
+  }
+
+  /** Shards are waiting for it, and have found no substitute. */
+  private void hearOfStuck(Peer witness, Peer accused) {
+    stuck.add(witness.name(), accused.name(), now());
+    hearings.tryOnce(
+        accused,
+        1,
+        finding -> {
+          if (finding == Finding.SILENT) {
+            quarantine.exclude(accused, Verdict.Kind.SILENT, "it does not answer, or cannot sync");
+          }
+        });
+  }
+
+  private void reviewSoon() {
+    if (!reviewing && !(slow.isEmpty() && quiet.isEmpty() && stuck.isEmpty())) {
+      reviewing = true;
+      ports.scheduler().after(Lateness.TICK_NANOS, this::review);
+    }
+  }
+
+  private void review() {
+    reviewing = false;
+    long grace = controller.graceNanos();
+    slow.keep(now() - SLOW_LAPSE_NANOS, quarantine::well, quarantine::well);
+    quiet.keep(now() - QUIET_LAPSE_NANOS, quarantine::well, quarantine::well);
+    stuck.keep(now() - QUIET_LAPSE_NANOS - grace / 4, quarantine::usable, quarantine::usable);
+    if (controller.leading()) {
+      stuck.accused().stream().findFirst().ifPresent(this::weighStuck);
+      if (crowded()) {
+        ports.probe().count("shard_lateness_put_down_to_load");
+      } else {
+        slow.accused().forEach(this::weighSlow);
+        quiet.accused().forEach(this::weighQuiet);
+      }
+    }
+    reviewSoon();
+  }
+
+  /** Whether more than a third of the hosts have lately been accused, each by two others. */
+  private boolean crowded() {
+    long accused =
+        Stream.of(slow, quiet)
+            .flatMap(said -> said.accused().stream().filter(h -> said.witnesses(h).size() > 1))
+            .distinct()
+            .count();
+    if (accused > (quarantine.up().size() + 2) / 3) {
+      crowdedUntilNanos = now() + MEMORY_NANOS;
+    }
+    return now() - crowdedUntilNanos < 0;
+  }
+
+  /** A slow link is put up with: it carries a thousandth of a large cluster's calls. */
+  private void weighSlow(String host) {
+    int quorum = Math.clamp(roster.hosts().size() / 8, 2, 4);
+    if (slow.witnesses(host).size() >= quorum && slow.keptUpNanos(host) >= SLOW_FOR_NANOS) {
+      setAside(host, Verdict.Kind.SLOW, slowness.getOrDefault(host, ""));
+    }
+  }
+
+  /** The host answers the leader, at least in the end. */
+  private void weighQuiet(String host) {
+    if (quiet.witnesses(host).size() > 1 && stallsAgain(host)) {
+      setAside(host, Verdict.Kind.STALLS, "it stands still again and again");
+    } else if (quiet.keptUpNanos(host) >= QUIET_FOR_NANOS + controller.graceNanos()
+        && quarantine.well(host)
+        && quiet.witnesses(host).stream().allMatch(quarantine::well)) {
+      String factor = quiet.commonFactor(host);
+      setAside(factor, kindOfDispute(quiet, factor), dispute(quiet, factor, host));
+    }
+  }
+
+  private void weighStuck(String host) {
+    String factor = stuck.commonFactor(host);
+    long grace = Math.max(controller.graceNanos(host), controller.graceNanos(factor));
+    Peer process = quarantine.running(factor);
+    if (process != null
+        && stuck.keptUpNanos(host)
+            >= Hearings.BEFORE_EXCLUDING_NANOS + Lane.DATA.graces() * grace) {
+      quarantine.exclude(process, kindOfDispute(stuck, factor), dispute(stuck, factor, host));
+    }
+  }
+
+  private boolean stallsAgain(String host) {
+    Long last = quietAtNanos.put(host, now());
+    return last != null && now() - last > QUIET_LAPSE_NANOS && now() - last < MEMORY_NANOS;
+  }
+
+  private static Verdict.Kind kindOfDispute(Testimony said, String factor) {
+    return said.disputes(factor) > 2 ? Verdict.Kind.SILENT : Verdict.Kind.BAD_LINK;
+  }
+
+  private static String dispute(Testimony said, String factor, String accused) {
+    if (said.disputes(factor) > 2) {
+      return "replication to or from it gets no answer";
+    }
+    return "replication between it and %s gets no answer"
+        .formatted(factor.equals(accused) ? String.join(" or ", said.witnesses(accused)) : accused);
+  }
+
+  private void setAside(String host, Verdict.Kind kind, String reason) {
+    Peer process = quarantine.running(host);
+    if (process != null) {
+      quarantine.setAside(process, kind, reason);
+    }
+  }
+
+  /** Those that are still the processes on the roster, and can be members. */
+  private List<Roster.Host> running(List<ShardMember> members) {
+    var hosts = new ArrayList<Roster.Host>();
+    for (ShardMember member : members) {
+      Roster.Host host = roster.host(member.getHost());
+      if (host != null
+          && host.peer().incarnation() == member.getIncarnation()
+          && quarantine.usable(member.getHost())) {
+        hosts.add(host);
+      }
+    }
+    return hosts;
+  }
+
+  private long now() {
+    return ports.scheduler().nowNanos();
+  }
+}

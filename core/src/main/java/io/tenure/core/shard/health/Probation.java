@@ -1,0 +1,218 @@
+package io.tenure.core.shard.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Verdict;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the controller's leader: keeps a host out until it has proved itself. It has no clients any
+ * more, so it is probed, and must do as well as the healthy hosts that are probed beside it.
+ */
+final class Probation {
+  private static final Logger LOG = LoggerFactory.getLogger(Probation.class);
+
+  /** Short enough that a stall cannot hide between two probes. */
+  private static final long REST_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Several in a row, since a throttled disk is quick for as long as it is asked little. */
+  private static final int SYNCS = 4;
+
+  /** One less than makes a host slow, so that one on the border does not come and go. */
+  private static final int SLOW_ANSWERS = 3;
+
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** Each relapse doubles both of these. */
+  private static final long FIRST_PROOF_NANOS = SECONDS.toNanos(3);
+
+  private static final long FIRST_EXCLUSION_NANOS = SECONDS.toNanos(1);
+  private static final int MOST_DOUBLINGS = 4;
+  private static final long FORGIVEN_AFTER_NANOS = MINUTES.toNanos(2);
+
+  private record Release(int doublings, long atNanos) {}
+
+  /** What one probe would have taken with a single sync, and how much of that was the sync. */
+  private record Answer(long tookNanos, long syncNanos) {}
+
+  private final Ports ports;
+  private final Controller controller;
+  private final Quarantine quarantine;
+  private final VerdictMachine verdicts;
+  private final Prober prober;
+  private final Set<Peer> onTrial = new HashSet<>();
+  private final Map<String, Release> releases = new HashMap<>();
+  private final Timings healthy = new Timings();
+  private long healthyProbedAtNanos;
+
+  Probation(
+      Ports ports,
+      Controller controller,
+      Quarantine quarantine,
+      VerdictMachine verdicts,
+      Prober prober) {
+    this.ports = ports;
+    this.controller = controller;
+    this.quarantine = quarantine;
+    this.verdicts = verdicts;
+    this.prober = prober;
+    healthyProbedAtNanos = now() - REST_NANOS;
+  }
+
+  void listen() {
+    quarantine.onChange(this::beginTrials);
+  }
+
+  private void beginTrials() {
+    if (controller.leading()) {
+      for (Roster.Host host : quarantine.up()) {
+        if (isDue(host.peer()) && onTrial.add(host.peer())) {
+          new Trial(host.peer()).probeSoon();
+        }
+      }
+    }
+  }
+
+  private boolean isDue(Peer process) {
+    Verdict verdict = verdicts.of(process.name());
+    return controller.leading()
+        && verdict != null
+        && verdict.getKind() != Verdict.Kind.STOPPING
+        && process.equals(quarantine.running(process.name()));
+  }
+
+  /** All trials share one stream of these, each to a host drawn at random. */
+  private void probeAHealthyHost() {
+    if (now() - healthyProbedAtNanos < REST_NANOS) {
+      return;
+    }
+    healthyProbedAtNanos = now();
+    List<Peer> well =
+        quarantine.up().stream()
+            .map(Roster.Host::peer)
+            .filter(h -> quarantine.well(h.name()))
+            .toList();
+    if (!well.isEmpty()) {
+      probe(well.get(ports.random().nextInt(well.size())))
+          .whenDone(answer -> healthy.add(answer.tookNanos()), _ -> {});
+    }
+  }
+
+  private Async<Answer> probe(Peer process) {
+    long sent = now();
+    return prober
+        .call(process, SYNCS, TIMEOUT_NANOS)
+        .map(
+            reply -> {
+              if (reply.getIncarnation() != process.incarnation()) {
+                throw new Refusal(ErrorCode.UNAVAILABLE, "another process has its address");
+              }
+              long sync = reply.getSyncNanos();
+              return new Answer(Math.max(sync, now() - sent - (SYNCS - 1) * sync), sync);
+            });
+  }
+
+  private long now() {
+    return ports.scheduler().nowNanos();
+  }
+
+  private final class Trial {
+    private final Peer process;
+    private final int doublings;
+    private final long beganNanos = now();
+    private final Timings syncs = new Timings();
+    private Timings answers = new Timings();
+    private long wellSinceNanos = now();
+
+    Trial(Peer process) {
+      this.process = process;
+      Release last = releases.get(process.name());
+      doublings =
+          last == null || now() - last.atNanos() > FORGIVEN_AFTER_NANOS
+              ? 0
+              : Math.min(MOST_DOUBLINGS, last.doublings() + 1);
+    }
+
+    void probeSoon() {
+      ports.scheduler().after(REST_NANOS, this::probeNow);
+    }
+
+    private void probeNow() {
+      if (!isDue(process)) {
+        onTrial.remove(process);
+        return;
+      }
+      probeAHealthyHost();
+      Async<Answer> answer = probe(process);
+      answer.whenDone(this::weigh, _ -> startAgain());
+      answer.always(this::probeSoon);
+    }
+
+    private void weigh(Answer answer) {
+      Verdict verdict = verdicts.of(process.name());
+      if (verdict == null || !isDue(process)) {
+        return;
+      }
+      answers.add(answer.tookNanos());
+      syncs.add(answer.syncNanos());
+      long usual = healthy.longest(SLOW_ANSWERS);
+      if (answer.tookNanos() > Lateness.quietNanos(usual)
+          || answers.longest(SLOW_ANSWERS) > Lateness.slowNanos(usual)) {
+        verdict = diagnose(verdict, answer, usual);
+        startAgain();
+      }
+      if (now() - wellSinceNanos >= FIRST_PROOF_NANOS << doublings) {
+        LOG.info("{} has proved itself, and may rejoin its shards", process);
+        ports.probe().count("shard_host_proved_well");
+        releases.put(process.name(), new Release(doublings, now()));
+        verdicts.lift(process.name());
+      } else if (now() - beganNanos >= FIRST_EXCLUSION_NANOS << doublings) {
+        // It answers, so a shard that has nobody else is better off with it.
+        verdicts.put(verdict.toBuilder().clearExcluded().build());
+      } else {
+        verdicts.put(verdict);
+      }
+    }
+
+    /** Its peers saw only that it was late. A probe also shows where the time goes. */
+    private Verdict diagnose(Verdict verdict, Answer latest, long usualNanos) {
+      long sync = syncs.longest(SLOW_ANSWERS);
+      if (verdict.getKind() == Verdict.Kind.SLOW_DISK) {
+        return verdict;
+      }
+      if (sync > usualNanos
+          && sync * 2 > latest.tookNanos()
+          && sync * 2 > answers.longest(SLOW_ANSWERS)) {
+        return as(
+            verdict, Verdict.Kind.SLOW_DISK, "its disk takes " + Lateness.text(sync) + " to sync");
+      }
+      return verdict.getKind() == Verdict.Kind.SILENT && latest.syncNanos() * 2 < latest.tookNanos()
+          ? as(verdict, Verdict.Kind.STALLS, "it stands still again and again")
+          : verdict;
+    }
+
+    private void startAgain() {
+      answers = new Timings();
+      wellSinceNanos = now();
+    }
+  }
+
+  private static Verdict as(Verdict verdict, Verdict.Kind kind, String reason) {
+    return verdict.toBuilder().setKind(kind).setReason(reason).build();
+  }
+}

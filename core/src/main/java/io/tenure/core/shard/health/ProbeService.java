@@ -1,0 +1,68 @@
+package io.tenure.core.shard.health;
+
+import io.tenure.core.port.Disk;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.HealthProbe;
+import io.tenure.core.wire.HealthProbeReply;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers probes. It writes to a file of its own, since the store of a host that has left its
+ * shards has nothing to sync, and would answer at once however slow its disk is.
+ */
+final class ProbeService {
+  private static final String FILE = "health.probe";
+  private static final int BLOCK_BYTES = 4096;
+
+  /** A write to a full disk would wait for room, and fullness is the planner's business. */
+  private static final long LEAST_FREE_BYTES = 1 << 20;
+
+  private final Ports ports;
+  private Disk.@Nullable File file;
+  private @Nullable Async<Long> syncing;
+
+  ProbeService(Ports ports) {
+    this.ports = ports;
+  }
+
+  void serve(Messenger messenger) {
+    messenger.serve(HealthProbe.class, Messenger.Scope.CLUSTER, (_, probe) -> answer(probe));
+  }
+
+  private Async<HealthProbeReply> answer(HealthProbe probe) {
+    var reply = HealthProbeReply.newBuilder().setIncarnation(ports.self().incarnation());
+    if (probe.getSyncs() == 0 || ports.disk().freeBytes() < LEAST_FREE_BYTES) {
+      return Async.of(reply.build());
+    }
+    // Probes share the syncs under way, or they would pile up behind a stuck disk.
+    Async<Long> done = syncing;
+    if (done == null || done.isDone()) {
+      done = new Async<>();
+      syncing = done;
+      sync(probe.getSyncs(), new Timings(), done);
+    }
+    return done.map(nanos -> reply.setSyncNanos(nanos).build());
+  }
+
+  private void sync(int times, Timings took, Async<Long> done) {
+    if (times == 0) {
+      // The longest may have waited for this thread, which is no fault of the disk.
+      done.complete(took.longest(2));
+      return;
+    }
+    if (file == null) {
+      file = ports.disk().open(FILE);
+    }
+    long began = ports.scheduler().nowNanos();
+    file.write(
+        0,
+        ByteBuffer.allocate(BLOCK_BYTES),
+        () -> {
+          took.add(ports.scheduler().nowNanos() - began);
+          sync(times - 1, took, done);
+        });
+  }
+}

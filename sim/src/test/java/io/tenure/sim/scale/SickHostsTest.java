@@ -1,0 +1,253 @@
+package io.tenure.sim.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.Verdict;
+import io.tenure.core.wire.Verdict.Kind;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The judge of hosts' health, under a steady load. The limits are in simulated time. */
+class SickHostsTest {
+  private static final Duration BETWEEN_CALLS = Duration.ofMillis(2);
+
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private SimClient game;
+  private long longestCallNanos;
+  private int failedCalls;
+
+  enum Sickness {
+    LATE(Kind.SLOW),
+    DISK(Kind.SLOW_DISK),
+    VERY_SLOW_DISK(Kind.SLOW_DISK),
+    STALLS(Kind.STALLS),
+    STARVED(Kind.SLOW);
+
+    final Kind kind;
+
+    Sickness(Kind kind) {
+      this.kind = kind;
+    }
+
+    /** Returns the cure. */
+    Runnable afflict(Machine<Node> host) {
+      return switch (this) {
+        case LATE -> {
+          host.sendLate(Duration.ofMillis(20));
+          yield () -> host.sendLate(Duration.ZERO);
+        }
+        case DISK, VERY_SLOW_DISK -> {
+          host.disk().latency(Duration.ofMillis(this == DISK ? 40 : 300));
+          yield () -> host.disk().latency(SimDisk.USUAL_LATENCY);
+        }
+        case STALLS -> host.stutter(Duration.ofMillis(200), Duration.ofSeconds(1));
+        case STARVED -> host.stutter(Duration.ofMillis(45), Duration.ofMillis(50));
+      };
+    }
+  }
+
+  @AfterEach
+  void noCallFailedAndNoPromiseIsBroken() {
+    assertThat(failedCalls).isZero();
+    group.check();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LATE, false, 600",
+    "DISK, false, 700",
+    "VERY_SLOW_DISK, false, 900",
+    "STALLS, false, 1400",
+    "STARVED, false, 700",
+    "LATE, true, 900",
+    "DISK, true, 1400",
+    "STALLS, true, 1600",
+    "STARVED, true, 1500"
+  })
+  void aSickHostIsMovedAsideNamedAndKeptOutUntilItIsWell(
+      Sickness sickness, boolean leads, long withinMillis) {
+    start(12, 4);
+    Machine<Node> sick = leads ? leader() : follower();
+    long copies = world.probe("shard_copy_finished");
+    Runnable cure = sickness.afflict(sick);
+    assertThat(playUntil(() -> shardsOn(sick) == 0)).isLessThan(Duration.ofMillis(withinMillis));
+
+    play(8);
+    assertThat(verdicts()).containsExactly(Map.entry(sick.name(), sickness.kind));
+    assertThat(world.probe("shard_host_set_aside")).isOne();
+    assertThat(world.probe("shard_copy_finished")).as("nothing is copied").isEqualTo(copies);
+    assertThat(leader()).isNotEqualTo(sick);
+    longestCallNanos = 0;
+    play(1);
+    assertThat(Duration.ofNanos(longestCallNanos)).isLessThan(Duration.ofMillis(8));
+
+    cure.run();
+    assertThat(playUntil(() -> shardsOn(sick) > 0)).isGreaterThan(Duration.ofSeconds(1));
+    assertThat(verdicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSilentRackIsReplacedInHalfASecond(boolean leads) {
+    start(12, 4);
+    String rack = group.tags(leads ? leader() : outsideTheLeadersRack()).get("rack");
+    List<Machine<Node>> lost =
+        group.hosts().stream().filter(host -> group.tags(host).get("rack").equals(rack)).toList();
+    lost.forEach(Machine::powerOff);
+    assertThat(playUntil(() -> lost.stream().allMatch(host -> shardsOn(host) == 0)))
+        .isLessThan(Duration.ofMillis(450));
+    assertThat(world.probe("shard_host_set_aside")).isEqualTo(lost.size());
+  }
+
+  @Test
+  void aHiccupMovesNothing() {
+    start(12, 4);
+    for (Machine<Node> host : group.hosts()) {
+      host.pause();
+      world.after(Duration.ofMillis(120), host::resume);
+      play(1);
+    }
+    assertThat(world.probe("shard_host_set_aside")).isZero();
+  }
+
+  @Test
+  void whenAllSlowDownAtOnceNoneIsSick() {
+    start(12, 4);
+    group.hosts().forEach(Sickness.DISK::afflict);
+    play(5);
+    group.hosts().forEach(Sickness.LATE::afflict);
+    play(5);
+    assertThat(world.probe("shard_lateness_shared")).isPositive();
+    assertThat(world.probe("shard_host_set_aside")).isZero();
+  }
+
+  @Test
+  void aSickHostWithNoSubstituteIsNamedAndGoesOnServing() {
+    start(3, 3);
+    Machine<Node> sick = follower();
+    long shards = shardsOn(sick);
+    Sickness.DISK.afflict(sick);
+    play(5);
+    assertThat(verdicts()).containsExactly(Map.entry(sick.name(), Kind.SLOW_DISK));
+    assertThat(shardsOn(sick)).isEqualTo(shards);
+  }
+
+  @Test
+  void aBrokenLinkCostsOneOfItsEndsAndIsCalledALink() {
+    start(12, 4);
+    Machine<Node> one = leader();
+    Machine<Node> other = outsideTheLeadersRack();
+    world
+        .network()
+        .drop(
+            it ->
+                it.body() instanceof ShardBatch && it.from().equals(one) && it.to().equals(other));
+    play(2);
+    assertThat(verdicts()).containsExactly(Map.entry(other.name(), Kind.BAD_LINK));
+  }
+
+  @Test
+  void aHostThatSaysItIsStoppingLeavesItsShardsAndItsOffice() {
+    start(12, 4);
+    Machine<Node> stopping = leader();
+    stopping.get().shards().announceStopping();
+    play(5);
+    assertThat(verdicts()).containsExactly(Map.entry(stopping.name(), Kind.STOPPING));
+    assertThat(shardsOn(stopping)).isZero();
+    assertThat(leader()).isNotEqualTo(stopping);
+  }
+
+  private void start(int hosts, int racks) {
+    group.addCluster("use", hosts, racks);
+    group.init(64);
+    group.found(List.of("use"), List.of(SimGroup.INVENTORY));
+    group.awaitServing();
+    game = group.client("use");
+    world.await(game.session());
+    play(2);
+  }
+
+  private void play(int seconds) {
+    long end = world.nowNanos() + Duration.ofSeconds(seconds).toNanos();
+    playUntil(() -> world.nowNanos() >= end);
+  }
+
+  private Duration playUntil(BooleanSupplier done) {
+    long began = world.nowNanos();
+    while (!done.getAsBoolean()) {
+      assertThat(Duration.ofNanos(world.nowNanos() - began)).isLessThan(Duration.ofSeconds(30));
+      long sent = world.nowNanos();
+      game.mint("inventory")
+          .whenDone(
+              holding -> {
+                longestCallNanos = Math.max(longestCallNanos, world.nowNanos() - sent);
+                game.release(holding);
+              },
+              _ -> failedCalls++);
+      world.runFor(BETWEEN_CALLS);
+    }
+    return Duration.ofNanos(world.nowNanos() - began);
+  }
+
+  private long shardsOn(Machine<Node> host) {
+    return witness().shards().map().states().stream()
+        .map(ShardState::getOpen)
+        .filter(
+            term -> term.getMembersList().stream().anyMatch(m -> m.getHost().equals(host.name())))
+        .count();
+  }
+
+  /** As a host that does not lead knows them. */
+  private Map<String, Kind> verdicts() {
+    var kinds = new TreeMap<String, Kind>();
+    for (Machine<Node> host : group.hosts()) {
+      Verdict verdict = witness().shards().health().verdict(host.name());
+      if (verdict != null) {
+        kinds.put(host.name(), verdict.getKind());
+      }
+    }
+    return kinds;
+  }
+
+  private Node witness() {
+    return group.hosts().reversed().stream()
+        .filter(Machine::running)
+        .findFirst()
+        .orElseThrow()
+        .get();
+  }
+
+  private Machine<Node> leader() {
+    return group.host("use/" + witness().controller().status().leader());
+  }
+
+  private Machine<Node> follower() {
+    return group.hosts().stream().filter(host -> !host.equals(leader())).findFirst().orElseThrow();
+  }
+
+  private Machine<Node> outsideTheLeadersRack() {
+    String rack = group.tags(leader()).get("rack");
+    return group.hosts().stream()
+        .filter(host -> !group.tags(host).get("rack").equals(rack))
+        .findFirst()
+        .orElseThrow();
+  }
+}
