@@ -26,7 +26,7 @@ import tools.jackson.core.JacksonException;
 /** Calls one host's HTTP API. Anything but success is thrown as a {@link CommandFailure}. */
 public final class HostClient {
   /** Longer than any call may wait at a host. */
-  static final Duration USUAL_TIMEOUT = Duration.ofSeconds(75);
+  public static final Duration USUAL_TIMEOUT = Duration.ofSeconds(75);
 
   private static final int CONNECT_MS = 5_000;
 
@@ -48,6 +48,18 @@ public final class HostClient {
     this.timeout = timeout;
     tls = base.startsWith("https:") ? load(certificate) : null;
     sockets = tls == null ? null : tls.getSocketFactory();
+  }
+
+  private HostClient(HostClient model, String url, Duration timeout) {
+    this.base = checked(url);
+    this.timeout = timeout;
+    tls = model.tls;
+    sockets = model.sockets;
+  }
+
+  /** A client for another host of the same group, with the same certificate. */
+  public HostClient at(String url, Duration timeout) {
+    return new HostClient(this, url, timeout);
   }
 
   /** What the Java client needs to reach the same group; null if it has no TLS. */

@@ -22,14 +22,17 @@ import io.tenure.host.lab.LabNetwork;
 import io.tenure.host.lab.Sickness;
 import io.tenure.host.monitor.Monitor;
 import io.tenure.host.net.ClientListener;
+import io.tenure.host.net.Endpoints;
 import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
 import io.tenure.host.net.TcpNetwork;
+import io.tenure.host.status.HttpAddresses;
 import io.tenure.host.tls.CertificateWatch;
 import io.tenure.host.tls.TlsGuard;
 import io.tenure.protocol.tls.CertificateFile;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
@@ -115,7 +118,7 @@ public final class Host implements AutoCloseable {
   }
 
   public String httpUrl() {
-    return (guard.encrypts() ? "https://" : "http://") + httpListener.address();
+    return httpUrl(httpListener.address());
   }
 
   /** Frees the ports and the folder, as abruptly as a crash. */
@@ -125,6 +128,19 @@ public final class Host implements AutoCloseable {
     clients.close();
     loop.close();
     disk.close();
+  }
+
+  /** A port that is open on every interface is reached where the host's other port is. */
+  private String advertisedHttpUrl() {
+    InetSocketAddress bound = Endpoints.resolve(httpListener.address());
+    String host = Endpoints.parse(address()).getHostString();
+    return bound.getAddress().isAnyLocalAddress()
+        ? httpUrl(Endpoints.of(InetSocketAddress.createUnresolved(host, bound.getPort())))
+        : httpUrl();
+  }
+
+  private String httpUrl(Address at) {
+    return (guard.encrypts() ? "https://" : "http://") + at;
   }
 
   private Guard secure(Path certificate) throws IOException {
@@ -161,6 +177,7 @@ public final class Host implements AutoCloseable {
     new SessionRoutes().addTo(router, gateway);
     new ObjectRoutes().addTo(router, gateway);
     ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));
+    HttpAddresses.serve(node, router, advertisedHttpUrl());
     router.get("/v1/counters", Role.OPERATOR, _ -> Async.of(counters.snapshot()));
 
     if (spec.lab() != null && spec.lab().frozenDiskReadings()) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
@@ -20,6 +21,10 @@ import java.util.function.Consumer;
 final class Census {
   private static final int RANGES_AT_ONCE = 16;
   private static final int CALLS_PER_RANGE = 16;
+  private static final int RANGE_CHARACTERS = 256 << 10;
+
+  /** What an object counts as besides its state, so that a range is one page's worth of keys. */
+  private static final int OBJECT_CHARACTERS = 1 << 10;
 
   private final HostClient host;
   private final String className;
@@ -27,6 +32,8 @@ final class Census {
   private final Consumer<ObjectInfo> found;
   private final Set<String> stranded = ConcurrentHashMap.newKeySet();
   private final Map<String, String> unreachable = new ConcurrentSkipListMap<>();
+  private final LongAdder shardsRead = new LongAdder();
+  private final LongAdder characters = new LongAdder();
   private final AtomicInteger unreadable = new AtomicInteger();
 
   /** {@code found} is called from several threads. */
@@ -43,18 +50,33 @@ final class Census {
    * @param withDirectory also look for names that only the directory knows, as stranded ones may be
    */
   void run(boolean withDirectory, Consumer<String> progress) {
-    int ranges = sources().shards();
+    int shards = sources().shards();
     var workers = new Workers(RANGES_AT_ONCE);
-    for (long range = 0; range < ranges; range++) {
-      long from = Math.ceilDiv(range * Pages.HASH_END, ranges);
-      long to = Math.ceilDiv((range + 1) * Pages.HASH_END, ranges);
-      workers.run(() -> readRange(from, to));
+    for (long next = 0; next < shards; ) {
+      long from = Math.ceilDiv(next * Pages.HASH_END, shards);
+      long width = Math.min(width(), shards - next);
+      next += width;
+      long to = Math.ceilDiv(next * Pages.HASH_END, shards);
+      workers.run(
+          () -> {
+            readRange(from, to);
+            shardsRead.add(width);
+          });
       if (withDirectory) {
         workers.run(() -> readDirectory(from, to));
       }
-      progress.accept(range * 100 / ranges + "% read");
+      progress.accept(next * 100 / shards + "% read");
     }
     workers.finish();
+  }
+
+  /**
+   * How many shards to ask for at once. Names hash evenly, so those read so far tell their size.
+   */
+  private long width() {
+    long read = shardsRead.sum();
+    long fitting = read * RANGE_CHARACTERS / Math.max(1, characters.sum());
+    return Math.clamp(Math.min(fitting, 4 * read), 1, Pages.MOST_SHARDS_AT_ONCE);
   }
 
   Set<String> stranded() {
@@ -125,7 +147,10 @@ final class Census {
     String cursor = "0";
     while (true) {
       Pages.Page page = host.get(path + "&cursor=" + cursor, Pages.Page.class);
-      page.objects().forEach(each);
+      for (ObjectInfo object : page.objects()) {
+        characters.add(OBJECT_CHARACTERS + (object.state() == null ? 0 : object.state().length()));
+        each.accept(object);
+      }
       cursor = page.cursor();
       if (cursor.equals("0")) {
         return page.nextHash();

@@ -5,16 +5,15 @@ import io.tenure.cli.HostClient;
 import io.tenure.host.api.config.ConfigDocument;
 import io.tenure.protocol.wire.ErrorCode;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The clusters that an import's lines may name as their home. The host is asked once for each. */
 final class Homes {
   private final HostClient host;
-  private final Set<@Nullable String> joined = new HashSet<>();
+  private final Map<@Nullable String, Entrances> joined = new HashMap<>();
 
   Homes(HostClient host) {
     this.host = host;
@@ -22,7 +21,7 @@ final class Homes {
 
   /** A null home is the host's own cluster. */
   void requireJoined(@Nullable String home, Path file, long line) {
-    if (joined.contains(home)) {
+    if (joined.containsKey(home)) {
       return;
     }
     List<String> clusters =
@@ -34,7 +33,20 @@ final class Homes {
               .formatted(
                   file, line, home == null ? "the host's cluster" : "cluster " + home, clusters));
     }
-    joined.add(home);
+    joined.put(home, new Entrances(host, home));
+  }
+
+  /** For a home that has been checked. */
+  Entrances entrances(@Nullable String home) {
+    Entrances found = joined.get(home);
+    if (found == null) {
+      throw CommandFailure.badInput("the file was changed while it was being imported");
+    }
+    return found;
+  }
+
+  int hosts() {
+    return joined.values().stream().mapToInt(Entrances::count).sum();
   }
 
   private boolean ownIsJoined() {

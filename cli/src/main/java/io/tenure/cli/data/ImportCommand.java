@@ -41,7 +41,7 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
   @Option(
       names = "--rate",
       paramLabel = "N",
-      defaultValue = "100000",
+      defaultValue = "1000000",
       description = "At most this many objects a second. Default: ${DEFAULT-VALUE}.")
   long rate;
 
@@ -61,11 +61,12 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
     if (!Files.isRegularFile(file)) {
       throw CommandFailure.badInput(file + " is not a file");
     }
-    check();
-    Loader.Tally loaded = pass("loading");
+    var homes = new Homes(host.client());
+    check(homes);
+    Loader.Tally loaded = pass("loading", homes);
     // Sent again, each object is compared with what its home has, which also finds an id that the
     // file gives twice with different states.
-    Loader.Tally verified = pass("verifying");
+    Loader.Tally verified = pass("verifying", homes);
     var report =
         new Loader.Tally(
             loaded.created(),
@@ -77,9 +78,8 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
   }
 
   /** Finds every fault that can be known beforehand, so that a bad file loads nothing. */
-  private void check() {
+  private void check(Homes homes) {
     var progress = new Ticker(out::progress);
-    var homes = new Homes(host.client());
     BackupReader.read(
         file,
         (object, line) -> {
@@ -91,8 +91,8 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
         });
   }
 
-  private Loader.Tally pass(String doing) {
-    var loader = new Loader(host.client(), className, rate);
+  private Loader.Tally pass(String doing, Homes homes) {
+    var loader = new Loader(homes, className, rate);
     var progress = new Ticker(out::progress);
     try {
       BackupReader.read(

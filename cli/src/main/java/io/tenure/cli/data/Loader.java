@@ -9,52 +9,73 @@ import io.tenure.host.api.CatalogRoutes.Result;
 import io.tenure.host.api.CatalogRoutes.Saved;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
-/** Sends objects to a host in paced batches, and counts what became of them. */
+/** Sends objects to the hosts of their homes in paced batches, and counts what became of them. */
 final class Loader {
   private static final int BATCH_OBJECTS = 256;
   private static final int BATCH_CHARACTERS = 1 << 20;
-  private static final int BATCHES_AT_ONCE = 32;
+
+  /**
+   * Enough for one host to work through a distant directory. More hosts share them, up to a point.
+   */
+  private static final int FEWEST_AT_ONCE = 32;
+
+  private static final int AT_ONCE_FOR_A_HOST = 4;
+  private static final int MOST_AT_ONCE = 256;
   private static final int EXAMPLES = 10;
 
-  private final HostClient host;
+  private final Homes homes;
   private final String path;
   private final long perSecond;
-  private final Workers workers = new Workers(BATCHES_AT_ONCE);
+  private final Workers workers;
   private final TreeSet<Long> openLines = new TreeSet<>();
   private final Map<Result, Long> counts = new EnumMap<>(Result.class);
   private final List<String> kept = new ArrayList<>();
-  private List<Saved> batch = new ArrayList<>();
-  private int characters;
+  private final Map<@Nullable String, Filling> byHome = new HashMap<>();
   private long lastLine;
   private long nextNanos = System.nanoTime();
 
   /** {@code examples} names the first few objects that were kept. */
   record Tally(long created, long identical, long kept, List<String> examples) {}
 
-  Loader(HostClient host, String className, long perSecond) {
-    this.host = host;
+  /** A batch that has yet to be sent. */
+  private static final class Filling {
+    final List<Saved> objects = new ArrayList<>();
+    final long firstLine;
+    int characters;
+
+    Filling(long firstLine) {
+      this.firstLine = firstLine;
+    }
+  }
+
+  Loader(Homes homes, String className, long perSecond) {
+    this.homes = homes;
+    workers =
+        new Workers(
+            Math.clamp((long) homes.hosts() * AT_ONCE_FOR_A_HOST, FEWEST_AT_ONCE, MOST_AT_ONCE));
     this.path = "/v1/catalog/" + HostClient.encode(className);
     this.perSecond = perSecond;
   }
 
   void add(Saved object, long line) {
-    if (batch.size() == BATCH_OBJECTS || characters + object.state().length() > BATCH_CHARACTERS) {
-      flush();
+    Filling batch = byHome.computeIfAbsent(object.home(), _ -> open(line));
+    batch.objects.add(object);
+    batch.characters += object.state().length();
+    if (batch.objects.size() == BATCH_OBJECTS || batch.characters >= BATCH_CHARACTERS) {
+      byHome.remove(object.home());
+      flush(batch);
     }
-    if (batch.isEmpty()) {
-      open(line);
-    }
-    batch.add(object);
-    characters += object.state().length();
   }
 
   Tally finish() {
-    flush();
+    byHome.values().forEach(this::flush);
     workers.finish();
     return tally();
   }
@@ -69,30 +90,26 @@ final class Loader {
     return openLines.isEmpty() ? lastLine : openLines.first();
   }
 
-  private synchronized void open(long line) {
+  private synchronized Filling open(long line) {
     lastLine = line;
     openLines.add(line);
+    return new Filling(line);
   }
 
-  private void flush() {
-    if (batch.isEmpty()) {
-      return;
-    }
-    List<Saved> full = batch;
-    long firstLine = lastLine;
-    batch = new ArrayList<>();
-    characters = 0;
+  private void flush(Filling batch) {
+    Entrances entrances = homes.entrances(batch.objects.getFirst().home());
     LockSupport.parkNanos(nextNanos - System.nanoTime());
-    nextNanos = System.nanoTime() + full.size() * 1_000_000_000L / perSecond;
-    workers.run(() -> send(full, firstLine));
+    nextNanos = System.nanoTime() + batch.objects.size() * 1_000_000_000L / perSecond;
+    workers.run(() -> send(entrances, batch.objects, batch.firstLine));
   }
 
-  private void send(List<Saved> objects, long firstLine) {
+  private void send(Entrances entrances, List<Saved> objects, long firstLine) {
     var backoff = new Backoff();
     for (List<Saved> left = objects; !left.isEmpty(); ) {
       var body = new Batch(left);
       List<Outcome> outcomes =
-          Backoff.retrying(() -> host.post(path, body, Outcomes.class)).outcomes();
+          Backoff.retrying(() -> entrances.call(host -> host.post(path, body, Outcomes.class)))
+              .outcomes();
       var again = new ArrayList<Saved>();
       for (int i = 0; i < left.size(); i++) {
         Outcome outcome = outcomes.get(i);

@@ -36,6 +36,9 @@ import java.util.stream.Stream;
 public final class Pages {
   public static final long HASH_END = 1L << 32;
 
+  /** A page may span so many shards, or a small class would take a round trip for each. */
+  public static final int MOST_SHARDS_AT_ONCE = 32;
+
   private static final int KEYS_PER_PAGE = 256;
   private static final int KEYS_PER_STEP = 8;
   private static final int BYTES_PER_PAGE = 1 << 20;
@@ -116,12 +119,27 @@ public final class Pages {
       throw new Refusal(ErrorCode.INVALID, "a hash is at least 0 and below " + HASH_END);
     }
     int table = configView.objectClass(className).getTable();
+    int asked = directory ? ShardId.DIRECTORY : table;
+    var parts = new ArrayList<Async<Page>>();
+    long hash = request.getHash();
+    do {
+      long end = Math.min(request.getEndHash(), endOfShardAt(hash));
+      parts.add(readPart(table, seat, asked, request.toBuilder().setHash(hash).setEndHash(end)));
+      hash = end;
+    } while (hash < Math.min(request.getEndHash(), HASH_END)
+        && parts.size() < MOST_SHARDS_AT_ONCE
+        && request.getCursor() == 0);
+    return Async.all(parts).map(all -> join(all, request.getHash()));
+  }
+
+  private long endOfShardAt(long hash) {
+    int shards = servedShards.shardCount();
+    return Math.ceilDiv((Ids.shard(hash, shards) + 1L) << 32, shards);
+  }
+
+  private Async<Page> readPart(int table, int seat, int asked, PageRequest.Builder request) {
     String cluster = configView.seat(seat).getCluster();
-    return rpc.ask(
-            seat,
-            ClusterRequest.newBuilder()
-                .setTable(directory ? ShardId.DIRECTORY : table)
-                .setPage(request))
+    return rpc.ask(seat, ClusterRequest.newBuilder().setTable(asked).setPage(request))
         .map(
             answer ->
                 new Page(
@@ -130,7 +148,26 @@ public final class Pages {
                         .map(listed -> describe(listed, cluster, request.getStates()))
                         .toList(),
                     Long.toString(answer.getPage().getCursor()),
-                    answer.getPage().getNextHash()));
+                    Math.min(answer.getPage().getNextHash(), request.getEndHash())));
+  }
+
+  /** The first part, and as many of the next as are whole and follow on without a gap. */
+  private Page join(List<Page> parts, long from) {
+    var objects = new ArrayList<ObjectInfo>();
+    long reached = from;
+    for (Page part : parts) {
+      if (!part.cursor().equals("0")) {
+        return reached == from ? part : new Page(objects, "0", reached);
+      }
+      objects.addAll(part.objects());
+      long expected = endOfShardAt(reached);
+      reached = part.nextHash();
+      // The other cluster's shards may be smaller than this one's.
+      if (reached < expected) {
+        break;
+      }
+    }
+    return new Page(objects, "0", reached);
   }
 
   private Source source(int seat) {

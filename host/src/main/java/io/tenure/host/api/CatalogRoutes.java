@@ -7,6 +7,9 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.PageRequest;
 import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.core.work.Memory;
+import io.tenure.core.work.Slices;
+import io.tenure.core.work.Work;
+import io.tenure.core.work.WorkScheduler;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
@@ -115,7 +118,15 @@ public final class CatalogRoutes implements RouteSet {
     if (batch.objects().size() > MAX_BATCH) {
       throw new Refusal(ErrorCode.TOO_LARGE, "a batch is at most " + MAX_BATCH + " objects");
     }
-    return Async.all(batch.objects().stream().map(o -> load(node, call.path("class"), o)).toList())
+    var slices =
+        new Slices<Saved, Outcome>(
+            node.work(),
+            Work.BULK,
+            object -> object.state().length(),
+            object -> load(node, call.path("class"), object));
+    return slices
+        .run(batch.objects(), WorkScheduler.NO_DEADLINE)
+        .then(Async::all)
         .map(Outcomes::new);
   }
 

@@ -6,6 +6,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
+import io.tenure.host.status.HttpAddresses;
 import io.tenure.host.status.Reporter;
 
 /** Readiness, and the state of the whole group. */
@@ -17,6 +18,13 @@ public final class StatusRoutes implements RouteSet {
     var reporter = new Reporter(node);
     var ready = new Health(true, node.ports().self().toString());
     router.get("/v1/status", Role.ANYONE, _ -> reporter.status());
+    router.get(
+        "/v1/http-addresses",
+        Role.OPERATOR,
+        call ->
+            reporter
+                .status()
+                .then(status -> HttpAddresses.of(node, status, call.query("cluster"))));
     router.get(
         "/health",
         Role.PUBLIC,

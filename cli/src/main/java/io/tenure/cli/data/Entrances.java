@@ -1,0 +1,92 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
+import io.tenure.host.status.HttpAddresses;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hosts through which an import enters one cluster. The host that takes an object decides its
+ * name, which is most of the work, so every host that can be reached takes a share.
+ */
+final class Entrances {
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final class Entrance {
+    final HostClient host;
+    int calls;
+
+    Entrance(HostClient host) {
+      this.host = host;
+    }
+  }
+
+  private final Entrance named;
+  private final List<Entrance> others = new ArrayList<>();
+
+  /** A null cluster is that of the named host. */
+  Entrances(HostClient named, @Nullable String cluster) {
+    this.named = new Entrance(named);
+    String query = cluster == null ? "" : "?cluster=" + HostClient.encode(cluster);
+    try {
+      List<HttpAddresses.Entry> entries =
+          named.get("/v1/http-addresses" + query, HttpAddresses.Listing.class).hosts();
+      var checks = new Workers(Math.max(1, entries.size()));
+      entries.forEach(entry -> checks.run(() -> addIfItIs(entry)));
+      checks.finish();
+    } catch (CommandFailure untold) {
+      // A host of release 0.2 does not know the call, and can do the import alone.
+    }
+  }
+
+  synchronized int count() {
+    return Math.max(1, others.size());
+  }
+
+  /** Through the least busy host. One that stops answering is left out from then on. */
+  <T> T call(Function<HostClient, T> repeatable) {
+    while (true) {
+      Entrance entrance = enter();
+      try {
+        return repeatable.apply(entrance.host);
+      } catch (CommandFailure failure) {
+        if (failure.code() != null || entrance.equals(named)) {
+          throw failure;
+        }
+        synchronized (this) {
+          others.remove(entrance);
+        }
+      } finally {
+        synchronized (this) {
+          entrance.calls--;
+        }
+      }
+    }
+  }
+
+  private synchronized Entrance enter() {
+    Entrance entrance =
+        others.stream().min(Comparator.comparingInt(each -> each.calls)).orElse(named);
+    entrance.calls++;
+    return entrance;
+  }
+
+  /** A loopback or private address may lead elsewhere from here, even to another group. */
+  private void addIfItIs(HttpAddresses.Entry entry) {
+    try {
+      HostClient host = named.host.at(entry.url(), CHECK_TIMEOUT);
+      if (host.get("/v1/http-address", HttpAddresses.Entry.class).equals(entry)) {
+        synchronized (this) {
+          others.add(new Entrance(host.at(entry.url(), HostClient.USUAL_TIMEOUT)));
+        }
+      }
+    } catch (CommandFailure outOfReach) {
+      // The others take its share.
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.tenure.host.status;
+
+import io.tenure.core.Node;
+import io.tenure.core.controller.ClusterController.Member;
+import io.tenure.core.port.Address;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.HttpAddress;
+import io.tenure.core.wire.HttpInquiry;
+import io.tenure.host.http.Role;
+import io.tenure.host.http.Router;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Tells an operator where a cluster's hosts serve HTTP, so that an import can use them all. */
+public final class HttpAddresses {
+  /** One sender cannot keep more busy. */
+  private static final int MOST = 64;
+
+  private static final long ASK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * One host.
+   *
+   * @param process tells it from whatever else answers at that address on the caller's network
+   */
+  public record Entry(String url, String process) {}
+
+  /** Those of a cluster's hosts that answered. */
+  public record Listing(List<Entry> hosts) {}
+
+  private HttpAddresses() {}
+
+  /** Has this host answer for itself, to other hosts and to whoever checks an entry. */
+  public static void serve(Node node, Router router, String url) {
+    var own =
+        HttpAddress.newBuilder()
+            .setUrl(url)
+            .setIncarnation(node.ports().self().incarnation())
+            .build();
+    node.messenger().serve(HttpInquiry.class, Messenger.Scope.GROUP, (_, _) -> Async.of(own));
+    router.get("/v1/http-address", Role.OPERATOR, _ -> Async.of(entry(own)));
+  }
+
+  /** A null cluster is this host's own. */
+  public static Async<Listing> of(Node node, Status status, @Nullable String cluster) {
+    String name = cluster == null ? node.ports().self().cluster() : cluster;
+    List<Async<Stream<Entry>>> answers =
+        status.clusters().stream()
+            .filter(each -> each.name().equals(name))
+            .flatMap(each -> each.hosts().stream())
+            .filter(Member::up)
+            .limit(MOST)
+            .map(host -> ask(node, new Address(host.address())))
+            .toList();
+    return Async.all(answers).map(all -> new Listing(all.stream().flatMap(each -> each).toList()));
+  }
+
+  private static Async<Stream<Entry>> ask(Node node, Address host) {
+    return node.messenger()
+        .call(host, HttpInquiry.getDefaultInstance(), HttpAddress.class, ASK_NANOS)
+        .handle(answer -> Async.of(Stream.of(entry(answer))), silent -> Async.of(Stream.empty()));
+  }
+
+  private static Entry entry(HttpAddress address) {
+    return new Entry(address.getUrl(), Long.toHexString(address.getIncarnation()));
+  }
+}
