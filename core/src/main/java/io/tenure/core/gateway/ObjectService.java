@@ -43,6 +43,7 @@ import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import java.util.List;
 
@@ -70,10 +71,10 @@ public final class ObjectService {
       Layout layout) {
     var configView = new ConfigView(group, controller, ports.self().cluster());
     var servedShards = new ServedShards(ports, messenger, controller, group, shards);
-    var pace = Pace.gentle(ports.scheduler(), work);
+    var pace = new Pace(ports.scheduler(), work, Work.BULK);
     var intake = new Intake(work, ports.probe());
     var rpc =
-        new ClusterRpc(ports.scheduler(), messenger, configView, servedShards, pace, intake::admit);
+        new ClusterRpc(ports.scheduler(), messenger, configView, servedShards, work, intake::admit);
     var records =
         new SeatRecords(configView, rpc, new Heir(ports.probe(), settings, configView, rpc));
     new Standby(configView).serve(rpc);
@@ -102,13 +103,19 @@ public final class ObjectService {
     var carrier = new Carrier(configView, rpc, directory);
     var shipper = new Shipper(ports.probe(), configView, rpc, directory);
     var chores = new Chores(configView, rpc, sessions, records, carrier, shipper, looseEnds);
-    var notices = new Notices(Pace.brisk(ports.scheduler(), work), records, owners);
+    var notices = new Notices(new Pace(ports.scheduler(), work, Work.URGENT), records, owners);
     tally = new HandoverTally(ports.scheduler(), messenger, controller, configView);
     bulkHandover =
         new BulkHandover(
             ports, settings, pace, configView, shards, servedShards, chores, notices, tally);
     housekeeper =
-        new Housekeeper(ports.scheduler(), pace, configView, shards, servedShards, chores);
+        new Housekeeper(
+            ports.scheduler(),
+            new Pace(ports.scheduler(), work, Work.TIDY),
+            configView,
+            shards,
+            servedShards,
+            chores);
 
     inspector = new Inspector(configView, directory, survey);
     pages = new Pages(ports, configView, servedShards, rpc);

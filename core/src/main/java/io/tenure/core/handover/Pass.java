@@ -32,8 +32,10 @@ final class Pass {
 
   private static final int KEYS_SCANNED = 128;
   private static final int BATCH_OF_OBJECTS = 32;
-  private static final int BATCH_OF_NAMES = 64;
-  private static final int BATCH_BYTES = 128 << 10;
+  private static final int BATCH_OF_NAMES = 128;
+
+  /** A host may serve only a few shards, which must fill the link to a distant cluster. */
+  private static final int MOST_BATCHES_AT_ONCE = 4;
 
   /** A run ends after this many failures: whatever they wait for holds up the rest too. */
   private static final int MAX_FAILED = 1024;
@@ -46,6 +48,7 @@ final class Pass {
   private final ArrayDeque<Key> met = new ArrayDeque<>(0);
   private final List<Key> failed = new ArrayList<>();
   private boolean scanned;
+  private int running;
 
   Pass(Pace pace, ServedShard served, Chore chore, BooleanSupplier wanted) {
     this.pace = pace;
@@ -65,16 +68,24 @@ final class Pass {
   }
 
   private void next(Async<Boolean> result) {
-    if (!wanted.getAsBoolean() || failed.size() >= MAX_FAILED) {
-      result.complete(false);
-    } else if (scanned && met.isEmpty()) {
-      result.complete(failed.isEmpty());
-    } else {
-      pace.inTurn(this::step).whenDone(done -> next(result), result::refuse);
+    boolean stopped = !wanted.getAsBoolean() || failed.size() >= MAX_FAILED;
+    if (result.isDone() || stopped || (scanned && met.isEmpty())) {
+      if (running == 0) {
+        result.complete(!stopped && failed.isEmpty());
+      }
+      return;
     }
+    running++;
+    pace.inTurn(() -> step(result))
+        .whenDone(
+            done -> {
+              running--;
+              next(result);
+            },
+            result::refuse);
   }
 
-  private Async<List<Done>> step() {
+  private Async<List<Done>> step(Async<Boolean> result) {
     for (int seen = 0; !scanned && met.size() < batch && seen < KEYS_SCANNED; ) {
       List<ByteString> keys = scan.next(batch);
       keys.stream().map(Key::parse).filter(chore::concerns).forEach(met::add);
@@ -84,7 +95,7 @@ final class Pass {
     var started = new ArrayList<Async<Done>>();
     if (scanned || met.size() >= batch) {
       int bytes = 0;
-      while (!met.isEmpty() && started.size() < batch && bytes < BATCH_BYTES) {
+      while (!met.isEmpty() && started.size() < batch && bytes < Pace.STEP_BYTES) {
         Key key = met.remove();
         Async<Integer> size = Async.attempt(() -> Async.of(chore.bytes(key)));
         bytes += size.recover(unreadable -> Async.of(0)).now();
@@ -92,7 +103,10 @@ final class Pass {
             size.then(known -> chore.run(key, known).map(done -> Done.DONE))
                 .recover(refusal -> putOff(key)));
       }
-      pace.chargeBytes(bytes);
+      pace.moved(bytes);
+      if (running < MOST_BATCHES_AT_ONCE) {
+        next(result);
+      }
     }
     return Async.all(started);
   }

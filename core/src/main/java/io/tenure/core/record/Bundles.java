@@ -6,6 +6,9 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterOutcome;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.work.Slices;
+import io.tenure.core.work.Work;
+import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.Ids;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,10 +21,14 @@ import java.util.function.Function;
 /**
  * Background cluster requests travel together: those made at one time for one shard ride on the
  * first of them. They are then also done together, so they share commits, and their own cluster
- * requests a bundle. Both ends pay for a bundle at their {@link Pace}.
+ * requests a bundle. The receiver does a bundle in the gaps that its clients leave, and so sets the
+ * pace.
  */
 final class Bundles {
-  private static final int MAX_REQUESTS = 64;
+  /** How long a sweep's request may take beyond the usual, since it waits for the receiver. */
+  static final int PATIENCE_MS = 10_000;
+
+  private static final int MAX_REQUESTS = 256;
 
   /** A bundle or its answer is closed once it is this large. */
   private static final int FULL_BYTES = 256 << 10;
@@ -31,7 +38,7 @@ final class Bundles {
   private record Rider(ClusterRequest request, Async<ClusterAnswer> result) {}
 
   private final Scheduler scheduler;
-  private final Pace pace;
+  private final WorkScheduler work;
   private final ServedShards servedShards;
   private final Function<ClusterRequest, Async<ClusterAnswer>> carrier;
   private final Map<Integer, Integer> shardsBySeat = new HashMap<>();
@@ -39,11 +46,11 @@ final class Bundles {
 
   Bundles(
       Scheduler scheduler,
-      Pace pace,
+      WorkScheduler work,
       ServedShards servedShards,
       Function<ClusterRequest, Async<ClusterAnswer>> carrier) {
     this.scheduler = scheduler;
-    this.pace = pace;
+    this.work = work;
     this.servedShards = servedShards;
     this.carrier = carrier;
   }
@@ -64,14 +71,41 @@ final class Bundles {
   Async<ClusterAnswer> open(
       ServedShard served,
       ClusterRequest bundle,
-      Function<ClusterRequest, Async<ClusterAnswer>> work) {
-    if (bundle.getPriority() == ClusterRequest.Priority.SWEEP) {
-      return pace.admit(() -> doAll(served, bundle, work)).map(ClusterAnswer.Builder::build);
+      Function<ClusterRequest, Async<ClusterAnswer>> handler) {
+    // A follow-up's sender holds a key's lock, for which a client may be waiting.
+    Work kind = bundle.getPriority() == ClusterRequest.Priority.SWEEP ? Work.BULK : Work.URGENT;
+    List<ClusterRequest> requests =
+        new ArrayList<>(List.of(bundle.toBuilder().clearRiders().build()));
+    requests.addAll(bundle.getRidersList());
+    var slices =
+        new Slices<ClusterRequest, ClusterOutcome>(
+            work,
+            kind,
+            request -> request.getSerializedSize() + request.getToFetch(),
+            request ->
+                isFor(served, request)
+                    ? Refusals.outcome(
+                        () -> served.primary().patiently(() -> handler.apply(request)))
+                    : Async.of(ClusterOutcome.getDefaultInstance()));
+    return slices
+        .run(requests, TimeUnit.MILLISECONDS.toNanos(bundle.getTimeoutMs() / 2))
+        .then(Async::all)
+        .map(this::answer);
+  }
+
+  private boolean isFor(ServedShard served, ClusterRequest request) {
+    return servedShards.shardOf(served.table(), Ids.hash(request.getId())).index()
+        == served.index();
+  }
+
+  private ClusterAnswer answer(List<ClusterOutcome> outcomes) {
+    var answer = ClusterAnswer.newBuilder().setShards(servedShards.shardCount());
+    int bytes = 0;
+    for (int i = 0; i < outcomes.size() && bytes < FULL_BYTES; i++) {
+      answer.addOutcomes(outcomes.get(i));
+      bytes += outcomes.get(i).getSerializedSize();
     }
-    var answer = new Async<ClusterAnswer.Builder>();
-    pace.atOnce(() -> doAll(served, bundle, work).forwardTo(answer));
-    return answer.map(
-        all -> all.setRestMs((int) TimeUnit.NANOSECONDS.toMillis(pace.debtNanos())).build());
+    return answer.build();
   }
 
   private void flush() {
@@ -97,10 +131,13 @@ final class Bundles {
       bundle.addRiders(rider.request());
       bundle.setVersion(Math.max(bundle.getVersion(), rider.request().getVersion()));
     }
-    pace.chargeStep();
     Async.attempt(() -> carrier.apply(bundle.build()))
         .whenDone(
-            answer -> pace.finish(() -> handOut(riders, answer)),
+            answer -> {
+              long began = scheduler.nowNanos();
+              handOut(riders, answer);
+              work.charge(Work.BULK, scheduler.nowNanos() - began);
+            },
             refusal -> riders.forEach(rider -> rider.result().refuse(refusal)));
   }
 
@@ -109,7 +146,6 @@ final class Bundles {
    * alone.
    */
   private void handOut(List<Rider> riders, ClusterAnswer answer) {
-    pace.holdOff(TimeUnit.MILLISECONDS.toNanos(answer.getRestMs()));
     List<ClusterOutcome> outcomes = answer.getOutcomesList();
     if (outcomes.isEmpty()) {
       outcomes = List.of(ClusterOutcome.newBuilder().setAnswer(answer).build());
@@ -125,36 +161,5 @@ final class Bundles {
         case KIND_NOT_SET -> dispatch(List.of(rider));
       }
     }
-  }
-
-  private Async<ClusterAnswer.Builder> doAll(
-      ServedShard served,
-      ClusterRequest bundle,
-      Function<ClusterRequest, Async<ClusterAnswer>> work) {
-    var outcomes = new ArrayList<>(List.of(outcome(bundle, work)));
-    long toFetch = bundle.getToFetch();
-    for (ClusterRequest rider : bundle.getRidersList()) {
-      toFetch += rider.getToFetch();
-      boolean here =
-          servedShards.shardOf(served.table(), Ids.hash(rider.getId())).index() == served.index();
-      outcomes.add(here ? outcome(rider, work) : Async.of(ClusterOutcome.getDefaultInstance()));
-    }
-    pace.chargeBytes(bundle.getSerializedSize() + toFetch);
-    return Async.all(outcomes)
-        .map(
-            all -> {
-              var answer = ClusterAnswer.newBuilder().setShards(servedShards.shardCount());
-              int bytes = 0;
-              for (int i = 0; i < all.size() && bytes < FULL_BYTES; i++) {
-                answer.addOutcomes(all.get(i));
-                bytes += all.get(i).getSerializedSize();
-              }
-              return answer;
-            });
-  }
-
-  private static Async<ClusterOutcome> outcome(
-      ClusterRequest request, Function<ClusterRequest, Async<ClusterAnswer>> work) {
-    return Refusals.outcome(() -> work.apply(request));
   }
 }

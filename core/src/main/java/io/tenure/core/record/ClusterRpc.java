@@ -10,6 +10,7 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.EnumMap;
@@ -50,14 +51,14 @@ public final class ClusterRpc {
       Messenger messenger,
       ConfigView configView,
       ServedShards servedShards,
-      Pace pace,
+      WorkScheduler work,
       Gate gate) {
     this.scheduler = scheduler;
     this.messenger = messenger;
     this.configView = configView;
     this.group = configView.group();
     this.servedShards = servedShards;
-    bundles = new Bundles(scheduler, pace, servedShards, this::carry);
+    bundles = new Bundles(scheduler, work, servedShards, this::carry);
     messenger.serve(
         ClusterRequest.class,
         Messenger.Scope.GROUP,
@@ -92,7 +93,7 @@ public final class ClusterRpc {
           long roundTripMs = TimeUnit.NANOSECONDS.toMillis(group.roundTripNanos(seat));
           int waitMs =
               draft.getPriority() == ClusterRequest.Priority.SWEEP
-                  ? Pace.PATIENCE_MS
+                  ? Bundles.PATIENCE_MS
                   : draft.getFetch().getClaim().getWaitMs();
           ClusterRequest request =
               draft

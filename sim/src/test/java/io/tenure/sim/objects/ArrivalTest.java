@@ -109,7 +109,7 @@ class ArrivalTest {
 
   @Test
   void recordsComeUnaskedOnceTheHeirHasTakenOne() {
-    List<String> names = fill(400);
+    List<String> names = fill(1_200);
     stage.retire("b", "a", "b");
     stage.awaitHandover("b");
 

@@ -49,15 +49,8 @@ class QuietHandoverTest {
             });
     retire();
 
-    var busiest = new ArrayList<Integer>();
-    while (!handedOver() && busiest.size() < 90) {
-      received.clear();
-      world.runFor(Duration.ofSeconds(1));
-      busiest.add(received.values().stream().max(Integer::compare).orElseThrow());
-    }
-    assertThat(handedOver()).isTrue();
-    assertThat(busiest.subList(0, 5)).allMatch(messages -> messages < 200);
-    assertThat(busiest).allMatch(messages -> messages < 300);
+    assertThat(world.pollWithin(Duration.ofSeconds(5), this::handedOver)).isTrue();
+    assertThat(received.values()).allMatch(messages -> messages < OBJECTS / 3);
     everyObjectIsThere();
   }
 
@@ -115,11 +108,14 @@ class QuietHandoverTest {
       Holding owner = world.await(game.activate(classOf(i), "p" + i, Claim.FAIL));
       owner.onWanted(() -> asked.add(owner));
     }
+    world
+        .network()
+        .drop(flight -> flight.body() instanceof ClusterRequest request && request.hasAdopt());
     retire();
 
     world.runFor(Duration.ofSeconds(2));
     assertThat(asked).hasSize(40);
-    assertThat(world.probe("handover_inherited")).isLessThan(OBJECTS / 4);
+    assertThat(world.probe("handover_inherited")).isZero();
   }
 
   @Test
