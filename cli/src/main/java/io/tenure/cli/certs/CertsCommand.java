@@ -137,8 +137,7 @@ public final class CertsCommand implements Subcommand {
       @Mixin Output output) {
     Stream<String> given = addresses == null ? Stream.empty() : addresses.stream();
     var all = Stream.concat(given, Stream.of("localhost", "127.0.0.1")).distinct().toList();
-    SecretFiles.create(order.file(Kind.HOST), order.issue(Kind.HOST, all));
-    print(order.file(Kind.HOST), null, output);
+    make(Kind.HOST, all, order, output);
   }
 
   @Command(description = "Make a certificate for an operator, and a copy for their browser.")
@@ -156,13 +155,22 @@ public final class CertsCommand implements Subcommand {
 
   @Command(name = "game-server", description = "Make a certificate for a game server.")
   void gameServer(@Mixin Order order, @Mixin Output output) {
-    SecretFiles.create(order.file(Kind.GAME_SERVER), order.issue(Kind.GAME_SERVER, List.of()));
-    print(order.file(Kind.GAME_SERVER), null, output);
+    make(Kind.GAME_SERVER, List.of(), order, output);
+  }
+
+  @Command(description = "Make a certificate that can read objects and nothing else.")
+  void reader(@Mixin Order order, @Mixin Output output) {
+    make(Kind.READER, List.of(), order, output);
   }
 
   @Command(description = "Check a certificate file, and say whose it is and when it expires.")
   void show(@Parameters(paramLabel = "FILE") Path file, @Mixin Output output) {
     print(file, null, output);
+  }
+
+  private static void make(Kind kind, List<String> addresses, Order order, Output output) {
+    SecretFiles.create(order.file(kind), order.issue(kind, addresses));
+    print(order.file(kind), null, output);
   }
 
   private static void print(Path file, @Nullable Browser browser, Output output) {

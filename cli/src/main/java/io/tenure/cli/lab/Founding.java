@@ -3,6 +3,7 @@ package io.tenure.cli.lab;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.cli.Patience;
 import io.tenure.core.config.GroupStatus;
 import io.tenure.core.controller.ClusterController.Member;
 import io.tenure.core.layout.LayoutStatus;

@@ -2,6 +2,7 @@ package io.tenure.cli.lab;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.Main;
+import io.tenure.cli.Patience;
 import io.tenure.cli.file.Resources;
 import io.tenure.cli.host.HostCommand;
 import java.io.File;

@@ -3,6 +3,7 @@ package io.tenure.cli.lab;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.cli.Patience;
 import io.tenure.cli.file.StrictFile;
 import io.tenure.cli.host.HostFile;
 import io.tenure.host.lab.Cut;

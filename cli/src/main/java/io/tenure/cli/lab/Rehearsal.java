@@ -1,6 +1,7 @@
 package io.tenure.cli.lab;
 
 import io.tenure.cli.Main;
+import io.tenure.cli.Patience;
 import io.tenure.cli.file.Resources;
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;

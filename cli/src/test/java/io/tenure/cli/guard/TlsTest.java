@@ -17,8 +17,10 @@ import io.tenure.host.net.Endpoints;
 import io.tenure.protocol.tls.CertificateFile;
 import io.tenure.protocol.tls.Identity;
 import io.tenure.protocol.tls.Pem;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -54,7 +56,13 @@ class TlsTest {
   @BeforeAll
   static void start() throws IOException {
     for (String order :
-        List.of("authority", "host all", "operator ann", "game-server one", "game-server two")) {
+        List.of(
+            "authority",
+            "host all",
+            "operator ann",
+            "game-server one",
+            "game-server two",
+            "reader help")) {
       assertThat(tenure((Object[]) ("certs " + order + " --dir " + folder).split(" ", -1)).status())
           .isZero();
     }
@@ -86,6 +94,10 @@ class TlsTest {
     "game-server-one, POST /v1/repair/pause, 403",
     "game-server-one, GET /v1/objects/inventory/p1, 403",
     "game-server-one, POST /v1/sessions, 200",
+    "reader-help, POST /v1/catalog/inventory, 403",
+    "reader-help, POST /v1/sessions, 403",
+    "reader-help, GET /v1/status, 403",
+    "game-server-one, GET /v1/sessions, 403",
     "host-all, POST /v1/sessions, 403",
     "host-all, POST /v1/config, 403",
     "anonymous, GET /v1/status, 403",
@@ -109,6 +121,30 @@ class TlsTest {
   void aPageCannotBorrowTheOperatorsCertificate(String call, String header, int status)
       throws Exception {
     assertThat(http("operator-ann", call, header + "\r\n")).startsWith("HTTP/1.1 " + status);
+  }
+
+  @Test
+  void anOperatorEndsASessionAndTheLogNamesThem() throws Exception {
+    HostClient game = client("game-server-two", 0);
+    Object session = game.post("/v1/sessions", Map.of("label", "hung"), Map.class).get("session");
+    Path ann = file("operator-ann");
+    LocalGroup.until(
+        () ->
+            assertThat(tenure("session", "list", "--host", url(), "--tls", ann).output())
+                .containsPattern(session + " +game-server:two +hung"));
+
+    var log = new ByteArrayOutputStream();
+    PrintStream usual = System.err;
+    System.setErr(new PrintStream(log, true, US_ASCII));
+    try {
+      assertThat(tenure("session", "end", session, "--host", url(), "--tls", ann).status())
+          .isZero();
+    } finally {
+      System.setErr(usual);
+    }
+    assertThat(log.toString(US_ASCII)).containsPattern("operator ann at .* POST /v1/sessions/");
+    assertThatThrownBy(() -> game.post("/v1/sessions/" + session + "/renew", Map.of(), Map.class))
+        .hasMessageContaining("SESSION_EXPIRED");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
+import io.tenure.cli.Patience;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.EnumSet;

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.Main;
+import io.tenure.cli.Patience;
 import io.tenure.cli.lab.HttpGameServer.Held;
 import io.tenure.host.lab.Slowness;
 import io.tenure.host.status.Status;

@@ -5,6 +5,7 @@ import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
@@ -15,6 +16,7 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.SessionCommand;
+import io.tenure.core.wire.SessionDismissal;
 import io.tenure.core.wire.SessionRenewal;
 import io.tenure.core.wire.SessionResult;
 import io.tenure.core.wire.SessionSnapshot;
@@ -65,6 +67,7 @@ public final class ClusterSessions implements Sessions {
             SessionSnapshot.getDefaultInstance());
     controller.onLeadership(this::leadershipChanged);
     messenger.serve(SessionRenewal.class, Scope.CLUSTER, (from, renewal) -> renewHere(renewal));
+    messenger.serve(SessionDismissal.class, Scope.CLUSTER, (from, asked) -> dismissHere(asked));
     messenger.on(
         SessionWanted.class,
         Scope.CLUSTER,
@@ -78,6 +81,51 @@ public final class ClusterSessions implements Sessions {
   /** Live sessions, as of this host's table. */
   public int count() {
     return table.ids().size();
+  }
+
+  /** Oldest first, as of this host's table. */
+  public List<Session> all() {
+    return table.all();
+  }
+
+  /**
+   * Has the leader refuse a session's renewals, so that it ends with its lease. Ending it at once
+   * would be safe only if its game server were certainly dead.
+   *
+   * @return whether it has ended
+   */
+  public Async<Boolean> dismiss(long session) {
+    Address leader = controller.leader();
+    if (foreign(session)) {
+      return Async.refused(expired(session));
+    }
+    if (!controller.clusterRuns(Release.V0_3)) {
+      return Async.refused(
+          new Refusal(ErrorCode.CHANGE_PENDING, "every host of the cluster must first run 0.3"));
+    }
+    if (leader == null) {
+      return Async.refused(leaderless());
+    }
+    var dismissal = SessionDismissal.newBuilder().setSession(session).build();
+    return messenger
+        .call(leader, dismissal, SessionResult.class, FORWARD_TIMEOUT_NANOS)
+        .map(result -> result.getSession() == 0);
+  }
+
+  private Async<SessionResult> dismissHere(SessionDismissal dismissal) {
+    return controller
+        .confirmLeadership()
+        .map(
+            confirmed -> {
+              if (leases == null) {
+                throw leaderless();
+              }
+              if (live(dismissal.getSession()) == null) {
+                return SessionResult.getDefaultInstance();
+              }
+              leases.stopRenewing(dismissal.getSession());
+              return SessionResult.newBuilder().setSession(dismissal.getSession()).build();
+            });
   }
 
   @Override

@@ -66,9 +66,17 @@ final class Leases {
     timer.cancel();
   }
 
-  /** False once the session is dead, or its death has been proposed and so may yet commit. */
+  /**
+   * False once the session is dead, or dismissed, or its death has been proposed and so may yet
+   * commit.
+   */
   boolean renewable(long session) {
     return table.get(session) != null && !expired.contains(session);
+  }
+
+  /** It then expires as a silent one does, so its game server has stopped acting by then. */
+  void stopRenewing(long session) {
+    expired.add(session);
   }
 
   void heard(long session) {

@@ -37,6 +37,10 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     return sessions.get(id);
   }
 
+  List<Session> all() {
+    return List.copyOf(sessions.values());
+  }
+
   LongSet ids() {
     return sessions.keySet();
   }

@@ -14,15 +14,19 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides who may use a route. Beside the certificate, it looks for a page from elsewhere: a
  * browser lends any page its place on loopback, and its operator's certificate.
  */
 record Access(Guard guard, Channel channel) {
+  private static final Logger LOG = LoggerFactory.getLogger(Access.class);
   private static final Pattern LOCAL_NAME =
       Pattern.compile("(?i)(localhost|[0-9.]+|\\[[0-9a-f:.]+])(:[0-9]+)?");
-  private static final Set<Kind> ALL = Set.of(Kind.values());
+  private static final Set<Kind> MEMBERS = Set.of(Kind.HOST, Kind.OPERATOR, Kind.GAME_SERVER);
+  private static final Set<Kind> READERS = Set.of(Kind.READER, Kind.OPERATOR);
   private static final Set<Kind> OWNERS = Set.of(Kind.GAME_SERVER, Kind.OPERATOR);
   private static final Set<Kind> OPERATORS = Set.of(Kind.OPERATOR);
 
@@ -37,10 +41,24 @@ record Access(Guard guard, Channel channel) {
     refuseForeignPage(request, host, role);
     return switch (role) {
       case PUBLIC -> "";
-      case ANYONE -> guard.admit(channel, ALL);
+      case ANYONE -> guard.admit(channel, MEMBERS);
       case GAME_SERVER -> guard.admit(channel, OWNERS);
-      case OPERATOR -> guard.admit(channel, OPERATORS);
+      case READER -> guard.admit(channel, READERS);
+      case OPERATOR -> logged(request, guard.admit(channel, OPERATORS));
     };
+  }
+
+  /** Records who asks for each action. Looking is no action. */
+  private String logged(HttpRequest request, String operator) {
+    if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+      LOG.info(
+          "{} at {} asks {} {}",
+          operator.isEmpty() ? "a caller with no certificate" : "operator " + operator,
+          channel.remoteAddress(),
+          request.method(),
+          request.uri().replaceAll("\\P{Graph}", "?"));
+    }
+    return operator;
   }
 
   private void refuseForeignPage(HttpRequest request, String host, Role role) {

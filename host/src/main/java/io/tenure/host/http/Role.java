@@ -4,9 +4,11 @@ package io.tenure.host.http;
 public enum Role {
   /** Needs no certificate, as load balancers have none. */
   PUBLIC,
-  /** Any certificate of the group. */
+  /** Any certificate of the group but a reader's. */
   ANYONE,
   /** A game server or an operator. */
   GAME_SERVER,
+  /** A reader or an operator. */
+  READER,
   OPERATOR
 }

@@ -10,11 +10,12 @@ import javax.naming.ldap.Rdn;
 
 /** Who a certificate says its holder is: the subject's OU is the kind, and its CN the name. */
 public record Identity(Kind kind, String name) {
-  /** The three roles. */
+  /** The roles. */
   public enum Kind {
     HOST,
     OPERATOR,
-    GAME_SERVER;
+    GAME_SERVER,
+    READER;
 
     /** As in a subject, a file's name and the {@code certs} command. */
     @Override

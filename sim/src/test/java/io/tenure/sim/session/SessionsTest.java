@@ -61,6 +61,18 @@ class SessionsTest {
   }
 
   @Test
+  void aDismissedSessionIsNotRenewedAndDiesOnlyAfterItsLease() {
+    renew();
+    assertThat(world.await(follower.get().sessions().dismiss(session))).isFalse();
+    assertRefused(() -> sessions.renew(session, "alice"), ErrorCode.SESSION_EXPIRED);
+    world.runFor(ofMillis(10_800));
+    assertThat(world.await(follower.get().sessions().dismiss(session))).isFalse();
+    world.runFor(ofMillis(600));
+    assertThat(world.await(follower.get().sessions().dismiss(session))).isTrue();
+    assertThat(follower.get().sessions().all()).isEmpty();
+  }
+
+  @Test
   void closingIsImmediateAndSafeToRepeat() {
     world.await(sessions.close(session, "alice"));
     assertThat(sessions.live(session)).isNull();

@@ -35,11 +35,38 @@ final class Classes {
         changes.add("add class " + spec.name());
       } else if (!type.equals(next.getClasses(at))) {
         requireAsSafe(next.getClasses(at), type);
+        changes.add(
+            "change class %s (%s)".formatted(spec.name(), differences(next.getClasses(at), type)));
         next.setClasses(at, type);
-        changes.add("change class " + spec.name());
       }
     }
     return changes.isEmpty() ? NextConfiguration.NO_CHANGE : String.join(", ", changes);
+  }
+
+  private static String differences(ObjectClass old, ObjectClass type) {
+    var words = new ArrayList<String>();
+    if (old.getReplicas() != type.getReplicas()) {
+      words.add("replicas %d to %d".formatted(old.getReplicas(), type.getReplicas()));
+    }
+    if (old.getSurvivesCluster() != type.getSurvivesCluster()) {
+      words.add("survive rack to cluster");
+    }
+    old.getRulesList().stream()
+        .filter(rule -> !type.getRulesList().contains(rule))
+        .forEach(rule -> words.add("drop '" + rule + "'"));
+    type.getRulesList().stream()
+        .filter(rule -> !old.getRulesList().contains(rule))
+        .forEach(rule -> words.add("add '" + rule + "'"));
+    if (!old.getStandbysList().equals(type.getStandbysList())) {
+      words.add("standbys %s to %s".formatted(standbys(old), standbys(type)));
+    }
+    return words.isEmpty() ? "the order of its rules" : String.join("; ", words);
+  }
+
+  private static List<String> standbys(ObjectClass type) {
+    return type.getStandbysList().stream()
+        .map(named -> named.getHolder() + ": " + String.join("+", named.getStandbysList()))
+        .toList();
   }
 
   private static void requireAsSafe(ObjectClass old, ObjectClass type) {

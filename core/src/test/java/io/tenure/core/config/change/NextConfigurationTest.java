@@ -229,6 +229,8 @@ class NextConfigurationTest {
     var globe = new Globe("abcd");
     var safer = new ClassSpec("inventory", 3, true, List.of(), Map.of("a", List.of("d")));
     globe.apply(new Change.ApplyClasses(List.of(safer, TRADE)));
+    assertThat(globe.now.getHistoryList().getLast().getSummary())
+        .contains("change class inventory (survive rack to cluster;", "standbys [] to [a: d])");
     assertThat(globe.lists(RACK, 1)).containsExactly("a", "adb");
     assertThat(globe.lists(CLUSTER, 1)).containsExactly("abc");
     assertRefused(globe, classes(INVENTORY, TRADE), ErrorCode.INVALID, "cannot go back");

@@ -1,25 +1,24 @@
-package io.tenure.cli.lab;
+package io.tenure.cli;
 
-import io.tenure.cli.CommandFailure;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One deadline for a series of things that can only be polled for. */
-final class Patience {
+public final class Patience {
   private static final long FIRST_GAP_NANOS = 5_000_000;
   private static final long LONGEST_GAP_NANOS = 1_000_000_000;
 
   private final Duration limit;
   private final long startNanos = System.nanoTime();
 
-  Patience(Duration limit) {
+  public Patience(Duration limit) {
     this.limit = limit;
   }
 
   /** Asks until there is no obstacle. The last one is the reason given for failing. */
-  void await(Supplier<@Nullable String> obstacle) {
+  public void await(Supplier<@Nullable String> obstacle) {
     long gap = FIRST_GAP_NANOS;
     for (String found = obstacle.get(); found != null; found = obstacle.get()) {
       if (System.nanoTime() - startNanos > limit.toNanos()) {

@@ -1,0 +1,2 @@
+/** The commands that list and end sessions. */
+package io.tenure.cli.session;
