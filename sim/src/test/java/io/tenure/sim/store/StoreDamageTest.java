@@ -153,6 +153,9 @@ class StoreDamageTest {
     ShardEntry record = rig.put(1, 7, 100);
     rig.commit(1, ShardEntry.Kind.HEAD, 7, 0);
     rig.rest();
+    // The record is now in a sealed segment, so a compaction moves its head.
+    rig.restart();
+    rig.put(1, 9, 100);
     rig.corrupt(record.getBody());
     rig.world.runFor(Duration.ofMinutes(2));
     assertThat(rig.replica(1).damaged()).hasSize(1);
