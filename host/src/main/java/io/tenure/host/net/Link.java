@@ -34,6 +34,7 @@ final class Link extends Framed {
 
   private final TcpNetwork network;
   private final Outbox outbox;
+  private final boolean dialled;
   private @Nullable Address address;
   private Lane lane;
   private @Nullable Channel channel;
@@ -51,6 +52,7 @@ final class Link extends Framed {
     this.outbox = outbox;
     this.address = address;
     this.lane = lane;
+    dialled = address != null;
     outbox.add(
         LinkHello.newBuilder()
             .setCluster(self.cluster())
@@ -71,6 +73,11 @@ final class Link extends Framed {
 
   @Nullable Peer peer() {
     return peer;
+  }
+
+  /** Whether this host opened it. */
+  boolean dialled() {
+    return dialled;
   }
 
   boolean unused() {
@@ -95,7 +102,7 @@ final class Link extends Framed {
     Message body = packet.body();
     ByteBuf frame =
         outbox
-            .startFrame(HEADER_BYTES + body.getSerializedSize())
+            .startFrame(HEADER_BYTES + body.getSerializedSize(), packet.patient())
             .writeInt(TYPE_IDS.get(body.getClass()))
             .writeLong(packet.group())
             .writeLong(packet.clusterId())
@@ -207,7 +214,7 @@ final class Link extends Framed {
 
   private void sayGoodbye() {
     part();
-    outbox.startFrame(0);
+    outbox.startFrame(0, false);
   }
 
   private void part() {

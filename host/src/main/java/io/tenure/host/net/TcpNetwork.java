@@ -113,8 +113,8 @@ public final class TcpNetwork implements Network {
   }
 
   /**
-   * A link that has heard its peer's hello becomes the route to its address, unless there is one to
-   * the same process. That is the address dialled, which need not be the one advertised.
+   * A link that has heard its peer's hello becomes the route to its address, as a rule unless there is
+   * one to the same process. That is the address dialled, which need not be the one advertised.
    */
   void offer(Link link, Address address, Peer peer) {
     boolean restarted = false;
@@ -130,7 +130,10 @@ public final class TcpNetwork implements Network {
         restarted |= known != null;
       }
     }
-    routes(link.lane()).putIfAbsent(address, link);
+    // Two hosts may dial each other at once. Both then settle on the same link, and the other goes
+    // idle. With one link for each direction, no packet could carry TCP's acknowledgements.
+    boolean agreed = link.dialled() == self.incarnation() < peer.incarnation();
+    routes(link.lane()).merge(address, link, (route, offered) -> agreed ? offered : route);
     if (restarted) {
       loop.guard(() -> receiver().disconnected(address));
     }

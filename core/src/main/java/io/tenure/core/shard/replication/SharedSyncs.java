@@ -1,5 +1,6 @@
 package io.tenure.core.shard.replication;
 
+import io.tenure.core.port.Payoff;
 import io.tenure.core.port.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,18 +10,14 @@ import java.util.function.Consumer;
 /**
  * Lets changes that no player waits for share a sync. A sync costs the same for one change as for
  * dozens, and at a moderate load it is over before the next change comes, so each would have its
- * own. A patient change waits for the next hurried one, or for a short while.
- *
- * <p>That is wasted if nothing else comes, as with a few callers that each wait for their answer.
- * So changes wait only while most waits pay off, and otherwise just now and then, to find out.
+ * own. A patient change waits for the next hurried one, or for a short while, as long as most such
+ * waits pay off.
  */
 final class SharedSyncs {
   /** See journal/shared-syncs.md for shorter and longer waits. */
   static final long WAIT_NANOS = Duration.ofMillis(2).toNanos();
 
-  private static final int MOST_CREDIT = 8;
-  private static final int TRIAL_EVERY = 32;
-
+  private final Payoff payoff = new Payoff(1);
   private final Scheduler scheduler;
   private final Consumer<Runnable> disk;
   private List<Runnable> waiting = new ArrayList<>();
@@ -28,11 +25,6 @@ final class SharedSyncs {
   private long firstNanos;
   private long latestNanos;
   private boolean syncingThisTurn;
-
-  /** Recent waits that paid off, less those that did not. */
-  private int credit;
-
-  private int sinceTrial;
 
   /** {@code disk} syncs all that has been changed so far, and then calls back. */
   SharedSyncs(Scheduler scheduler, Consumer<Runnable> disk) {
@@ -42,7 +34,7 @@ final class SharedSyncs {
 
   /** Callbacks run in the order asked, patient or not. */
   void sync(boolean patient, Runnable synced) {
-    if (patient && !syncingThisTurn && (!waiting.isEmpty() || worthWaiting())) {
+    if (patient && !syncingThisTurn && (!waiting.isEmpty() || payoff.worthWaiting())) {
       await(synced);
       return;
     }
@@ -57,10 +49,6 @@ final class SharedSyncs {
     disk.accept(synced);
   }
 
-  private boolean worthWaiting() {
-    return credit > 0 || ++sinceTrial % TRIAL_EVERY == 0;
-  }
-
   private void await(Runnable synced) {
     latestNanos = scheduler.nowNanos();
     if (waiting.isEmpty()) {
@@ -73,7 +61,7 @@ final class SharedSyncs {
   }
 
   private void endWait(boolean paidOff) {
-    credit = Math.clamp(credit + (paidOff ? 1 : -1), 0, MOST_CREDIT);
+    payoff.waited(paidOff);
     List<Runnable> due = waiting;
     waiting = new ArrayList<>();
     due.forEach(disk);
