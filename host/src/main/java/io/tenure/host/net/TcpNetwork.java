@@ -113,8 +113,8 @@ public final class TcpNetwork implements Network {
   }
 
   /**
-   * A link that has heard its peer's hello becomes the route to its address, as a rule unless there is
-   * one to the same process. That is the address dialled, which need not be the one advertised.
+   * A link that has heard its peer's hello becomes the route to its address, as a rule unless there
+   * is one to the same process. That is the address dialled, which need not be the one advertised.
    */
   void offer(Link link, Address address, Peer peer) {
     boolean restarted = false;

@@ -416,6 +416,34 @@ class TcpNetworkTest {
   }
 
   @Test
+  void hostsThatDialEachOtherAtOnceSettleOnOneLink() throws Exception {
+    var a = new End();
+    var b = new End();
+    // Neither loop can accept until both have begun to dial.
+    a.run(
+        () -> {
+          a.network.send(b.self.address(), packet(1));
+          b.send(a, packet(1));
+        });
+    List<Channel> both = List.of(dialled.take(), dialled.take());
+    // Links that are not used are closed at their third sweep.
+    for (int sweep = 0; sweep < 3; sweep++) {
+      assertThat(b.events.take()).isEqualTo(new Got(a.self, packet(1)));
+      assertThat(a.events.take()).isEqualTo(new Got(b.self, packet(1)));
+      List.of(a, b).forEach(end -> end.run(end.network::sweep));
+      a.send(b, packet(1));
+      b.send(a, packet(1));
+    }
+    while (both.stream().allMatch(Channel::isOpen)) {
+      List.of(a, b).forEach(end -> end.run(end.network::sweep));
+      a.send(b, packet(1));
+      b.send(a, packet(1));
+      assertThat(List.of(a.events.take(), b.events.take())).allMatch(Got.class::isInstance);
+    }
+    assertThat(both).anyMatch(Channel::isOpen);
+  }
+
+  @Test
   void httpIsPointedToTheOtherPort() throws Exception {
     try (Socket socket = connect(new End(), "GET / HTTP/1.1\r\n\r\n")) {
       assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))

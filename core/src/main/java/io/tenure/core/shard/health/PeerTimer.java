@@ -42,10 +42,11 @@ public final class PeerTimer {
    * A batch is sent for the first time.
    *
    * @param bytes of all the batches that are now under way
+   * @param patient whether it may be kept waiting on purpose, so that its time shows nothing
    */
-  public void sent(long batch, long bytes) {
+  public void sent(long batch, long bytes, boolean patient) {
     underWay++;
-    if (!timing && scheduler.nowNanos() - timedAtNanos >= Lateness.TICK_NANOS) {
+    if (!patient && !timing && scheduler.nowNanos() - timedAtNanos >= Lateness.TICK_NANOS) {
       timing = true;
       timedBatch = batch;
       timedAtNanos = scheduler.nowNanos();

@@ -80,7 +80,8 @@ public final class Backup {
       ports.probe().count("shard_batch_for_earlier_process");
       return;
     }
-    ShardBatchAck.Builder ack = ShardBatchAck.newBuilder().setId(batch.getId()).setPatient(batch.getPatient());
+    ShardBatchAck.Builder ack =
+        ShardBatchAck.newBuilder().setId(batch.getId()).setPatient(batch.getPatient());
     // An empty batch asks whether earlier ones were lost, so its answer must not overtake theirs.
     boolean needsSync = batch.getRunsCount() == 0;
     for (int index = 0; index < batch.getRunsCount(); index++) {

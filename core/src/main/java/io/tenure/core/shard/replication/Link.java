@@ -229,7 +229,7 @@ final class Link {
       var flight = new Flight(batch.setPatient(!hurried).build(), runs, arrears.begin(work));
       flights.add(flight);
       flightBytes += flight.batch.getSerializedSize();
-      timer.sent(flight.batch.getId(), flightBytes);
+      timer.sent(flight.batch.getId(), flightBytes, !hurried);
       transmit(flight);
     }
   }
