@@ -37,6 +37,10 @@ roaming-share: 0.03       # come from another cluster, mostly a neighbour
 new-share: 0.005          # of inventory activations create a name
 take-over-share: 0.001    # find an owner whose session has ended
 
+announced-share: 0        # of roamers and new names are prefetched,
+announced-ahead: 2s       # so long before they are activated
+announced-wrong: 0        # of those prefetches name another object than the one that comes
+
 resident-share: 0.05      # of inventories are held throughout,
 resident-save: 30s        # and saved this often
 

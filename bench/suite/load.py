@@ -41,14 +41,14 @@ class Report:
     def seconds(self, since: float, until: float) -> list[Json]:
         return [second for second in self.json["series"] if since <= second["epochSecond"] < until]
 
-    def typical_5s(self, before: float) -> float:
-        return median(self._windows(0, before))
+    def typical_5s(self, before: float, wait: str = "local") -> float:
+        return median(self._windows(0, before, wait))
 
-    def worst_5s(self, since: float, until: float) -> float:
-        return max(self._windows(since, until))
+    def worst_5s(self, since: float, until: float, wait: str = "local") -> float:
+        return max(self._windows(since, until, wait))
 
-    def _windows(self, since: float, until: float) -> list[float]:
-        """Local p99 of each five seconds of the span, or of the first five if it is shorter."""
+    def _windows(self, since: float, until: float, wait: str) -> list[float]:
+        """The p99 of each five seconds of the span, or of the first five if it is shorter."""
         first = math.floor(since)
         starts = self.seconds(first, max(first + 1, math.floor(until) - 4))
         whole = [
@@ -56,7 +56,7 @@ class Report:
         ]
         if not whole:
             raise Failed("the load ended too soon")
-        return [second["localP99Next5sMs"] for second in whole]
+        return [second[f"{wait}P99Next5sMs"] for second in whole]
 
     def longest(self, wait: str) -> float:
         return float(self.json["total"]["waits"][wait]["maxMs"])

@@ -24,6 +24,8 @@ REGIONS = [
     "zaf",
 ]
 HOST_MIB = 400
+# Nine in ten roamers and new names are prefetched, two seconds ahead.
+ANNOUNCED: Json = {"announced-share": 0.9}
 
 
 def round_trips() -> dict[str, dict[str, float]]:

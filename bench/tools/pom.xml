@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>io.tenure</groupId>
+      <artifactId>tenure-examples</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tenure</groupId>
       <artifactId>tenure-placement</artifactId>
     </dependency>
   </dependencies>

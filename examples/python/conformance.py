@@ -17,8 +17,10 @@ async def obey(tenure: Tenure, held: dict[str, Owned], words: list[str]) -> str:
             owned = await tenure.activate(class_name, id, IF_OWNED[if_owned], create=create)
             held[id] = owned
             return f"{owned.version} {owned.state.decode()}"
-        case ["mint", class_name]:
-            owned = await tenure.mint(class_name)
+        case ["prefetch", class_name, id]:
+            return str(await tenure.prefetch(class_name, id, create=True)).lower()
+        case ["mint", class_name, *first]:
+            owned = await tenure.mint(class_name, first[0].encode() if first else None)
             held[owned.id] = owned
             return owned.id
         case ["write", id, state]:

@@ -1,6 +1,7 @@
 """A Tenure client for asyncio. docs/wire.md gives the reasons for what it does."""
 
 import asyncio
+import contextlib
 import ssl
 import time
 from typing import Self
@@ -170,11 +171,36 @@ class Tenure:
         )
         return await self._claim(session, name, claim.request, wire.Request(activate=claim))
 
-    async def mint(self, class_name: str) -> Owned:
+    async def mint(self, class_name: str, state: bytes | None = None) -> Owned:
+        """A state is saved as version 1."""
         session = await self._live_session()
-        mint = wire.Mint(class_name=class_name, session=session.id, request=next(session.requests))
-        name = class_name, f"{session.mint_prefix}{mint.request}"
-        return await self._claim(session, name, mint.request, wire.Request(mint=mint))
+        number = session.next_mint(class_name) if state is None else next(session.requests)
+        mint = wire.Mint(class_name=class_name, session=session.id, request=number)
+        if state is not None and session.api_level >= 1:
+            mint.state = state
+        name = class_name, f"{session.mint_prefix}{number}"
+        owned = await self._claim(session, name, number, wire.Request(mint=mint))
+        if state is not None and owned.version == 0:  # The cluster still has older hosts.
+            try:
+                await owned.write(state)
+            except TenureError as error:
+                with contextlib.suppress(TenureError):
+                    await owned.delete()
+                raise TenureError(
+                    wire.UNKNOWN, f"the first state was not saved ({error})"
+                ) from error
+        return owned
+
+    async def prefetch(self, class_name: str, id: str, *, create: bool = False) -> bool:
+        """Has the object brought here for a later activation. False if that cannot be done now."""
+        session = await self._live_session()
+        if session.api_level < 1:
+            return False
+        call = wire.Prefetch(class_name=class_name, id=id, session=session.id, create=create)
+        response = await session.hint(wire.Request(prefetch=call), (class_name, id))
+        if response.failure.code in (wire.INVALID, wire.TOO_LARGE):
+            raise TenureError(response.failure.code, response.failure.message)
+        return not response.HasField("failure")
 
     async def _claim(
         self, session: Session, name: Name, number: int, request: wire.Request

@@ -24,8 +24,17 @@ HANDOVER_LIMIT_SECONDS = 600
 
 def planned(bench: Bench) -> Json:
     """Adds a cluster, then retires a reachable one that has a fifth of the traffic."""
+    return _planned(bench, {}, "local")
+
+
+def announced(bench: Bench) -> Json:
+    """The same with prefetching, and judged by all activations of free objects."""
+    return _planned(bench, world.ANNOUNCED, "free")
+
+
+def _planned(bench: Bench, keys: Json, wait: str) -> Json:
     seconds = STEADY_SECONDS + ADD_SECONDS + bench.seconds(45, 120)
-    with _loaded(bench, "inventory", seconds) as (lab, load, claim):
+    with _loaded(bench, "inventory", seconds, keys) as (lab, load, claim):
         load.wait_until(STEADY_SECONDS)
         added = time.time()
         ask(lab.hosts(HEIR)[0], "/v1/config/add", {"clusters": [SPARE]})
@@ -33,12 +42,12 @@ def planned(bench: Bench) -> Json:
         retired = time.time()
         figures = _retire(lab, claim, strand=False)
         report = load.report(*STAYING)
-    steady = report.typical_5s(before=added)
-    add = report.worst_5s(added, retired)
-    retire = report.worst_5s(retired, time.time())
+    steady = report.typical_5s(added, wait)
+    add = report.worst_5s(added, retired, wait)
+    retire = report.worst_5s(retired, time.time(), wait)
     return figures | {
         "steadyP99Ms": steady,
-        "steadyWorstRatio": report.worst_5s(0, added) / steady,
+        "steadyWorstRatio": report.worst_5s(0, added, wait) / steady,
         "addP99Ratio": add / steady,
         "retireP99Ratio": retire / steady,
         "changeP99Ratio": max(add, retire) / steady,
@@ -68,12 +77,12 @@ def outage(bench: Bench) -> Json:
 
 @contextmanager
 def _loaded(
-    bench: Bench, probe_class: str, seconds: int
+    bench: Bench, probe_class: str, seconds: int, keys: Json | None = None
 ) -> Iterator[tuple[Lab, Load, Callable[[], object]]]:
     """Also gives a way to claim, at the heir, free objects that live in the cluster to retire."""
     names = [f"{probe_class}/probe-{number}" for number in range(PROBES)]
     topology = world.topology(bench, [*JOINED, SPARE]) | {"joined": JOINED}
-    workload = world.workload(JOINED, bench.machine.scaled(3_000))
+    workload = world.workload(JOINED, bench.machine.scaled(3_000)) | (keys or {})
     with group(bench, topology) as lab, ExitStack() as stack:
         with game_server(lab.hosts(RETIRED)[0]) as server:
             for name in names:

@@ -32,6 +32,48 @@ def all_survive_cluster(bench: Bench) -> Json:
         return _waits(lab)
 
 
+def announced(bench: Bench) -> Json:
+    """The same, with most of what must come from elsewhere prefetched."""
+    with group(bench, world.topology(bench, REGIONS)) as lab:
+        return _waits(lab, world.ANNOUNCED)
+
+
+def misannounced(bench: Bench) -> Json:
+    """The same, when a fifth of the prefetches name the wrong object."""
+    with group(bench, world.topology(bench, REGIONS)) as lab:
+        return _waits(lab, world.ANNOUNCED | {"announced-wrong": 0.2})
+
+
+def recipes(bench: Bench) -> Json:
+    """Trades and logins between two regions, in ms, beside the round trips that each must make."""
+    regions = ["use", "usc", "uks", "deu", "jpn", "kor"]
+    pairs = [("use", "deu"), ("uks", "jpn"), ("kor", "usc")]
+    trips = world.round_trips()
+    standby = {at: sorted(trips[at][other] for other in regions)[1] for at in regions}
+
+    def between(lab: Lab, home: str, away: str) -> Json:
+        hosts = (lab.hosts(at)[0].address for at in (home, away))
+        waits = bench.java_tool("RecipeBench", *hosts)
+        fetch = trips[home][away] + standby[home]
+        # docs/trades.md counts them.
+        trade = 5 * standby[home] + 6 * standby[away] + trips[home][away]
+        needed = {
+            "trade": trade + fetch,
+            "tradeAnnounced": trade,
+            "login": fetch,
+            "loginAnnounced": 0,
+            "loginWhileOnline": fetch + standby[home],
+        }
+        return {name: {"ms": ms, "tripsMs": needed[name]} for name, ms in waits.items()}
+
+    with (
+        group(bench, world.topology(bench, regions, "cluster")) as lab,
+        ThreadPoolExecutor() as pool,
+    ):
+        figures = pool.map(lambda pair: between(lab, *pair), pairs)
+        return {"-".join(pair): each for pair, each in zip(pairs, figures, strict=True)}
+
+
 def ask_all(bench: Bench) -> Json:
     """The same, on experiments/ask-all."""
     modules = ["-Pextras", "-pl", "experiments/ask-all", "-am"]
@@ -41,8 +83,8 @@ def ask_all(bench: Bench) -> Json:
         return _waits(lab)
 
 
-def _waits(lab: Lab) -> Json:
-    workload = world.workload(REGIONS, lab.bench.machine.scaled(2_000))
+def _waits(lab: Lab, keys: Json | None = None) -> Json:
+    workload = world.workload(REGIONS, lab.bench.machine.scaled(2_000)) | (keys or {})
     seconds = lab.bench.seconds(10, 30)
     with offering(lab, workload, lab.bench.seconds(10, 20), seconds) as load:
         cpu = load.server_cpu_seconds()

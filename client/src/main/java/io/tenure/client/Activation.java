@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import com.google.protobuf.ByteString;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
@@ -36,12 +37,14 @@ final class Activation extends Call {
   @Override
   Request.Builder request() {
     if (claimant.mints()) {
+      var mint =
+          Mint.newBuilder()
+              .setClassName(slot.name().className())
+              .setSession(session.id())
+              .setRequest(number);
+      ByteString state = claimant.firstState();
       return Request.newBuilder()
-          .setMint(
-              Mint.newBuilder()
-                  .setClassName(slot.name().className())
-                  .setSession(session.id())
-                  .setRequest(number));
+          .setMint(state != null && session.clusterIsUpgraded() ? mint.setState(state) : mint);
     }
     Claim claim = claimant.claim();
     return Request.newBuilder()

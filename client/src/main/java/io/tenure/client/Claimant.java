@@ -1,6 +1,6 @@
 package io.tenure.client;
 
-import io.tenure.protocol.Ids;
+import com.google.protobuf.ByteString;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.IfOwned;
@@ -15,6 +15,7 @@ final class Claimant implements Callback<Session> {
   private final SessionKeeper keeper;
   private final String className;
   private final @Nullable String id;
+  private final @Nullable ByteString firstState;
   private final Claim claim;
   private final Callback<Holding> callback;
   private final long waitEnd;
@@ -23,18 +24,20 @@ final class Claimant implements Callback<Session> {
   private boolean queued;
   private int renumberings;
 
-  /** With no id, one is minted. */
+  /** With no id, one is minted, and may be given a first state. */
   Claimant(
       Context context,
       SessionKeeper keeper,
       String className,
       @Nullable String id,
+      @Nullable ByteString firstState,
       Claim claim,
       Callback<Holding> callback) {
     this.context = context;
     this.keeper = keeper;
     this.className = className;
     this.id = id;
+    this.firstState = firstState;
     this.claim = claim;
     this.callback = callback;
     timedFrom = context.now();
@@ -43,6 +46,10 @@ final class Claimant implements Callback<Session> {
 
   Claim claim() {
     return claim;
+  }
+
+  @Nullable ByteString firstState() {
+    return firstState;
   }
 
   boolean mints() {
@@ -102,15 +109,26 @@ final class Claimant implements Callback<Session> {
     if (id != null) {
       session.slot(new ObjectName(className, id)).admit(this);
     } else {
-      long request = session.nextRequest();
-      session
-          .slot(new ObjectName(className, Ids.mint(session.mintPrefix(), request)))
-          .begin(this, request);
+      // A state must reach a standby in any case, so a reservation would save it nothing.
+      long request = firstState == null ? session.nextMint(className) : session.nextRequest();
+      session.slot(session.mintedName(className, request)).begin(this, request);
     }
   }
 
   void granted(Holding holding) {
-    callback.done(holding);
+    if (firstState == null || holding.contents().getVersion() > 0) {
+      callback.done(holding);
+      return;
+    }
+    // The cluster still has older hosts, so the mint was sent without its state.
+    holding.write(
+        firstState,
+        Callback.of(
+            written -> callback.done(holding),
+            failure -> {
+              holding.delete(Callback.of(deleted -> {}, leftBehind -> {}));
+              callback.failed(Failures.afterUnknown(failure));
+            }));
   }
 
   @Override

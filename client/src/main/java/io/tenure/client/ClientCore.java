@@ -1,9 +1,13 @@
 package io.tenure.client;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Prefetch;
+import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +44,7 @@ public final class ClientCore {
 
   public void activate(String className, String id, Claim claim, Callback<Holding> callback) {
     if (Ids.isUnicode(id)) {
-      claim(className, id, claim, callback);
+      claim(className, id, null, claim, callback);
     } else {
       callback.failed(Failures.of(ErrorCode.INVALID, Ids.NOT_UNICODE));
     }
@@ -48,7 +52,44 @@ public final class ClientCore {
 
   /** Creates and activates an object under an id that Tenure chooses. */
   public void mint(String className, Callback<Holding> callback) {
-    claim(className, null, Claim.FAIL, callback);
+    claim(className, null, null, Claim.FAIL, callback);
+  }
+
+  /** The same, with a state that is saved as version 1. */
+  public void mint(String className, ByteString state, Callback<Holding> callback) {
+    if (state.size() > Limits.STATE_BYTES) {
+      callback.failed(Failures.tooLarge(state));
+    } else {
+      claim(className, null, state, Claim.FAIL, callback);
+    }
+  }
+
+  /**
+   * Has an object brought to this cluster, for an activation that will follow. Gives false if the
+   * cluster cannot do that just now, and fails only if the request itself is wrong.
+   */
+  public void prefetch(String className, String id, boolean create, Callback<Boolean> callback) {
+    Session session = keeper.current();
+    if (!Ids.isUnicode(id)) {
+      callback.failed(Failures.of(ErrorCode.INVALID, Ids.NOT_UNICODE));
+    } else if (session == null || !session.clusterIsUpgraded()) {
+      callback.done(false);
+    } else {
+      var call = Prefetch.newBuilder().setClassName(className).setId(id).setCreate(create);
+      new Hint(
+              session,
+              new ObjectName(className, id),
+              Request.newBuilder().setPrefetch(call.setSession(session.id())),
+              verdict -> {
+                if (Failures.is(verdict, ErrorCode.INVALID)
+                    || Failures.is(verdict, ErrorCode.TOO_LARGE)) {
+                  callback.failed(verdict.getFailure());
+                } else {
+                  callback.done(!verdict.hasFailure());
+                }
+              })
+          .startUnobserved();
+    }
   }
 
   /** Ends the session and with it all ownership. Calls under way fail, as unknown if sent. */
@@ -61,7 +102,11 @@ public final class ClientCore {
   }
 
   private void claim(
-      String className, @Nullable String id, Claim claim, Callback<Holding> callback) {
+      String className,
+      @Nullable String id,
+      @Nullable ByteString firstState,
+      Claim claim,
+      Callback<Holding> callback) {
     if (openClaims >= MAX_OPEN_CLAIMS) {
       callback.failed(
           Failures.of(ErrorCode.OVERLOADED, MAX_OPEN_CLAIMS + " activations are under way"));
@@ -82,7 +127,7 @@ public final class ClientCore {
             callback.failed(failure);
           }
         };
-    new Claimant(context, keeper, className, id, claim, counted).submit();
+    new Claimant(context, keeper, className, id, firstState, claim, counted).submit();
   }
 
   private void notice(Response notice) {

@@ -2,6 +2,7 @@ package io.tenure.client;
 
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -93,7 +94,7 @@ final class Link implements Connection.Listener {
    */
   void send(Request.Builder call, long timeoutNanos, Consumer<Response> answer) {
     long expiry = ports.nowNanos() + timeoutNanos;
-    if (call.getWrite().getState().size() < LARGE_BYTES) {
+    if (Requests.stateBytes(call) < LARGE_BYTES) {
       transmit(call, expiry, answer);
     } else {
       held.add(new Held(call, expiry, timeoutNanos, answer));
@@ -108,7 +109,7 @@ final class Link implements Connection.Listener {
         next.answer().accept(tooMuchWaits());
         continue;
       }
-      int bytes = next.call().getWrite().getState().size();
+      int bytes = Requests.stateBytes(next.call());
       uploadingBytes += bytes;
       // Its time starts afresh, so that waiting here does not turn into an unknown outcome.
       transmit(
@@ -135,7 +136,7 @@ final class Link implements Connection.Listener {
       answer.accept(tooMuchWaits());
       return;
     }
-    int bytes = request.getWrite().getState().size();
+    int bytes = Requests.stateBytes(request);
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs());
     attempts.put(request.getId(), new Attempt(ports.nowNanos(), expiry, waitNanos, bytes, answer));
     keepTicking();

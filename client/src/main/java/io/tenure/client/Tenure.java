@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.net.EventLoop;
 import java.util.List;
 import java.util.Objects;
@@ -77,6 +78,43 @@ public final class Tenure implements AutoCloseable {
   public CompletableFuture<Owned> mintAsync(String className) {
     Objects.requireNonNull(className, "className");
     return claim(done -> core.mint(className, done));
+  }
+
+  /** Mints an object whose first state is saved, as version 1, in the same commit. */
+  public Owned mint(String className, byte[] state) {
+    return bridge.await(() -> mintAsync(className, state));
+  }
+
+  public CompletableFuture<Owned> mintAsync(String className, byte[] state) {
+    Objects.requireNonNull(className, "className");
+    ByteString copy = ByteString.copyFrom(state);
+    return claim(done -> core.mint(className, copy, done));
+  }
+
+  /**
+   * Says that this server will soon activate the object, which is then brought to this cluster once
+   * it is free. That grants nothing, disturbs no owner, and is not waited for.
+   *
+   * @return false if the cluster cannot do it just now; the activation then only takes longer
+   */
+  public boolean prefetch(String className, String id) {
+    return prefetch(className, id, false);
+  }
+
+  /** With {@code create} the name may be new. It is still the activation that creates it. */
+  public boolean prefetch(String className, String id, boolean create) {
+    return bridge.await(() -> prefetchAsync(className, id, create));
+  }
+
+  public CompletableFuture<Boolean> prefetchAsync(String className, String id) {
+    return prefetchAsync(className, id, false);
+  }
+
+  public CompletableFuture<Boolean> prefetchAsync(String className, String id, boolean create) {
+    Objects.requireNonNull(className, "className");
+    Objects.requireNonNull(id, "id");
+    return bridge.call(
+        (Callback<Boolean> done) -> core.prefetch(className, id, create, done), taken -> taken);
   }
 
   /** Ends the session, which frees all its objects. Wait for writes first, or they end unknown. */

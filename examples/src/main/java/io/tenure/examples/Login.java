@@ -10,7 +10,7 @@ public final class Login {
 
   /** The game's side of a player who is online. Each method runs at most once, and may block. */
   public interface Presence {
-    /** The player is logging in elsewhere. Stop play and save, within 2 s; release follows. */
+    /** The player is logging in elsewhere. Stop play and {@code writeAndRelease}, within 2 s. */
     void saveAndLeave(Owned inventory);
 
     /** The inventory is no longer this server's. Stop play; what was not saved cannot be. */
@@ -18,6 +18,14 @@ public final class Login {
   }
 
   private Login() {}
+
+  /**
+   * Call it as the player enters the login queue. Their inventory comes to this region meanwhile,
+   * or as soon as they log out elsewhere, and the login then waits for no other region.
+   */
+  public static void expect(Tenure tenure, String player) {
+    var unused = tenure.prefetchAsync(INVENTORIES, player, true);
+  }
 
   /**
    * The old server is asked to save and let go. If it has hung or died, its grant is revoked, and

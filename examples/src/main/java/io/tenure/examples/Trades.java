@@ -39,9 +39,15 @@ public final class Trades {
         var unused = escrow.deleteAsync();
         throw failure;
       }
-      escrow.write(Escrow.offer(seller.id(), item, buyer, askedItem).bytes());
+      // Not before the pledge: ids can be guessed, and terms alone could be accepted.
+      escrow.writeAndRelease(Escrow.offer(seller.id(), item, buyer, askedItem).bytes());
       return escrow.id();
     }
+  }
+
+  /** Call it as the offer is shown to the buyer. The escrow comes over while they think. */
+  public void expect(String escrowId) {
+    var unused = tenure.prefetchAsync(ESCROWS, escrowId);
   }
 
   /** False if the offer is gone, is not for this player, or asks for an item that they lack. */
@@ -58,7 +64,7 @@ public final class Trades {
       }
       buyer.write(inventory.pledge(escrowId, terms.asked()).bytes());
       // The trade happens if, and only if, this write is saved.
-      escrow.write(terms.agree().bytes());
+      escrow.writeAndRelease(terms.agree().bytes());
       return true;
     }
   }
@@ -91,7 +97,7 @@ public final class Trades {
     if (terms.collectedByTheOther(player.id())) {
       escrow.delete();
     } else {
-      escrow.write(terms.collectedBy(player.id()).bytes());
+      escrow.writeAndRelease(terms.collectedBy(player.id()).bytes());
     }
   }
 

@@ -218,16 +218,23 @@ final class FakeCluster implements AutoCloseable {
     if (request.hasWrite()) {
       stored.version = request.getWrite().getVersion();
       stored.state = request.getWrite().getState();
+      if (request.getWrite().getRelease()) {
+        free(stored);
+      }
       return Response.newBuilder().setWritten(Written.newBuilder().setVersion(stored.version));
     }
-    stored.owner = 0;
     if (request.hasDelete()) {
       objects.remove(key);
     }
+    free(stored);
+    return done();
+  }
+
+  private static void free(Stored stored) {
+    stored.owner = 0;
     var waiters = List.copyOf(stored.waiters);
     stored.waiters.clear();
     waiters.forEach(Runnable::run);
-    return done();
   }
 
   private static Hold hold(Request request) {
@@ -242,6 +249,7 @@ final class FakeCluster implements AutoCloseable {
             Lease.newBuilder()
                 .setSession(session)
                 .setMintPrefix(mintPrefix(session))
+                .setApiLevel(1)
                 .setTtlMs(600_000));
   }
 

@@ -88,7 +88,7 @@ final class Market {
           var items = IntStream.range(0, ITEMS_EACH).mapToObj(n -> player + "-item-" + n).toList();
           try (Owned inventory =
               server(player).activate(Login.INVENTORIES, player, Claim.WAIT.orCreate())) {
-            inventory.write(new Inventory(items, Map.of()).bytes());
+            inventory.writeAndRelease(new Inventory(items, Map.of()).bytes());
           }
           return items;
         });
@@ -129,6 +129,9 @@ final class Market {
   private boolean keepTrading() throws InterruptedException {
     while (trading) {
       List<String> pair = takePair();
+      // The pause stands for the login queue.
+      pair.forEach(player -> Login.expect(server(player), player));
+      Thread.sleep(PAUSE);
       try {
         trade(pair.get(0), pair.get(1));
       } catch (TenureException cutShort) {
@@ -137,7 +140,6 @@ final class Market {
       synchronized (offline) {
         offline.addAll(pair);
       }
-      Thread.sleep(PAUSE);
     }
     return true;
   }
@@ -168,6 +170,7 @@ final class Market {
     try (Owned seller = Login.takeOver(sellers, sellerId, PRESENCE);
         Owned buyer = Login.takeOver(buyers, buyerId, PRESENCE)) {
       String escrow = new Trades(sellers).offer(seller, anyItem(seller), buyerId, anyItem(buyer));
+      new Trades(buyers).expect(escrow);
       boolean agreed = new Trades(buyers).accept(buyer, escrow);
       new Trades(buyers).settle(buyer);
       new Trades(sellers).settle(seller);

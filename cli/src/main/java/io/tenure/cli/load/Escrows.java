@@ -20,13 +20,31 @@ final class Escrows {
   }
 
   /** Takes up the next step of a trade, one that began at {@code source}, or starts a trade. */
-  void visit(long due, Escrows source, Claim claim, Consumer<@Nullable Holding> onEnd) {
-    Workload workload = site.workload;
+  void visit(long arrival, Escrows source, Claim claim, Consumer<@Nullable Holding> onEnd) {
     Open open = source.waiting.poll();
+    if (open == null || source.equals(this)) {
+      start(arrival, open, open == null ? Measure.MINTED : Measure.LOCAL, claim, onEnd);
+    } else {
+      new Announcer(site)
+          .before(
+              site.workload.escrowClass,
+              open.id(),
+              null,
+              false,
+              arrival,
+              due -> start(due, open, Measure.ROAMING, claim, onEnd));
+    }
+  }
+
+  private void start(
+      long due,
+      @Nullable Open open,
+      Measure meant,
+      Claim claim,
+      Consumer<@Nullable Holding> onEnd) {
+    Workload workload = site.workload;
     int activations = open == null ? 1 : open.activations() + 1;
     boolean last = activations == workload.escrowActivations;
-    Measure meant =
-        open == null ? Measure.MINTED : source.equals(this) ? Measure.LOCAL : Measure.ROAMING;
     var plan =
         new Visit.Plan(
             meant,

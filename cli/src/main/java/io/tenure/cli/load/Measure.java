@@ -36,6 +36,11 @@ public enum Measure {
     return grant.getTakenOver() ? TAKE_OVER : LOCAL;
   }
 
+  /** An activation that met no live owner. */
+  boolean free() {
+    return activation() && this != CONTENDED;
+  }
+
   boolean activation() {
     return compareTo(CONTENDED) <= 0;
   }

@@ -72,6 +72,9 @@ final class Meter {
 
   private void record(Measure measure, long due, long nanos) {
     tally.of(measure).record(nanos);
+    if (measure.free()) {
+      tally.second(timing.epochSecond(due)).free.record(nanos);
+    }
     if (measure == Measure.LOCAL) {
       tally.second(timing.epochSecond(due)).local.record(nanos);
     }

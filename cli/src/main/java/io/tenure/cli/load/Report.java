@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 
 /** A run's figures, as printed. */
 record Report(
@@ -32,7 +33,8 @@ record Report(
       double localP50Ms,
       double localP99Ms,
       double localMaxMs,
-      double localP99Next5sMs) {}
+      double localP99Next5sMs,
+      double freeP99Next5sMs) {}
 
   record Window(long fromEpochSecond, double localP99Ms) {}
 
@@ -52,7 +54,7 @@ record Report(
         if (these.count() > 0) {
           waits.put(measure.label, Spread.of(these));
         }
-        if (measure.activation() && measure != Measure.CONTENDED) {
+        if (measure.free()) {
           free.add(these);
         }
       }
@@ -90,7 +92,8 @@ record Report(
                         second.local.percentileMs(50),
                         second.local.percentileMs(99),
                         second.local.percentileMs(100),
-                        windowP99Ms(all, at))));
+                        windowP99Ms(all, at, each -> each.local),
+                        windowP99Ms(all, at, each -> each.free))));
     return new Report(Summary.of(all, seconds), clusters, series, all.wrong());
   }
 
@@ -142,7 +145,7 @@ record Report(
           && from + WINDOW_SECONDS - 1 > tally.seconds().lastKey()) {
         break;
       }
-      double p99Ms = windowP99Ms(tally, from);
+      double p99Ms = windowP99Ms(tally, from, each -> each.local);
       if (p99Ms > worst.localP99Ms()) {
         worst = new Window(from, p99Ms);
       }
@@ -150,10 +153,14 @@ record Report(
     return worst;
   }
 
-  private static double windowP99Ms(Tally tally, long from) {
-    var local = new Waits();
-    tally.seconds().subMap(from, from + WINDOW_SECONDS).values().forEach(at -> local.add(at.local));
-    return local.percentileMs(99);
+  private static double windowP99Ms(Tally tally, long from, Function<Tally.Second, Waits> kind) {
+    var window = new Waits();
+    tally
+        .seconds()
+        .subMap(from, from + WINDOW_SECONDS)
+        .values()
+        .forEach(at -> window.add(kind.apply(at)));
+    return window.percentileMs(99);
   }
 
   private static String ms(double millis) {

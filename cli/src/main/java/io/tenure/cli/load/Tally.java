@@ -68,11 +68,13 @@ record Tally(
   /** The activations that were due in one second. */
   static final class Second {
     public Waits local = new Waits();
+    public Waits free = new Waits();
     public long granted;
     public long refused;
 
     void add(Second other) {
       local.add(other.local);
+      free.add(other.free);
       granted += other.granted;
       refused += other.refused;
     }

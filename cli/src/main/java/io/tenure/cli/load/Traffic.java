@@ -4,6 +4,7 @@ import io.tenure.cli.load.Region.Pool;
 import io.tenure.client.Claim;
 import io.tenure.client.ClientCore;
 import io.tenure.client.Holding;
+import io.tenure.core.record.Epochs;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ final class Traffic {
   private final int position;
   private final IntFunction<@Nullable Traffic> peers;
   private final Claim claim;
+  private final Announcer announcer;
   private final Escrows escrows;
   private final Quitters quitters;
   private final BitSet online = new BitSet();
@@ -41,6 +43,7 @@ final class Traffic {
     draws = site.draws;
     position = regions.indexOf(site.region);
     claim = Claim.WAIT.upTo(workload.patience);
+    announcer = new Announcer(site);
     escrows = new Escrows(site);
     quitters = new Quitters(site);
     // Not from the seed: a second run must find its new names new.
@@ -69,8 +72,7 @@ final class Traffic {
     } else if (site.count(Pool.SHARED) > 0 && draws.chance(workload.sharedShare)) {
       shared(due);
     } else if (draws.chance(workload.newShare)) {
-      var visit = visit(due, plan(Measure.FIRST_EVER, 0, Visit.Ending.RELEASE), holding -> {});
-      activate(site.servers.any(), newPrefix + created++, claim.orCreate(), visit);
+      newName(due);
     } else if (regions.size() > 1 && roams()) {
       roam(due);
     } else {
@@ -127,6 +129,18 @@ final class Traffic {
         site.servers.any(), site.region.id(Pool.SHARED, rank), claim, visit(due, plan, any -> {}));
   }
 
+  private void newName(long arrival) {
+    String id = newPrefix + created++;
+    var plan = plan(Measure.FIRST_EVER, 0, Visit.Ending.RELEASE);
+    announcer.before(
+        workload.inventoryClass,
+        id,
+        id + "-unused",
+        true,
+        arrival,
+        due -> activate(site.servers.any(), id, claim.orCreate(), visit(due, plan, holding -> {})));
+  }
+
   /** A traveller may turn out to be here already; another then roams in its place. */
   private boolean roams() {
     if (draws.chance(workload.roamingShare)) {
@@ -139,19 +153,29 @@ final class Traffic {
     return false;
   }
 
-  private void roam(long due) {
+  private void roam(long arrival) {
+    String id = traveller();
+    String mistaken = workload.announcedWrong > 0 ? traveller() : null;
+    announcer.before(workload.inventoryClass, id, mistaken, false, arrival, due -> travel(id, due));
+  }
+
+  private String traveller() {
     Region from =
         draws.chance(HOMECOMING_SHARE)
             ? site.region
             : regions.get(draws.neighbour(position, regions.size()));
-    String id =
-        from.id(Pool.TRAVELLER, draws.random().nextInt(from.size(Pool.TRAVELLER, workload)));
+    return from.id(Pool.TRAVELLER, draws.random().nextInt(from.size(Pool.TRAVELLER, workload)));
+  }
+
+  private void travel(String id, long due) {
     Visit visit =
         visit(
             due,
             plan(Measure.ROAMING, 1, Visit.Ending.RELEASE),
             holding -> {
-              if (holding != null && !holding.grant().getRoamed()) {
+              // Only its epoch shows that a prefetched object has moved: this is its first grant
+              // here.
+              if (holding != null && (holding.epoch() & Epochs.LAST_GRANT) != 1) {
                 roamsOwed = Math.min(roamsOwed + 1, MAX_ROAMS_OWED);
               }
             });

@@ -55,6 +55,9 @@ final class Workload {
       @Nullable Double roamingShare,
       @Nullable Double newShare,
       @Nullable Double takeOverShare,
+      @Nullable Double announcedShare,
+      @Nullable Duration announcedAhead,
+      @Nullable Double announcedWrong,
       @Nullable Double residentShare,
       @Nullable Duration residentSave,
       @Nullable Integer sharedObjects,
@@ -90,6 +93,9 @@ final class Workload {
   final double roamingShare;
   final double newShare;
   final double takeOverShare;
+  final double announcedShare;
+  final Duration announcedAhead;
+  final double announcedWrong;
   final double residentShare;
   final Duration residentSave;
   final int sharedObjects;
@@ -139,6 +145,15 @@ final class Workload {
     roamingShare = within("roaming-share", keys.roamingShare(), 0.03, 0.0, 1.0);
     newShare = within("new-share", keys.newShare(), 0.005, 0.0, 1.0);
     takeOverShare = within("take-over-share", keys.takeOverShare(), 0.001, 0.0, 0.25);
+    announcedShare = within("announced-share", keys.announcedShare(), 0.0, 0.0, 1.0);
+    announcedAhead =
+        within(
+            "announced-ahead",
+            keys.announcedAhead(),
+            Duration.ofSeconds(2),
+            milli,
+            Duration.ofMinutes(1));
+    announcedWrong = within("announced-wrong", keys.announcedWrong(), 0.0, 0.0, 1.0);
     residentShare = within("resident-share", keys.residentShare(), 0.05, 0.0, 0.5);
     residentSave =
         within("resident-save", keys.residentSave(), Duration.ofSeconds(30), milli, LONGEST);

@@ -136,7 +136,42 @@ abstract class Conformance {
     create();
     assertThat(client.ask("write-and-release", id, "sword")).isEqualTo("ok 1");
     assertThat(rival.activate("inventory", id).state()).asString(UTF_8).isEqualTo("sword");
+    assertThat(client.ask("prefetch inventory", id)).isEqualTo("ok false");
+    assertMintsWithAState();
     assertThat(levels).containsOnly(0);
+  }
+
+  @Test
+  void prefetchesWithoutCreatingAndMintsWithAState() {
+    assertThat(client.ask("prefetch inventory", id)).isEqualTo("ok true");
+    assertThat(activate("fail")).isEqualTo("error NOT_FOUND");
+    assertThat(client.ask("prefetch nonesuch", id)).isEqualTo("error INVALID");
+    assertMintsWithAState();
+  }
+
+  @Test
+  void mintsUnderANumberThatItHasReserved() throws IOException {
+    Set<Long> reserved = ConcurrentHashMap.newKeySet();
+    var minted = new CopyOnWriteArrayList<Long>();
+    client.close();
+    tap.filter(
+        call -> {
+          var answer = call.response().toBuilder();
+          if (answer.hasLease()) {
+            answer.getLeaseBuilder().addStandingClasses("inventory");
+          } else if (call.request().hasReserve() && answer.hasDone()) {
+            reserved.add(call.request().getReserve().getRequest());
+          } else if (answer.hasGrant()) {
+            minted.add(call.request().getMint().getRequest());
+          }
+          return answer.build();
+        });
+    client = new Candidate(command, tap.addresses());
+    until(
+        () -> {
+          assertThat(client.ask("mint inventory")).startsWith("ok ~");
+          assertThat(minted.getLast()).isIn(reserved);
+        });
   }
 
   @Test
@@ -353,6 +388,12 @@ abstract class Conformance {
     } finally {
       lab.start("eu/h4");
     }
+  }
+
+  private void assertMintsWithAState() {
+    String minted = client.ask("mint inventory coins").substring("ok ".length());
+    assertThat(client.ask("read", minted)).isEqualTo("ok coins");
+    assertThat(client.ask("write", minted, "more")).isEqualTo("ok 2");
   }
 
   private List<String> hosts() {

@@ -59,7 +59,12 @@ public final class JavaAdapter {
         Owned granted = keep(tenure.activate(words.get(1), words.get(2), claim));
         yield granted.version() + " " + new String(granted.state(), UTF_8);
       }
-      case "mint" -> keep(tenure.mint(words.get(1))).id();
+      case "prefetch" -> Boolean.toString(tenure.prefetch(words.get(1), words.get(2), true));
+      case "mint" ->
+          keep(words.size() > 2
+                  ? tenure.mint(words.get(1), words.get(2).getBytes(UTF_8))
+                  : tenure.mint(words.get(1)))
+              .id();
       case "write" -> Long.toString(object.write(words.get(2).getBytes(UTF_8)).getVersion());
       case "write-and-release" ->
           Long.toString(object.writeAndRelease(words.get(2).getBytes(UTF_8)).getVersion());

@@ -91,7 +91,7 @@ final class Dispatcher implements Gateway {
           sessions.close(request.getCloseSession().getSession(), principal).map(ObjectCalls::done);
       case ROUTES -> Async.of(Response.newBuilder().setRoutes(routes.current()));
       case CALL_NOT_SET -> Async.of(ObjectCalls.done(Done.DONE));
-      case ACTIVATE, MINT, WRITE, READ, RELEASE, DELETE ->
+      case ACTIVATE, MINT, PREFETCH, RESERVE, WRITE, READ, RELEASE, DELETE ->
           intake.admit(request, () -> route(caller, request));
     };
   }
@@ -108,7 +108,10 @@ final class Dispatcher implements Gateway {
 
   private Destination locate(Request request) {
     Target target = Target.of(request, configView);
-    if (request.hasActivate() || request.hasMint()) {
+    if (request.hasActivate()
+        || request.hasMint()
+        || request.hasPrefetch()
+        || request.hasReserve()) {
       configView.requireJoined();
     }
     ObjectClass objectClass = configView.objectClass(target.className());

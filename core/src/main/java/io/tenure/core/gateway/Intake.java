@@ -1,5 +1,8 @@
 package io.tenure.core.gateway;
 
+import static io.tenure.protocol.Requests.stateBytes;
+
+import io.tenure.core.ownership.Announcements;
 import io.tenure.core.port.Probe;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
@@ -18,20 +21,20 @@ record Intake(WorkScheduler work, Probe probe) {
   /** Does the request's work now or later, or refuses it as {@code OVERLOADED}, untouched. */
   <T> Async<T> admit(Request request, Supplier<Async<T>> step) {
     return admit(
-        kindOf(request), Memory.Use.WRITING, bytesOf(request), patienceNanos(request), step);
+        kindOf(request), Memory.Use.WRITING, stateBytes(request), patienceNanos(request), step);
   }
 
   /** Many clusters can send requests at once. Those to the directory serve claims, as a rule. */
   <T> Async<T> admit(ClusterRequest remote, Supplier<Async<T>> step) {
-    Work kind = remote.getTable() == ShardId.DIRECTORY ? Work.CLAIM : Work.OWNER;
+    Work kind = kindOf(remote);
     return admit(kind, Memory.Use.REQUESTS, remote.getSerializedSize(), patienceNanos(kind), step);
   }
 
   /** Has an admitted request wait for its shard's next primary, and then for the thread again. */
   <T> Async<T> after(Async<?> failover, Request request, Supplier<Async<T>> step) {
     return work.memory()
-        .hold(Memory.Use.AWAITING_PRIMARY, bytesOf(request), () -> failover)
-        .then(over -> work.run(kindOf(request), bytesOf(request), patienceNanos(request), step));
+        .hold(Memory.Use.AWAITING_PRIMARY, stateBytes(request), () -> failover)
+        .then(over -> work.run(kindOf(request), stateBytes(request), patienceNanos(request), step));
   }
 
   /** Refuses a request that would wait too long for a slow replica of its shard. */
@@ -48,11 +51,18 @@ record Intake(WorkScheduler work, Probe probe) {
   }
 
   private static Work kindOf(Request request) {
-    return request.hasActivate() || request.hasMint() ? Work.CLAIM : Work.OWNER;
+    return switch (request.getCallCase()) {
+      case ACTIVATE, MINT -> Work.CLAIM;
+      case PREFETCH, RESERVE -> Work.PREFETCH;
+      default -> Work.OWNER;
+    };
   }
 
-  private static int bytesOf(Request request) {
-    return request.getWrite().getState().size();
+  private static Work kindOf(ClusterRequest remote) {
+    if (remote.getFetch().hasClaim() && Announcements.isPrefetch(remote.getFetch().getClaim())) {
+      return Work.PREFETCH;
+    }
+    return remote.getTable() == ShardId.DIRECTORY ? Work.CLAIM : Work.OWNER;
   }
 
   private static long patienceNanos(Request request) {

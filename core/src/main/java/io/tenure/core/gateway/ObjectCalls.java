@@ -1,7 +1,9 @@
 package io.tenure.core.gateway;
 
 import io.tenure.core.move.Activations;
+import io.tenure.core.move.Prefetches;
 import io.tenure.core.ownership.Grants;
+import io.tenure.core.ownership.Mints;
 import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.Refusals;
@@ -15,6 +17,7 @@ import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 
@@ -23,7 +26,9 @@ record ObjectCalls(
     Sessions sessions,
     Owners owners,
     Grants grants,
+    Mints mints,
     Activations activations,
+    Prefetches prefetches,
     OwnerCalls ownerCalls) {
 
   Async<Response.Builder> perform(
@@ -38,7 +43,13 @@ record ObjectCalls(
     return switch (request.getCallCase()) {
       case ACTIVATE ->
           granted(activate(served, request.getActivate()), caller, target, objectClass);
-      case MINT -> granted(mint(served, request, target), caller, target, objectClass);
+      case MINT -> granted(mint(served, request.getMint(), target), caller, target, objectClass);
+      case RESERVE ->
+          mints.reserve(served, target.id(), request.getReserve()).map(ObjectCalls::done);
+      case PREFETCH -> {
+        prefetches.start(served, request.getPrefetch());
+        yield Async.of(done(Done.DONE));
+      }
       case WRITE ->
           ownerCalls
               .write(served, request.getWrite())
@@ -65,13 +76,8 @@ record ObjectCalls(
         served, waitMs == call.getWaitMs() ? call : call.toBuilder().setWaitMs(waitMs).build());
   }
 
-  private Async<Grant.Builder> mint(ServedShard served, Request request, Target target) {
-    var claim =
-        Activate.newBuilder()
-            .setId(target.id())
-            .setSession(target.session())
-            .setRequest(request.getMint().getRequest());
-    return grants.mint(served, claim.build()).map(grant -> grant.setId(target.id()));
+  private Async<Grant.Builder> mint(ServedShard served, Mint call, Target target) {
+    return mints.mint(served, target.id(), call).map(grant -> grant.setId(target.id()));
   }
 
   private Async<Response.Builder> granted(

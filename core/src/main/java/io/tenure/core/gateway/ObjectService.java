@@ -26,10 +26,13 @@ import io.tenure.core.move.Arrivals;
 import io.tenure.core.move.Departures;
 import io.tenure.core.move.Detours;
 import io.tenure.core.move.LostEntries;
+import io.tenure.core.move.Prefetches;
 import io.tenure.core.move.Salvage;
 import io.tenure.core.move.Scouts;
 import io.tenure.core.move.Survey;
+import io.tenure.core.ownership.Announcements;
 import io.tenure.core.ownership.Grants;
+import io.tenure.core.ownership.Mints;
 import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.ownership.Waiters;
@@ -80,6 +83,7 @@ public final class ObjectService {
     new Standby(configView).serve(rpc);
 
     var owners = new Owners(ports, configView, sessions);
+    var announcements = new Announcements(ports.scheduler());
     var waiters = new Waiters(ports.scheduler());
     var grants = new Grants(configView, sessions, records, owners, work.memory());
     var ownerCalls = new OwnerCalls(configView, sessions, records, waiters, work.memory());
@@ -91,12 +95,23 @@ public final class ObjectService {
     var survey = new Survey(configView, rpc, records, owners, new Placements(layout));
     directory.findLostEntriesWith(new LostEntries(configView, survey));
     var salvage = new Salvage(ports.probe(), configView, records, directory, survey);
-    new Departures(configView, records, grants, owners, waiters, arrivals, salvage).serve(rpc);
+    new Departures(configView, records, grants, owners, waiters, arrivals, salvage, announcements)
+        .serve(rpc);
     var scouts = new Scouts(ports.probe(), configView, rpc);
     var detours = new Detours(ports, survey);
     var activations =
         new Activations(
-            ports, configView, rpc, records, waiters, grants, directory, arrivals, detours, scouts);
+            ports,
+            configView,
+            rpc,
+            records,
+            waiters,
+            grants,
+            directory,
+            arrivals,
+            detours,
+            scouts,
+            announcements);
 
     new Predecessor(configView, records, owners).serve(rpc);
     var looseEnds = new LooseEnds(ports, configView, rpc, sessions, records, arrivals);
@@ -128,7 +143,14 @@ public final class ObjectService {
             servedShards,
             sessions,
             new RouteTable(controller, roster, group, shards),
-            new ObjectCalls(sessions, owners, grants, activations, ownerCalls),
+            new ObjectCalls(
+                sessions,
+                owners,
+                grants,
+                new Mints(records, grants),
+                activations,
+                new Prefetches(activations),
+                ownerCalls),
             intake,
             new ApiLevel(controller));
   }

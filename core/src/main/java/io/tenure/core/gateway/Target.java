@@ -10,6 +10,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Mint;
+import io.tenure.protocol.wire.Prefetch;
 import io.tenure.protocol.wire.Request;
 
 /**
@@ -29,8 +30,16 @@ record Target(String className, String id, long session) {
         }
         yield new Target(call.getClassName(), call.getId(), call.getSession());
       }
-      case MINT -> {
-        Mint call = request.getMint();
+      case PREFETCH -> {
+        Prefetch call = request.getPrefetch();
+        yield new Target(call.getClassName(), call.getId(), call.getSession());
+      }
+      case MINT, RESERVE -> {
+        Mint call = request.hasMint() ? request.getMint() : request.getReserve();
+        Refusals.checkState(call.getState().size());
+        if (request.getReserve().hasState()) {
+          throw new Refusal(ErrorCode.INVALID, "a reservation has no state; the mint brings that");
+        }
         String id = Ids.mint(configView.mintPrefix(call.getSession()), call.getRequest());
         yield new Target(call.getClassName(), id, call.getSession());
       }

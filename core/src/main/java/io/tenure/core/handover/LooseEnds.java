@@ -64,7 +64,7 @@ public final class LooseEnds {
   }
 
   void note(ServedShard served, int seat, String id, Head head) {
-    if (head.getCarrying() != Head.Kind.NONE || isForgettable(id, head)) {
+    if (head.getCarrying() != Head.Kind.NONE || isForgettable(id, head) || isUnclaimed(head)) {
       enqueue(served, seat, id, 0);
     }
   }
@@ -72,7 +72,22 @@ public final class LooseEnds {
   private boolean isForgettable(String id, Head head) {
     return head.getKind() == Head.Kind.DELETED
         && !head.getLost()
+        && !head.getReserved()
         && configView.minted(id).isPresent();
+  }
+
+  /** A reservation that its session can no longer use. */
+  private boolean isUnclaimed(Head head) {
+    return head.getReserved() && sessions.live(head.getSession()) == null;
+  }
+
+  /** Leaves a plain tombstone, which is then forgotten like any other. */
+  private Async<Done> cancel(SeatRecord record) {
+    if (!isUnclaimed(record.head())) {
+      return Async.DONE;
+    }
+    ports.probe().count("reservation_cancelled");
+    return record.change(record.head().toBuilder().clearReserved(), ByteString.EMPTY);
   }
 
   private void enqueue(ServedShard served, int seat, String id, int tries) {
@@ -115,6 +130,9 @@ public final class LooseEnds {
             head -> {
               if (head.getCarrying() != Head.Kind.NONE) {
                 return ask(request(end, head.getMovedTo()).setCollectFrom(end.seat));
+              }
+              if (head.getReserved()) {
+                return records.current(end.served, end.seat, end.id, IfOwned.FAIL, this::cancel);
               }
               if (!isForgettable(end.id, head)) {
                 return Async.DONE;

@@ -1,6 +1,7 @@
 package io.tenure.core.move;
 
 import io.tenure.core.directory.Directory;
+import io.tenure.core.ownership.Announcements;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Waiters;
 import io.tenure.core.port.Ports;
@@ -23,7 +24,8 @@ public record Activations(
     Directory directory,
     Arrivals arrivals,
     Detours detours,
-    Scouts scouts) {
+    Scouts scouts,
+    Announcements announcements) {
 
   public Async<Grant.Builder> activate(ServedShard served, Activate claim) {
     scouts.earn();

@@ -80,7 +80,11 @@ public final class Arrivals {
                       return parcel == null
                           ? Async.DONE
                           : records.current(
-                              served, seat, id, IfOwned.FAIL, record -> install(record, parcel));
+                              served,
+                              seat,
+                              id,
+                              IfOwned.FAIL,
+                              record -> installLate(record, parcel));
                     }));
   }
 
@@ -108,13 +112,20 @@ public final class Arrivals {
     }
   }
 
-  private Async<Done> install(SeatRecord record, Parcel parcel) {
+  private Async<Done> installLate(SeatRecord record, Parcel parcel) {
+    if (parcel.isNewerThan(record.head())) {
+      probe.count("move_collected_late");
+    }
+    return install(record, parcel);
+  }
+
+  /** Installs an object with no owner, unless the record already has it. */
+  Async<Done> install(SeatRecord record, Parcel parcel) {
     if (Salvage.mayBeLost(record)) {
       throw Refusals.unavailable("an abandoned cluster may have had a later state");
     }
     Async<Done> installed = Async.DONE;
     if (parcel.isNewerThan(record.head())) {
-      probe.count("move_collected_late");
       installed = record.change(parcel.head().toBuilder(), parcel.state());
     }
     installed.whenDone(done -> announce(record, parcel.from()), refused -> {});

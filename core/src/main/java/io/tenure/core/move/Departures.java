@@ -1,6 +1,7 @@
 package io.tenure.core.move;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.ownership.Announcements;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.ownership.Waiters;
@@ -17,6 +18,7 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
 
 /**
@@ -34,6 +36,7 @@ public final class Departures {
   private final Waiters waiters;
   private final Arrivals arrivals;
   private final Salvage salvage;
+  private final Announcements announcements;
 
   public Departures(
       ConfigView configView,
@@ -42,7 +45,9 @@ public final class Departures {
       Owners owners,
       Waiters waiters,
       Arrivals arrivals,
-      Salvage salvage) {
+      Salvage salvage,
+      Announcements announcements) {
+    this.announcements = announcements;
     this.configView = configView;
     this.records = records;
     this.grants = grants;
@@ -173,11 +178,28 @@ public final class Departures {
     if (!fetch.hasClaim()) {
       return Async.of(ClusterAnswer.newBuilder());
     }
+    if (Announcements.isPrefetch(fetch.getClaim())) {
+      requireUnwanted(record);
+    }
     if (head.getKind() != Head.Kind.HELD) {
       Refusal bar = grants.barToCreating(head, fetch.getClaim());
       return bar == null ? depart(record, fetch) : record.refuse(bar);
     }
     return owners.ifFree(record, ifOwned, () -> depart(record, fetch));
+  }
+
+  /** A prefetch waits for everyone else, and none of them hears of it. Nobody sees its refusals. */
+  private void requireUnwanted(SeatRecord record) {
+    // A tombstone sent in its place would make a name that was never created look used.
+    if (record.head().getKind() == Head.Kind.NONE) {
+      throw Refusals.notFound();
+    }
+    if (owners.of(record) != null
+        || waiters.hasClaimant(record.served(), record.seat(), record.id())
+        || arrivals.isExpected(record.served(), record.id())
+        || announcements.awaitsClaimant(record)) {
+      throw new Refusal(ErrorCode.OWNED, "the object is owned, claimed or announced where it is");
+    }
   }
 
   private Async<ClusterAnswer.Builder> depart(SeatRecord record, Fetch fetch) {

@@ -1,6 +1,7 @@
 package io.tenure.core.move;
 
 import io.tenure.core.directory.Directory;
+import io.tenure.core.ownership.Announcements;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -9,6 +10,7 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Fetch;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * One activation. It looks at this cluster's own seat, where it usually ends. Otherwise it follows
  * the directory and the pointers to the holder, which sends the object here. A hint or a scout may
  * overtake the step that it is waiting for, but it only ever goes one way at a time.
+ *
+ * <p>A prefetch goes the same way, and its grant is empty. It has time, so it asks no seat on the
+ * off chance: it sends no scouts and takes no detour.
  */
 final class Search {
   private static final int MAX_HOPS = 32;
@@ -71,6 +76,10 @@ final class Search {
   }
 
   private Async<Grant.Builder> leave(Head own) {
+    if (own.getKind() == Head.Kind.NONE
+        && parts.announcements().isFirstHome(served, seat, claim.getId())) {
+      return follow(Lead.firstHome(seat));
+    }
     var minted = parts.configView().minted(claim.getId());
     Lead known = own.getKind() == Head.Kind.MOVED ? Lead.from(seat, own) : inherited();
     // Clients repeat a refused claim every half second, and only the blocked seat can have news.
@@ -151,7 +160,7 @@ final class Search {
   }
 
   private void sendScouts() {
-    if (scouted == null) {
+    if (scouted == null && !Announcements.isPrefetch(claim)) {
       scouted = parts.scouts().send(served, seat, claim.getId());
     }
   }
@@ -229,7 +238,7 @@ final class Search {
   private Async<Grant.Builder> detour(Lead blocked, Refusal refusal) {
     boolean unreachable =
         refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.STRANDED;
-    if (!unreachable) {
+    if (!unreachable || Announcements.isPrefetch(claim)) {
       throw refusal;
     }
     if (hint.generation() > blocked.generation()) {
@@ -266,6 +275,9 @@ final class Search {
 
   private Async<Visit> atHome(
       SeatRecord record, IfOwned ifOwned, boolean firstHome, @Nullable Parcel parcel) {
+    if (Announcements.isPrefetch(claim)) {
+      return leaveFree(record, firstHome, parcel);
+    }
     Grants grants = parts.grants();
     grants.admit(claim.getSession());
     Head head = record.head();
@@ -287,6 +299,20 @@ final class Search {
       return Async.of(new Visit(null, head));
     }
     return grant.map(granted -> Visit.granted(granted.setContended(contended)));
+  }
+
+  private Async<Visit> leaveFree(SeatRecord record, boolean firstHome, @Nullable Parcel parcel) {
+    Async<Done> installed = parcel == null ? Async.DONE : parts.arrivals().install(record, parcel);
+    return installed.map(
+        done -> {
+          Head head = record.head();
+          if (head.getKind() == Head.Kind.MOVED
+              || (head.getKind() == Head.Kind.NONE && !firstHome)) {
+            return new Visit(null, head);
+          }
+          parts.announcements().note(record);
+          return Visit.granted(Grant.newBuilder());
+        });
   }
 
   private long nowNanos() {

@@ -12,7 +12,6 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.Head;
-import io.tenure.core.wire.ShardMark;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Activate;
@@ -73,7 +72,7 @@ public final class Grants {
   /** The record is about to forget its last activation, of which a copy may still be on its way. */
   public void rememberLast(SeatRecord record) {
     Head head = record.head();
-    if (head.getSession() != 0) {
+    if (head.getSession() != 0 && !head.getReserved()) {
       endedActivations.add(record.served(), record.id(), head.getSession(), head.getRequest());
     }
   }
@@ -87,14 +86,14 @@ public final class Grants {
         IfOwned.FAIL,
         record -> {
           endedActivations.add(served, claim.getId(), claim.getSession(), claim.getRequest());
-          return isRepeat(record.head(), claim) ? repeat(record) : served.refuse(ended());
+          return repeat(record, claim);
         });
   }
 
   /** Grants a held object, unless it has an owner. */
   public Async<Grant.Builder> grant(SeatRecord record, Activate claim, IfOwned ifOwned) {
     if (isRepeat(record.head(), claim)) {
-      return repeat(record);
+      return repeat(record, claim);
     }
     requireOpen(record.served(), claim);
     if (mayReplace(record.head(), claim)) {
@@ -139,47 +138,35 @@ public final class Grants {
       return record.served().refuse(ended());
     }
     Refusal bar = barToCreating(tombstone, claim);
-    return bar == null ? start(record, tombstone, claim) : record.refuse(bar);
+    return bar == null
+        ? install(record, fresh(tombstone).build(), ByteString.EMPTY, claim)
+        : record.refuse(bar);
   }
 
-  /** Creates the object whose id derives from the claim's session and request. */
-  public Async<Grant.Builder> mint(ServedShard served, Activate claim) {
-    return records.current(
-        served,
-        admit(claim.getSession()),
-        claim.getId(),
-        IfOwned.FAIL,
-        record -> {
-          admit(claim.getSession());
-          Head head = record.head();
-          if (head.getKind() != Head.Kind.NONE) {
-            return isRepeat(head, claim) ? repeat(record) : served.refuse(ended());
-          }
-          ShardMark mark = served.mark(ServedShard.sessionMark(claim.getSession()));
-          if (mark.hasForgottenRequest()
-              && Long.compareUnsigned(claim.getRequest(), mark.getForgottenRequest()) <= 0) {
-            throw new Refusal(
-                ErrorCode.INVALID,
-                "this session has already minted and deleted an object under this request number"
-                    + " or a higher one; request numbers must rise");
-          }
-          return start(record, head, claim);
-        });
+  /**
+   * Brings a reserved id to life. The standbys have the object already, so this is like a grant.
+   */
+  Async<Grant.Builder> grantReserved(SeatRecord record, Activate claim) {
+    requireOpen(record.served(), claim);
+    record.served().primary().requireRules();
+    Head.Builder held = record.head().toBuilder().setKind(Head.Kind.HELD).clearReserved();
+    return record
+        .changeAtHome(ownedBy(held, claim).setCreated(true).build())
+        .map(done -> describe(record.head(), ByteString.EMPTY));
   }
 
-  private Async<Grant.Builder> start(SeatRecord record, Head before, Activate claim) {
-    Head fresh =
-        Head.newBuilder()
-            .setKind(Head.Kind.HELD)
-            .setGeneration(before.getGeneration() + 1)
-            .addAllTrail(before.getTrailList())
-            .setCreated(true)
-            .build();
-    return install(record, fresh, ByteString.EMPTY, claim);
+  /** The head of a new object, where there was this tombstone or blank. */
+  static Head.Builder fresh(Head before) {
+    return Head.newBuilder()
+        .setKind(Head.Kind.HELD)
+        .setGeneration(before.getGeneration() + 1)
+        .addAllTrail(before.getTrailList())
+        .setCreated(true);
   }
 
-  private Async<Grant.Builder> repeat(SeatRecord record) {
-    if (owners.of(record) == null) {
+  /** The grant that this very claim already has. */
+  Async<Grant.Builder> repeat(SeatRecord record, Activate claim) {
+    if (!isRepeat(record.head(), claim) || owners.of(record) == null) {
       return record.served().refuse(ended());
     }
     Grant.Builder same = describe(record.head(), record.body());

@@ -18,10 +18,17 @@ import java.util.concurrent.TimeUnit;
 /**
  * The claimants that wait for owned objects, in a line for each. Only the first in a line tries
  * again: when the owner lets go, and now and then, to remind the owner and to notice its death.
+ *
+ * <p>A prefetch stands behind every claimant. All prefetches look alike, so the latest takes the
+ * place of the one before, as a repeat does.
  */
 public final class Waiters {
   private static final long POLL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long PREFETCH_POLL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MAX_WAITERS = 50_000;
+
+  /** The rest of the room is for claimants alone. */
+  private static final int MAX_WAITERS_FOR_PREFETCH = 5_000;
 
   private final Scheduler scheduler;
   private final Map<Name, Line> lines = new HashMap<>();
@@ -60,11 +67,18 @@ public final class Waiters {
     }
   }
 
+  /** Whether anything but a prefetch waits for the object. */
+  public boolean hasClaimant(ServedShard served, int seat, String id) {
+    Line line = lines.get(new Name(served.table(), seat, id));
+    return line != null && line.claimants() > 0;
+  }
+
   private <T> Async<T> join(Name name, Activate claim, Attempt<T> attempt) {
     Line line = lines.computeIfAbsent(name, Line::new);
     // A repeat takes the place of the call that it repeats.
     Waiter<?> earlier = line.waiters.stream().filter(w -> w.is(claim)).findAny().orElse(null);
-    if (earlier == null && (line.waiters.size() >= Limits.WAITERS || waiting >= MAX_WAITERS)) {
+    int room = Announcements.isPrefetch(claim) ? MAX_WAITERS_FOR_PREFETCH : MAX_WAITERS;
+    if (earlier == null && (line.claimants() >= Limits.WAITERS || waiting >= room)) {
       line.advance();
       throw new Refusal(ErrorCode.OVERLOADED, "too many claimants are waiting already", 1_000);
     }
@@ -75,7 +89,7 @@ public final class Waiters {
     } else if (earlier != null) {
       line.waiters.add(line.waiters.indexOf(earlier) + 1, waiter);
     } else {
-      line.waiters.addLast(waiter);
+      line.waiters.add(line.claimants(), waiter);
     }
     if (earlier != null) {
       earlier.giveUp();
@@ -96,6 +110,10 @@ public final class Waiters {
       this.name = name;
     }
 
+    int claimants() {
+      return (int) waiters.stream().filter(each -> !Announcements.isPrefetch(each.claim)).count();
+    }
+
     void advance() {
       tryAgain = trying;
       if (trying) {
@@ -114,7 +132,9 @@ public final class Waiters {
               () -> {
                 trying = false;
                 boolean atOnce = tryAgain || waiters.indexOf(first) != 0;
-                poll = scheduler.after(atOnce ? 0 : POLL_NANOS, this::advance);
+                long pause =
+                    Announcements.isPrefetch(first.claim) ? PREFETCH_POLL_NANOS : POLL_NANOS;
+                poll = scheduler.after(atOnce ? 0 : pause, this::advance);
               });
     }
   }

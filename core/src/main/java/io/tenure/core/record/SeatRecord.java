@@ -239,7 +239,12 @@ public final class SeatRecord {
     return Done.DONE;
   }
 
-  private ClusterRequest.Builder copy(Head copied, ByteString body) {
+  private ClusterRequest.Builder copy(Head original, ByteString body) {
+    // A reserved id is minted without a word to the standbys, so they must take it to exist.
+    Head copied =
+        original.getReserved()
+            ? original.toBuilder().setKind(Head.Kind.HELD).clearReserved().build()
+            : original;
     return request()
         .setCopy(
             StandbyCopy.newBuilder().setHead(copied).setBody(body).setStamp(served.nextStamp()));

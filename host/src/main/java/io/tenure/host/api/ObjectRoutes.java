@@ -13,13 +13,14 @@ import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Mint;
+import io.tenure.protocol.wire.Prefetch;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Write;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** An owner's calls: activate, mint, write, read, release and delete. */
+/** A game server's calls about objects. */
 @SuppressWarnings("ArrayRecordComponent") // The records are only carried, never compared.
 public final class ObjectRoutes {
   private static final String OBJECT = "/v1/objects/{class}/{id}/";
@@ -46,7 +47,11 @@ public final class ObjectRoutes {
     }
   }
 
-  record NewObject(String session, String request) {}
+  record NewObject(String session, String request, byte @Nullable [] state) {}
+
+  record Reservation(String session, String request) {}
+
+  record Announcement(String session, boolean create) {}
 
   record Proof(String session, String epoch) {}
 
@@ -75,7 +80,27 @@ public final class ObjectRoutes {
         "/v1/objects/{class}",
         Role.GAME_SERVER,
         NewObject.class,
-        (call, body) -> calls.send(call, mint(call, body)).map(ObjectRoutes::granted));
+        (call, body) ->
+            calls
+                .send(call, Request.newBuilder().setMint(mint(call, body)))
+                .map(ObjectRoutes::granted));
+    router.post(
+        "/v1/objects/{class}/reserve",
+        Role.GAME_SERVER,
+        Reservation.class,
+        (call, body) ->
+            calls
+                .send(
+                    call,
+                    Request.newBuilder()
+                        .setReserve(
+                            mint(call, new NewObject(body.session(), body.request(), null))))
+                .map(_ -> Done.DONE));
+    router.post(
+        OBJECT + "prefetch",
+        Role.GAME_SERVER,
+        Announcement.class,
+        (call, body) -> calls.send(call, prefetch(call, body)).map(_ -> Done.DONE));
     router.post(
         OBJECT + "write",
         Role.GAME_SERVER,
@@ -128,13 +153,25 @@ public final class ObjectRoutes {
                 .setWithdraw(claim.withdraw()));
   }
 
-  private static Request.Builder mint(Call call, NewObject body) {
+  private static Mint.Builder mint(Call call, NewObject body) {
+    var mint =
+        Mint.newBuilder()
+            .setClassName(call.path("class"))
+            .setSession(unsigned("session", body.session()))
+            .setRequest(unsigned("request", body.request()));
+    return body.state() == null
+        ? mint
+        : mint.setState(UnsafeByteOperations.unsafeWrap(body.state()));
+  }
+
+  private static Request.Builder prefetch(Call call, Announcement body) {
     return Request.newBuilder()
-        .setMint(
-            Mint.newBuilder()
+        .setPrefetch(
+            Prefetch.newBuilder()
                 .setClassName(call.path("class"))
+                .setId(call.path("id"))
                 .setSession(unsigned("session", body.session()))
-                .setRequest(unsigned("request", body.request())));
+                .setCreate(body.create()));
   }
 
   private static Request.Builder write(Call call, Save save) {

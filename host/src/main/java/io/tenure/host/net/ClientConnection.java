@@ -13,6 +13,7 @@ import io.tenure.core.gateway.Gateway;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -141,7 +142,7 @@ final class ClientConnection extends Framed implements Caller {
     if (!request.hasRenew() && requests.untakenBytes() > MAX_UNTAKEN_BYTES) {
       return new Refusal(ErrorCode.OVERLOADED, "this host is far behind with its requests", 200);
     }
-    if (bytes - request.getWrite().getState().size() > MAX_BYTES_BESIDE_STATE) {
+    if (bytes - Requests.stateBytes(request) > MAX_BYTES_BESIDE_STATE) {
       return new Refusal(
           ErrorCode.TOO_LARGE,
           "beside its state a request has at most 4 KiB, and an id or a label 256 bytes");

@@ -68,6 +68,14 @@ public final class SimClient {
     return ask(callback -> machine.get().core().mint(className, callback));
   }
 
+  public Async<Holding> mint(String className, ByteString state) {
+    return ask(callback -> machine.get().core().mint(className, state, callback));
+  }
+
+  public Async<Boolean> prefetch(String className, String id, boolean create) {
+    return ask(callback -> machine.get().core().prefetch(className, id, create, callback));
+  }
+
   public Async<Written> write(Holding holding, ByteString state) {
     return ask(callback -> holding.write(state, callback));
   }
@@ -107,7 +115,8 @@ public final class SimClient {
   private void sendRaw(Machine<Node> host, Request request, Consumer<Response> answered) {
     Consumer<Response> verdict =
         switch (request.getCallCase()) {
-          case OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET -> answered;
+          case PREFETCH, RESERVE, OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET ->
+              answered;
           default -> machine.get().recorder().began(request).andThen(answered);
         };
     var listener =

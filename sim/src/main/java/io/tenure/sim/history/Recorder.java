@@ -112,6 +112,15 @@ public final class Recorder implements Observer {
       Call call = Call.begin(Op.ACTIVATE, asked.getClassName(), id, asked.getSession(), start);
       if (verdict.hasGrant() && sampled.test(call.object())) {
         settle(call.in(cluster), verdict);
+        if (asked.hasState() && verdict.getGrant().getVersion() > 0) {
+          Call write = Call.begin(Op.WRITE, asked.getClassName(), id, asked.getSession(), start);
+          history.accept(
+              write
+                  .in(cluster)
+                  .under(verdict.getGrant().getEpoch())
+                  .with(1, digest(asked.getState()))
+                  .ended(now(), Call.OK));
+        }
       }
     };
   }
@@ -127,8 +136,8 @@ public final class Recorder implements Observer {
       case READ -> begin(Op.READ, request.getRead());
       case RELEASE -> begin(Op.RELEASE, request.getRelease());
       case DELETE -> begin(Op.DELETE, request.getDelete());
-      case MINT, OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET ->
-          throw new IllegalArgumentException(request.getCallCase() + " names no object");
+      case MINT, PREFETCH, RESERVE, OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET ->
+          throw new IllegalArgumentException(request.getCallCase() + " is not recorded");
     };
   }
 

@@ -31,7 +31,15 @@ final class Player {
   }
 
   void next() {
-    later(dice.millis(100, 4000).dividedBy(load.haste()), this::claim);
+    Catalog.Name name = load.catalog().pick();
+    if (dice.oneIn(3)) {
+      // Some announcements are wrong: of another object, or of one that the player never claims.
+      Catalog.Name announced = dice.oneIn(4) ? load.catalog().pick() : name;
+      later(
+          Duration.ZERO,
+          () -> client.prefetch(announced.className(), announced.id(), dice.oneIn(2)));
+    }
+    later(dice.millis(100, 4000).dividedBy(load.haste()), () -> claim(name));
   }
 
   /** Mints objects at one moment, then saves them all at once, and deletes them. */
@@ -49,18 +57,27 @@ final class Player {
     later(Duration.ZERO, burst);
   }
 
-  private void claim() {
+  private void claim(Catalog.Name name) {
     Async<Holding> claimed;
     if (dice.oneIn(6)) {
-      claimed = client.mint(load.catalog().anyClass());
+      claimed = mint(load.catalog().anyClass());
       claimed.whenDone(
           holding -> load.catalog().minted(new Catalog.Name(holding.className(), holding.id())),
           refusal -> {});
     } else {
-      Catalog.Name name = load.catalog().pick();
       claimed = client.activate(name.className(), name.id(), anyClaim(name));
     }
     claimed.whenDone(this::hold, refusal -> next());
+  }
+
+  private Async<Holding> mint(String className) {
+    if (!dice.oneIn(3)) {
+      return client.mint(className);
+    }
+    ByteString state = load.copies().stamp(load.padding());
+    Async<Holding> minted = client.mint(className, state);
+    minted.whenDone(holding -> load.copies().acknowledged(className, state), refusal -> {});
+    return minted;
   }
 
   private Claim anyClaim(Catalog.Name name) {

@@ -2,6 +2,7 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
@@ -121,7 +122,9 @@ class LateMessagesTest {
                         && remote.getCopy().getHead().getKind() == Head.Kind.HELD
                         && flight.to().cluster().equals("b"));
     for (int trade = 0; trade < 8; trade++) {
-      stage.await(stage.client("a").delete(stage.await(stage.client("a").mint("escrow"))));
+      // With a state, so that the client reserves no ids for later.
+      Holding minted = stage.await(stage.client("a").mint("escrow", ByteString.EMPTY));
+      stage.await(stage.client("a").delete(minted));
     }
     stage.run(32);
     assertThat(stage.records("b")).isEmpty();

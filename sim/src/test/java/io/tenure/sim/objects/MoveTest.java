@@ -2,6 +2,7 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
@@ -161,7 +162,8 @@ class MoveTest {
   void deletedMintedIdsLeaveNothingInAnyCluster(String className) {
     String id = "";
     for (int trade = 0; trade < 10; trade++) {
-      Holding minted = stage.await(stage.client("a").mint(className));
+      // With a state, so that the client reserves no ids for later.
+      Holding minted = stage.await(stage.client("a").mint(className, ByteString.EMPTY));
       id = minted.id();
       stage.await(stage.client("a").write(minted, "offer"));
       stage.await(stage.client("a").release(minted));

@@ -66,7 +66,11 @@ class PlantedFaultTest {
     Holding held = steady.world().await(game.activate("inventory", "p1", Claim.FAIL.orCreate()));
     steady.world().network().drop(flight -> flight.body() instanceof ShardBatchAck);
     assertThatThrownBy(() -> steady.world().await(game.write(held, "sword")));
+    steady.check("use");
 
+    // The hold is kept through the unknown write, until a claim finds it left alone.
+    game.activate("inventory", "p1", Claim.FAIL);
+    steady.world().runFor(ofSeconds(1));
     assertThatThrownBy(() -> steady.check("use")).hasMessageContaining("NO_EVICTION");
   }
 

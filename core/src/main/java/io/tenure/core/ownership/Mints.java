@@ -1,0 +1,110 @@
+package io.tenure.core.ownership;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.ShardMark;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.IfOwned;
+import io.tenure.protocol.wire.Mint;
+import java.util.function.Function;
+
+/**
+ * Creates the objects whose ids derive from a session and a request number.
+ *
+ * <p>An object that is to outlive its cluster must be at a standby before it is granted, or an heir
+ * would call it absent. A session can have that done ahead, by <b>reserving</b> the id: the standby
+ * then has an empty object, while the holder has a tombstone that the mint brings to life by
+ * itself.
+ */
+public record Mints(SeatRecords records, Grants grants) {
+  public Async<Grant.Builder> mint(ServedShard served, String id, Mint call) {
+    Activate claim =
+        Activate.newBuilder()
+            .setId(id)
+            .setSession(call.getSession())
+            .setRequest(call.getRequest())
+            .build();
+    return atHome(
+        served,
+        id,
+        call,
+        record -> {
+          Head head = record.head();
+          if (head.getKind() != Head.Kind.NONE && !head.getReserved()) {
+            return repeat(record, call, claim);
+          }
+          if (head.getReserved() && !call.hasState()) {
+            return grants.grantReserved(record, claim);
+          }
+          requireNotForgotten(record, call);
+          Head fresh = Grants.fresh(head).setVersion(call.hasState() ? 1 : 0).build();
+          return grants.install(record, fresh, call.getState(), claim);
+        });
+  }
+
+  /** Does nothing if the id has a record, or its class has no standby. */
+  public Async<Done> reserve(ServedShard served, String id, Mint call) {
+    return atHome(
+        served,
+        id,
+        call,
+        record -> {
+          if (record.head().getKind() != Head.Kind.NONE || record.list().getMembersCount() == 1) {
+            return Async.DONE;
+          }
+          requireNotForgotten(record, call);
+          var reservation =
+              Head.newBuilder()
+                  .setKind(Head.Kind.DELETED)
+                  .setReserved(true)
+                  .setGeneration(1)
+                  .setSession(call.getSession())
+                  .setRequest(call.getRequest());
+          return served.primary().patiently(() -> record.change(reservation, ByteString.EMPTY));
+        });
+  }
+
+  private <T> Async<T> atHome(
+      ServedShard served, String id, Mint call, Function<SeatRecord, Async<T>> work) {
+    return records.current(
+        served,
+        grants.admit(call.getSession()),
+        id,
+        IfOwned.FAIL,
+        record -> {
+          grants.admit(call.getSession());
+          return work.apply(record);
+        });
+  }
+
+  /** A first state is committed again: the first try may have reached too few replicas to count. */
+  private Async<Grant.Builder> repeat(SeatRecord record, Mint call, Activate claim) {
+    return grants
+        .repeat(record, claim)
+        .then(
+            grant ->
+                call.hasState() && grant.getVersion() == 1
+                    ? record.change(record.head().toBuilder(), grant.getState()).map(saved -> grant)
+                    : Async.of(grant));
+  }
+
+  private static void requireNotForgotten(SeatRecord record, Mint call) {
+    ShardMark mark = record.served().mark(ServedShard.sessionMark(call.getSession()));
+    if (record.head().getKind() == Head.Kind.NONE
+        && mark.hasForgottenRequest()
+        && Long.compareUnsigned(call.getRequest(), mark.getForgottenRequest()) <= 0) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "this session has already minted and deleted an object under this request number or a"
+              + " higher one; request numbers must rise");
+    }
+  }
+}
