@@ -41,7 +41,9 @@ final class Rig {
       return request.getPriority() == ClusterRequest.Priority.SWEEP;
     }
 
-    boolean is(DirectoryCall.Step step) {
+    boolean isClassicAccept() { return is(DirectoryCall.Step.ACCEPT) && request.getDirectory().getEntry().getBallot() > 1; }
+
+boolean is(DirectoryCall.Step step) {
       return request.getDirectory().getStep() == step;
     }
   }
