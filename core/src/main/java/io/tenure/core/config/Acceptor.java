@@ -3,10 +3,12 @@ package io.tenure.core.config;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.core.wire.VoteState;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -98,6 +100,13 @@ final class Acceptor {
 
   private Async<VoteAnswer> answer(VoteCommand command) {
     parts.calls().requireAddressedHere(command.getTo());
+    Configuration value = command.getAccept().getValue();
+    // A spare cluster may still run the old release, and would misread the configuration's lists.
+    if (value.getUpgradedVersion() != 0 && value.getUpgradedVersion() != value.getVersion()) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "the group has been upgraded, and the host that was asked for this change has not; ask a host of a joined cluster");
+    }
     return commit.apply(command);
   }
 

@@ -9,6 +9,7 @@ import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.NextConfiguration;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.Cards;
+import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
@@ -183,10 +184,11 @@ public final class Operator {
   }
 
   private static long lastIndexes(Configuration configuration) {
-    return configuration.getChainsList().stream()
-        .map(ListChain::getListsList)
-        .mapToLong(lists -> lists.getLast().getIndex())
-        .sum();
+    return new ChainIndex(configuration)
+        .all().stream()
+            .map(ListChain::getListsList)
+            .mapToLong(lists -> lists.getLast().getIndex())
+            .sum();
   }
 
   /** A change that follows on the heels of another usually needs only a moment. */

@@ -69,7 +69,7 @@ record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caugh
   }
 
   @Override
-  public boolean keepsPlaces() {
+  public boolean isUpgraded() {
     return GroupRelease.leastOf(Seats.joined(knowledge.held().get()).stream(), knowledge)
         .atLeast(Release.V0_3);
   }

@@ -5,7 +5,6 @@ import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +14,7 @@ import java.util.function.Predicate;
 public final class DrainedFacts {
 
   private final Map<ChainId, List<Drained>> facts = new LinkedHashMap<>();
-  private final Map<ChainId, List<KeeperList>> chains = new HashMap<>();
+  private ChainIndex chains = new ChainIndex(Configuration.getDefaultInstance());
   private long version;
   private long hash;
 
@@ -59,8 +58,7 @@ public final class DrainedFacts {
   /** Moves on to a later configuration, and forgets the facts that it makes needless. */
   public void follow(Configuration next) {
     version = next.getVersion();
-    chains.clear();
-    next.getChainsList().forEach(chain -> chains.put(ChainId.of(chain), chain.getListsList()));
+    chains = new ChainIndex(next);
     facts.forEach((key, known) -> known.removeIf(fact -> spent(key, fact)));
     facts.values().removeIf(List::isEmpty);
     hash = Fingerprints.of(all());
@@ -104,6 +102,7 @@ public final class DrainedFacts {
   }
 
   private List<KeeperList> lists(ChainId key) {
-    return chains.getOrDefault(key, List.of());
+    ListChain chain = chains.find(key.table(), key.subject());
+    return chain == null ? List.of() : chain.getListsList();
   }
 }

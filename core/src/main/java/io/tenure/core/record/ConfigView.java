@@ -3,6 +3,7 @@ package io.tenure.core.record;
 import io.tenure.core.config.Group;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
+import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
@@ -12,7 +13,6 @@ import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,12 +29,10 @@ public final class ConfigView {
   private final Group group;
   private final Controller controller;
   private final String cluster;
-  private final Long2ObjectOpenHashMap<ListChain> chains = new Long2ObjectOpenHashMap<>();
-  private final Map<Integer, List<ListChain>> chainsByTable = new HashMap<>();
-  private final Map<Long, List<ListChain>> lastInherited = new HashMap<>();
+  private final Map<Integer, List<Seat>> lastInherited = new HashMap<>();
   private final IdentityHashMap<ListChain, List<KeeperList>> unfinished = new IdentityHashMap<>();
   private final Losses losses = new Losses(this);
-  private long indexedVersion;
+  private ChainIndex chains = new ChainIndex(Configuration.getDefaultInstance());
   private List<Seat> joined = List.of();
   private long oursAsCluster;
   private @Nullable List<Superseded> ours;
@@ -145,10 +143,10 @@ public final class ConfigView {
     return seat.getClusterId() == controller.clusterId() && seat.getCluster().equals(cluster);
   }
 
-  /** Null for a seat that was retired before the class was made, and so has none of its records. */
+  /** Null for a class or a seat that this host's configuration does not have. */
   public @Nullable ListChain findChain(int table, int subject) {
     index();
-    return chains.get(chainKey(table, subject));
+    return chains.find(table, subject);
   }
 
   public ListChain chain(int table, int subject) {
@@ -159,10 +157,10 @@ public final class ConfigView {
     return chain;
   }
 
-  /** The chains of a table, in the configuration's order. */
+  /** The chains of a table, in the order of their seats or slots. */
   public List<ListChain> chains(int table) {
     index();
-    return chainsByTable.getOrDefault(table, List.of());
+    return chains.ofTable(table);
   }
 
   /**
@@ -170,16 +168,9 @@ public final class ConfigView {
    */
   public List<ListChain> lastInherited(int table, int heir) {
     index();
-    return lastInherited.computeIfAbsent(
-        chainKey(table, heir),
-        _ ->
-            chains(table).stream()
-                .filter(chain -> holder(current(chain)) == heir && chain.getSubject() != heir)
-                .sorted(
-                    Comparator.comparingLong(
-                        chain -> -seat(chain.getSubject()).getRemovedVersion()))
-                .limit(RECENT_SEATS)
-                .toList());
+    return lastInherited.computeIfAbsent(heir, this::findLastInherited).stream()
+        .map(seat -> chain(table, seat.getId()))
+        .toList();
   }
 
   /** The seats of the joined clusters. */
@@ -233,22 +224,21 @@ public final class ConfigView {
         ErrorCode.NOT_JOINED, "cluster " + cluster + " is not joined; use a cluster that is");
   }
 
-  private void index() {
-    Configuration configuration = group.configuration();
-    if (configuration.getVersion() != indexedVersion) {
-      indexedVersion = configuration.getVersion();
-      chains.clear();
-      chainsByTable.clear();
-      lastInherited.clear();
-      for (ListChain chain : configuration.getChainsList()) {
-        chains.put(chainKey(chain.getTable(), chain.getSubject()), chain);
-        chainsByTable.computeIfAbsent(chain.getTable(), _ -> new ArrayList<>()).add(chain);
-      }
-      joined = Seats.joined(configuration);
-    }
+  private List<Seat> findLastInherited(int heir) {
+    List<Seat> holders = Seats.holders(group.configuration());
+    return group.configuration().getSeatsList().stream()
+        .filter(seat -> seat.getId() != heir && holders.get(seat.getId() - 1).getId() == heir)
+        .sorted(Comparator.comparingLong(Seat::getRemovedVersion).reversed())
+        .limit(RECENT_SEATS)
+        .toList();
   }
 
-  private static long chainKey(int table, int subject) {
-    return (long) table << 32 | subject;
+  private void index() {
+    Configuration configuration = group.configuration();
+    if (configuration.getVersion() != chains.version()) {
+      chains = new ChainIndex(configuration);
+      lastInherited.clear();
+      joined = Seats.joined(configuration);
+    }
   }
 }

@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ConfigBallot;
+import io.tenure.core.wire.ConfigVote;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.DirectoryCall.Step;
+import io.tenure.core.wire.VoteAnswer;
+import io.tenure.core.wire.VoteCommand;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -106,86 +111,91 @@ class PlacesTest {
   }
 
   @Test
-void aListThatShrinksHasANameOnAMajorityOfThoseWhoStay() {
-  var rig = new Rig("abcde", "");
-  var losses = rig.drop(call -> "bc".contains(call.to()));
-  rig.homeOf("a", NAME, 1);
-  rig.run(6);
-  losses.heal();
+  void aListThatShrinksHasANameOnAMajorityOfThoseWhoStay() {
+    var rig = new Rig("abcde", "");
+    var losses = rig.drop(call -> "bc".contains(call.to()));
+    rig.homeOf("a", NAME, 1);
+    rig.run(6);
+    losses.heal();
 
-  rig.retire("b", "de");
-  rig.awaitRest("b");
-  Rig.names("ade").forEach(cluster -> rig.host(cluster).powerOff());
+    rig.retire("b", "de");
+    rig.awaitRest("b");
+    Rig.names("ade").forEach(cluster -> rig.host(cluster).powerOff());
 
-  assertThat(rig.homeOf("b", NAME, 2)).isEqualTo(1);
-}
+    assertThat(rig.homeOf("b", NAME, 2)).isEqualTo(1);
+  }
 
-@Test
-void aListThatGrowsIsNotFinishedByOneWhoMissedAName() {
-  var rig = new Rig("abc", "de");
-  rig.drop(call -> call.to().equals("c") || call.isShipped());
-  rig.homeOf("a", NAME, 1);
+  @Test
+  void aListThatGrowsIsNotFinishedByOneWhoMissedAName() {
+    var rig = new Rig("abc", "de");
+    rig.drop(call -> call.to().equals("c") || call.isShipped());
+    rig.homeOf("a", NAME, 1);
 
-  rig.add("c", "de");
-  rig.run(150);
+    rig.add("c", "de");
+    rig.run(150);
 
-  assertThat(rig.isAtRest("c")).isFalse();
-}
+    assertThat(rig.isAtRest("c")).isFalse();
+  }
 
-@Test
-void aLeaversPromiseStillKeepsLowerBallotsOut() {
-  var rig = new Rig("abcdef", "z");
-  String old = rig.keepers(NAME);
-  String voter = old.substring(1, 2);
-  String promised = old.substring(1, 3);
-  String unaware = old.substring(3);
-  // Two tries, so that the second has a high ballot. One keeper votes in it.
-  var first = rig.drop(call -> unaware.contains(call.to()) || call.is(Step.ACCEPT));
-  rig.resolve("z", NAME, 1);
-  rig.run(10);
-  first.heal();
-  var second = rig.drop(call -> unaware.contains(call.to()) || (call.isClassicAccept() && !call.to().equals(voter)));
-  rig.resolve("z", NAME, 1);
-  rig.run(10);
-  second.heal();
-  rig.drop(call -> call.is(Step.LEARN) && !call.isShipped());
-  rig.retire(voter, old.substring(0, 1));
-  rig.awaitRest("z");
+  @Test
+  void aLeaversPromiseStillKeepsLowerBallotsOut() {
+    var rig = new Rig("abcdef", "z");
+    String old = rig.keepers(NAME);
+    String voter = old.substring(1, 2);
+    String promised = old.substring(1, 3);
+    String unaware = old.substring(3);
+    // Two tries, so that the second has a high ballot. One keeper votes in it.
+    var first = rig.drop(call -> unaware.contains(call.to()) || call.is(Step.ACCEPT));
+    rig.resolve("z", NAME, 1);
+    rig.run(10);
+    first.heal();
+    var second =
+        rig.drop(
+            call ->
+                unaware.contains(call.to())
+                    || (call.isClassicAccept() && !call.to().equals(voter)));
+    rig.resolve("z", NAME, 1);
+    rig.run(10);
+    second.heal();
+    rig.drop(call -> call.is(Step.LEARN) && !call.isShipped());
+    rig.retire(voter, old.substring(0, 1));
+    rig.awaitRest("z");
 
-  var without = rig.drop(call -> promised.contains(call.to()));
-  int home = rig.homeOf("z", NAME, 2);
-  without.heal();
-  rig.drop(call -> unaware.contains(call.to()));
+    var without = rig.drop(call -> promised.contains(call.to()));
+    int home = rig.homeOf("z", NAME, 2);
+    without.heal();
+    rig.drop(call -> unaware.contains(call.to()));
 
-  assertThat(rig.homeOf("z", NAME, 3)).isEqualTo(home);
-}
+    assertThat(rig.homeOf("z", NAME, 3)).isEqualTo(home);
+  }
 
-@Test
-void fastVotesCastAfterAListsEndAreNotOutweighedByStrayOnesInIt() {
-  var rig = new Rig("abcdef", "yz");
-  String old = rig.keepers(NAME);
-  String leaver = old.substring(0, 1);
-  String strays = old.substring(0, 2);
-  var partly = rig.drop(call -> !strays.contains(call.to()) || call.is(Step.PREPARE));
-  rig.resolve("z", NAME, 1);
-  rig.run(10);
-  partly.heal();
-  rig.drop(call -> strays.contains(call.from()) || call.is(Step.LEARN));
-  rig.keepIgnorant("z");
-  rig.keepIgnorant(leaver);
-  rig.retire(old.substring(4), leaver);
-  rig.awaitRest("y");
-  var past = rig.drop(call -> strays.contains(call.to()));
-  assertThat(rig.homeOf("y", NAME, 2)).isEqualTo(2);
-  past.heal();
+  @Test
+  void fastVotesCastAfterAListsEndAreNotOutweighedByStrayOnesInIt() {
+    var rig = new Rig("abcdef", "yz");
+    String old = rig.keepers(NAME);
+    String leaver = old.substring(0, 1);
+    String strays = old.substring(0, 2);
+    var partly = rig.drop(call -> !strays.contains(call.to()) || call.is(Step.PREPARE));
+    rig.resolve("z", NAME, 1);
+    rig.run(10);
+    partly.heal();
+    rig.drop(call -> strays.contains(call.from()) || call.is(Step.LEARN));
+    rig.keepIgnorant("z");
+    rig.keepIgnorant(leaver);
+    rig.retire(old.substring(4), leaver);
+    rig.awaitRest("y");
+    var past = rig.drop(call -> strays.contains(call.to()));
+    assertThat(rig.homeOf("y", NAME, 2)).isEqualTo(2);
+    past.heal();
 
-  rig.drop(call -> old.substring(3).contains(call.to()));
+    rig.drop(call -> old.substring(3).contains(call.to()));
 
-  assertThatThrownBy(() -> rig.world.await(rig.resolve("z", NAME, 0))).isInstanceOf(Refusal.class);
-}
+    assertThatThrownBy(() -> rig.world.await(rig.resolve("z", NAME, 0)))
+        .isInstanceOf(Refusal.class);
+  }
 
-@Test
-void aKeeperThatHasForgottenItsEntriesIsNotCountedByOneWhoMissedThat() {
+  @Test
+  void aKeeperThatHasForgottenItsEntriesIsNotCountedByOneWhoMissedThat() {
     var rig = new Rig("a", "bcd");
     rig.homeOf("a", NAME, 1);
     var shipments = rig.hold(Rig.Call::isShipped);
@@ -207,6 +217,36 @@ void aKeeperThatHasForgottenItsEntriesIsNotCountedByOneWhoMissedThat() {
     assertThatThrownBy(() -> rig.world.await(look))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining("changed hands");
+  }
+
+  @Test
+  void theClustersDoNotVoteForAChangeThatTheLastReleaseMadeAfterAnUpgrade() {
+    var rig = new Rig("abc", "d");
+    rig.retire("a", "c");
+    Configuration base = rig.group.configurations().latest();
+    // That release copies the fields that it does not know.
+    var vote =
+        ConfigVote.newBuilder()
+            .setValue(base.toBuilder().setVersion(base.getVersion() + 1))
+            .setBallot(ConfigBallot.newBuilder().setRound(9));
+    var command =
+        VoteCommand.newBuilder().setTo(base.getSeats(0).getClusterId()).setAccept(vote).build();
+    var answer = new Async<VoteAnswer>();
+
+    rig.host("d")
+        .submit(
+            () ->
+                rig.host("d")
+                    .get()
+                    .messenger()
+                    .call(
+                        rig.host("a").address(),
+                        command,
+                        VoteAnswer.class,
+                        Duration.ofSeconds(2).toNanos())
+                    .forwardTo(answer));
+
+    assertThatThrownBy(() -> rig.world.await(answer)).hasMessageContaining("has been upgraded");
   }
 
   @Test

@@ -41,9 +41,11 @@ final class Rig {
       return request.getPriority() == ClusterRequest.Priority.SWEEP;
     }
 
-    boolean isClassicAccept() { return is(DirectoryCall.Step.ACCEPT) && request.getDirectory().getEntry().getBallot() > 1; }
+    boolean isClassicAccept() {
+      return is(DirectoryCall.Step.ACCEPT) && request.getDirectory().getEntry().getBallot() > 1;
+    }
 
-boolean is(DirectoryCall.Step step) {
+    boolean is(DirectoryCall.Step step) {
       return request.getDirectory().getStep() == step;
     }
   }

@@ -31,6 +31,7 @@ class OldGroupTest {
   @Test
   void findingAnObjectAndRetiringTheHeirTakeNoMoreMessagesThanInAYoungGroup() {
     growOld();
+    assertThat(group.configurations().latest().getSerializedSize()).isLessThan(80 << 10);
     SimClient game = group.client("heir");
     Holding first = world.await(game.activate("c1", "p", Claim.FAIL.orCreate()));
     world.await(game.write(first, "sword"));

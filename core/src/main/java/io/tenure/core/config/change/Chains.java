@@ -40,7 +40,7 @@ public final class Chains {
     }
     var chooser = new DirectorySlots(joined, world, slots.stream().map(Chains::members).toList());
     chooser.fill();
-    if (world.keepsPlaces()) {
+    if (next.getUpgradedVersion() != 0) {
       List<Seat> added =
           joined.stream().filter(seat -> seat.getJoinedVersion() == next.getVersion()).toList();
       chooser.shareWith(added, slot -> slots.get(slot).getListsCount() == 1);
@@ -140,7 +140,9 @@ public final class Chains {
           .setAfterLoss(last.getAfterLoss());
       // The two ways of changing a slot do not mix, so one that is begun the old way goes on so.
       if (Places.isInPlace(last)
-          || (ChainId.isDirectory(chain) && chain.getListsCount() == 1 && world.keepsPlaces())) {
+          || (ChainId.isDirectory(chain)
+              && chain.getListsCount() == 1
+              && next.getUpgradedVersion() != 0)) {
         list.setInPlaceSince(next.getVersion()).setHolderSince(Places.keyIndex(last));
       }
     }

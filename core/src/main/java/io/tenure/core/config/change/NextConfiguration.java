@@ -1,8 +1,10 @@
 package io.tenure.core.config.change;
 
 import io.tenure.core.gossip.ChainId;
+import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.PastChange;
 import io.tenure.core.wire.Seat;
@@ -31,8 +33,11 @@ public final class NextConfiguration {
   private NextConfiguration(Configuration current, Surroundings world) {
     this.current = current;
     this.world = world;
-    next = current.toBuilder().setVersion(current.getVersion() + 1).clearChains();
-    current.getChainsList().forEach(chain -> next.addChains(Chains.pruned(chain, world)));
+    next = current.toBuilder().setVersion(current.getVersion() + 1).clearChains().clearFolded();
+    new ChainIndex(current).all().forEach(chain -> next.addChains(Chains.pruned(chain, world)));
+    if (current.getUpgradedVersion() != 0 || world.isUpgraded()) {
+      next.setUpgradedVersion(next.getVersion());
+    }
   }
 
   /**
@@ -203,9 +208,14 @@ public final class NextConfiguration {
     if (next.getHistoryCount() == HISTORY) {
       next.removeHistory(0);
     }
-    return next.clearChains()
-        .addAllChains(new Chains(seated, world).reconciled())
-        .setTimestampMs(timestamp)
+    List<ListChain> chains = new Chains(seated, world).reconciled();
+    next.clearChains();
+    if (next.getUpgradedVersion() != 0) {
+      Folding.store(chains, next);
+    } else {
+      next.addAllChains(chains);
+    }
+    return next.setTimestampMs(timestamp)
         .setAuthor(entry.getAuthor())
         .setComment(entry.getComment())
         .addHistory(entry.setVersion(next.getVersion()).setTimestampMs(timestamp))

@@ -40,7 +40,7 @@ public final class Seats {
   /**
    * For each seat, the joined one that holds its records: itself, or the last in its line of heirs.
    */
-  static List<Seat> holders(ConfigurationOrBuilder configuration) {
+  public static List<Seat> holders(ConfigurationOrBuilder configuration) {
     var holders = new ArrayList<>(configuration.getSeatsList());
     for (int i = 0; i < holders.size(); i++) {
       while (holders.get(i).getRemovedVersion() != 0) {

@@ -16,8 +16,8 @@ public interface Surroundings {
 
   long roundTripMicros(long one, long other);
 
-  /** Whether every host of the joined clusters can change a directory slot in place. */
-  boolean keepsPlaces();
+  /** Whether every host of the joined clusters has release 0.3 or a later one. */
+  boolean isUpgraded();
 
   boolean finished(ListChain chain, KeeperList list);
 

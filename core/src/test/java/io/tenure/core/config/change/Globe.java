@@ -1,5 +1,8 @@
 package io.tenure.core.config.change;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.gossip.DrainedFacts;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Drained;
@@ -66,10 +69,7 @@ final class Globe implements Surroundings {
   }
 
   ListChain chain(int table, int subject) {
-    return now.getChainsList().stream()
-        .filter(chain -> chain.getTable() == table && chain.getSubject() == subject)
-        .findFirst()
-        .orElseThrow();
+    return requireNonNull(new ChainIndex(now).find(table, subject));
   }
 
   /** Each list as its members' names, such as {@code bac} for holder b and standbys a and c. */
@@ -124,7 +124,7 @@ final class Globe implements Surroundings {
   }
 
   @Override
-  public boolean keepsPlaces() {
+  public boolean isUpgraded() {
     return upgraded;
   }
 

@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.gossip.ChainId;
+import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.gossip.Places;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
@@ -68,6 +70,7 @@ class NextConfigurationTest {
   @Test
   void aSlotIsChangedInPlaceOnlyOnceAllHostsCanAndItsOldChangesAreFinished() {
     var globe = new Globe("abc");
+    globe.now = globe.now.toBuilder().clearUpgradedVersion().build();
     globe.upgraded = false;
     globe.add("d");
     globe.upgraded = true;
@@ -290,6 +293,30 @@ class NextConfigurationTest {
     globe.touch();
     assertThat(globe.now.getChainsList()).allMatch(chain -> chain.getListsCount() == 1);
     assertThat(globe.now.getSerializedSize()).isLessThan(24 << 10);
+  }
+
+  @Test
+  void theChainsOfAHandedOverSeatAreFoldedAndComeBackAsTheyWere() {
+    var globe = new Globe("abcde");
+    globe.apply(
+        classes(
+            IntStream.range(0, 62)
+                .mapToObj(i -> new ClassSpec("c" + i, 3, i % 2 == 0, List.of()))
+                .toArray(ClassSpec[]::new)));
+    globe.retire("a");
+    globe.drainEverything();
+    List<ListChain> pruned =
+        globe.now.getChainsList().stream().map(chain -> Chains.pruned(chain, globe)).toList();
+
+    globe.touch();
+
+    assertThat(globe.now.getChainsCount()).isEqualTo(DirectorySlots.COUNT + 4 * 64);
+    assertThat(globe.now.getFoldedCount()).isEqualTo(2);
+    assertThat(new ChainIndex(globe.now).all()).isEqualTo(pruned);
+
+    globe.retire("b");
+    assertThat(globe.lists(RACK, 1)).containsExactly("b", "c");
+    assertThat(globe.finished(globe.chain(RACK, 1), globe.chain(RACK, 1).getLists(0))).isFalse();
   }
 
   private static Change classes(ClassSpec... specs) {
