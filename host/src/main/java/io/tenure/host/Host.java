@@ -10,6 +10,7 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.api.ObjectRoutes;
 import io.tenure.host.api.SessionRoutes;
@@ -45,12 +46,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A real host: the core on a socket, a data folder and a clock. It has no orderly shutdown, since
- * everything acknowledged is already on disk and a crash is the path that is tested.
+ * A real host: the core on a socket, a data folder and a clock. Everything acknowledged is already
+ * on disk, so it may end at any moment; {@link #handOver} first only spares its clients a failover.
  */
 public final class Host implements AutoCloseable {
   /** The exit status of a host that met a bug or a failed disk. */
@@ -58,6 +60,8 @@ public final class Host implements AutoCloseable {
 
   /** With fewer, a second loop would only add wake-ups to the same processors' work. */
   private static final int PROCESSORS_FOR_TWO_LOOPS = 3;
+
+  private static final int LONGEST_HANDOVER_SECONDS = 20;
 
   private static final Logger log = LoggerFactory.getLogger(Host.class);
 
@@ -71,6 +75,8 @@ public final class Host implements AutoCloseable {
   private final FolderDisk disk;
   private final Listener listener;
   private final Listener httpListener;
+  // Used on the core's thread only.
+  private @Nullable Node running;
 
   private Host(HostSpec spec, Consumer<Throwable> onBug) throws IOException {
     loop = new Loop(onBug);
@@ -119,6 +125,19 @@ public final class Host implements AutoCloseable {
 
   public String httpUrl() {
     return httpUrl(httpListener.address());
+  }
+
+  /** Has other hosts take this one's work, and returns within seconds whether or not they could. */
+  public void handOver() {
+    var over = new CompletableFuture<Done>();
+    loop.execute(
+        () ->
+            Objects.requireNonNull(running)
+                .shards()
+                .handOver()
+                .always(() -> over.complete(Done.DONE)));
+    // In case the core's thread is stuck.
+    over.completeOnTimeout(Done.DONE, LONGEST_HANDOVER_SECONDS, TimeUnit.SECONDS).join();
   }
 
   /** Frees the ports and the folder, as abruptly as a crash. */
@@ -184,7 +203,7 @@ public final class Host implements AutoCloseable {
       node.controller().freezeDiskReading();
     }
     loop.every(TimeUnit.SECONDS.toNanos(1), () -> disk.remap(heap));
-    node.start();
+    running = node.start();
     tcp.serve(listener, new ClientListener(loop, clients, guard, gateway));
     httpListener.accept(
         connection -> HttpConnection.setUp(loop, router, guard, node.work().memory(), connection));

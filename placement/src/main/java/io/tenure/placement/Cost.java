@@ -35,6 +35,11 @@ record Cost(int leaving, int breaches, int copying, long miss, long load)
     return leaving == 0 && breaches == 0 && copying == 0;
   }
 
+  /** Whether nothing but balance, and a wider spread, could be better. */
+  boolean sound() {
+    return leaving == 0 && breaches < SharedCap.PREFERENCE && copying == 0;
+  }
+
   @Override
   public int compareTo(Cost other) {
     if (leaving != other.leaving) {

@@ -109,6 +109,12 @@ public final class Placer {
     return now != null && now.cost().flawless();
   }
 
+  /** Whether these hosts lack nothing, unless it is the widest spread that there could be. */
+  public boolean sound(List<Copy> copies) {
+    Search.Found now = (impossible || copies.size() != policy.replicas()) ? null : price(copies);
+    return now != null && now.cost().sound();
+  }
+
   /** The best hosts for a shard, or null if the strict rules cannot be met. Changes no load. */
   public @Nullable List<String> place(List<Copy> copies) {
     return place(copies, policy.replicas());

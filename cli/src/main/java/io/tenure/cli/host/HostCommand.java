@@ -114,11 +114,15 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
             READY,
             host.address(),
             host.httpUrl());
+    // Java runs this at SIGTERM and at Ctrl-C, and ends when it returns.
+    var handOver = new Thread(host::handOver, "hand-over");
+    Runtime.getRuntime().addShutdownHook(handOver);
     Long owner = spec.lab() == null ? null : spec.lab().owner();
     if (owner == null) {
       new CompletableFuture<Void>().join();
     } else {
       ProcessHandle.of(owner).ifPresent(process -> process.onExit().join());
+      Runtime.getRuntime().removeShutdownHook(handOver);
     }
     return 0;
   }

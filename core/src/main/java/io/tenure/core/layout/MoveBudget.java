@@ -15,13 +15,33 @@ final class MoveBudget {
 
   private final Map<String, Integer> busy = new HashMap<>();
   private final boolean open;
+  private final boolean mendingWaits;
   private final Iterable<ShardState> shards;
   private boolean counted;
   private boolean exceeded;
 
-  /** A budget that is not open allows nothing. */
-  MoveBudget(Iterable<ShardState> shards, boolean open) {
+  /** Why a shard would move. */
+  enum Purpose {
+    /** It bends a rule, would not outlive a rack, or is on a host that is being emptied. */
+    MENDING,
+    /** Nothing is wrong with it, but loads would be more even, or its copies further apart. */
+    BALANCE
+  }
+
+  /** Says whether a move may be made now, and counts it if so. */
+  interface Grant {
+    Grant ALWAYS = (_, _, _) -> true;
+
+    boolean take(Purpose purpose, List<String> from, List<String> to);
+  }
+
+  /**
+   * @param open if not, it allows nothing
+   * @param mendingWaits whether some table has put mending off, which then gets all of the budget
+   */
+  MoveBudget(Iterable<ShardState> shards, boolean open, boolean mendingWaits) {
     this.open = open;
+    this.mendingWaits = mendingWaits;
     this.shards = shards;
   }
 
@@ -41,7 +61,11 @@ final class MoveBudget {
   }
 
   /** Charges the hosts that a change of layout touches, if all of them can afford it. */
-  boolean take(List<String> from, List<String> to) {
+  boolean take(Purpose purpose, List<String> from, List<String> to) {
+    if (purpose == Purpose.BALANCE && mendingWaits) {
+      exceeded = true;
+      return false;
+    }
     if (!counted) {
       countUnsettled();
     }

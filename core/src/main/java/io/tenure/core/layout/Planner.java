@@ -8,6 +8,8 @@ import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.port.Coalesced;
+import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
@@ -67,6 +69,10 @@ final class Planner {
   private final Set<Integer> due = new HashSet<>();
   private final Map<Integer, Integer> resumeAt = new HashMap<>();
   private final SequencedSet<Integer> turns = new LinkedHashSet<>();
+  // The tables that wait for the budget to mend something.
+  private final Set<Integer> mendingWaits = new HashSet<>();
+  private final Ramp ramp = new Ramp();
+  private final Coalesced rampStep;
   private List<Object> diskVerdicts = List.of();
   private Scheduler.@Nullable Timer glance;
   // Counts changes of leader. A plan from before one may have been overtaken.
@@ -97,6 +103,7 @@ final class Planner {
     this.orders = orders;
     this.surveyor = surveyor;
     this.health = health;
+    rampStep = new Coalesced(ports.scheduler(), Ramp.STEP_NANOS, this::planSoon);
   }
 
   /** Starts listening for whatever may call for a new plan. */
@@ -116,6 +123,7 @@ final class Planner {
 
   private void leadershipChanged() {
     offices++;
+    ramp.forget();
     if (glance != null) {
       glance.cancel();
     }
@@ -224,13 +232,27 @@ final class Planner {
     noteLosses(survey);
     long office = offices;
     Async<Done> placed =
-        work(nextTurn(), survey).then(outcomes -> office == offices ? place(outcomes) : Async.DONE);
+        work(nextTurn(ages()), survey)
+            .then(outcomes -> office == offices ? place(outcomes) : Async.DONE);
     map.planningUntil(placed);
     return placed;
   }
 
+  private Ramp.Ages ages() {
+    List<Peer> well =
+        roster.hosts().stream()
+            .map(Roster.Host::peer)
+            .filter(host -> !lostAtNanos.containsKey(host.name()))
+            .toList();
+    Ramp.Ages ages = ramp.ages(well, ports.scheduler().nowNanos());
+    if (!ages.nanos().isEmpty()) {
+      rampStep.request();
+    }
+    return ages;
+  }
+
   /** One table's terms open while the next is planned. But each turn reads the whole map. */
-  private Turn nextTurn() {
+  private Turn nextTurn(Ramp.Ages ages) {
     var parts = new ArrayList<Turn.Part>();
     int allowance = Math.max(SHARDS_PER_TURN, map.states().size() / MAX_TURNS);
     while (!turns.isEmpty() && allowance > 0) {
@@ -246,7 +268,7 @@ final class Planner {
       }
     }
     Set<String> awaited = lostAtNanos.keySet().stream().filter(this::mayReturn).collect(toSet());
-    return new Turn(parts, controller.shardCount(), awaited);
+    return new Turn(parts, controller.shardCount(), awaited, ages);
   }
 
   /** Off this thread, which has clients to serve and heartbeats to answer. */
@@ -255,6 +277,8 @@ final class Planner {
     List<Target> drained = List.copyOf(orders.drained());
     List<ShardState> states = List.copyOf(map.states());
     boolean paused = orders.paused();
+    mendingWaits.removeIf(table -> tables.find(table) == null);
+    boolean mendFirst = !mendingWaits.isEmpty();
     var outcomes = new Async<List<Turn.Outcome>>();
     ports
         .scheduler()
@@ -262,7 +286,7 @@ final class Planner {
             () -> {
               var terrain = new Terrain(survey, hosts, drained, states);
               return turn.take(
-                  terrain, new MoveBudget(states, !paused && terrain.everyDiskKnown()));
+                  terrain, new MoveBudget(states, !paused && terrain.everyDiskKnown(), mendFirst));
             },
             outcomes::complete);
     return outcomes;
@@ -272,6 +296,11 @@ final class Planner {
     var changes = new ArrayList<ShardPlacement>();
     for (Turn.Outcome outcome : outcomes) {
       int table = outcome.table().number();
+      if (outcome.mendingWaits()) {
+        mendingWaits.add(table);
+      } else if (mendingWaits.remove(table)) {
+        followUp();
+      }
       if (outcome.putOff()) {
         ports.probe().count("layout_move_put_off");
       }

@@ -198,7 +198,14 @@ final class Previews {
   }
 
   private ClassPreview preview(Terrain now, Table table) {
-    var plan = new TablePlan(table, controller.shardCount(), now, (_, _) -> true, _ -> false);
+    var plan =
+        new TablePlan(
+            table,
+            controller.shardCount(),
+            now,
+            MoveBudget.Grant.ALWAYS,
+            _ -> false,
+            Ramp.Ages.ALL_WARM);
     int stoppedAt = plan.conform(0, EFFORT_LIMIT);
     List<ShardPlacement> outcome = plan.outcome();
     int moves = 0;

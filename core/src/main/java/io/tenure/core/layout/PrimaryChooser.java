@@ -12,25 +12,39 @@ final class PrimaryChooser {
   private final Terrain terrain;
   private final Map<String, Integer> led = new HashMap<>();
   private final Comparator<String> fittest;
+  private final Ramp.Ages ages;
 
-  PrimaryChooser(Terrain terrain, List<ShardState> shards) {
+  PrimaryChooser(Terrain terrain, List<ShardState> shards, Ramp.Ages ages) {
+    this.ages = ages;
     this.terrain = terrain;
-    fittest = Comparator.comparing(terrain::draining).thenComparingInt(this::count);
+    fittest = Comparator.comparing(this::unfit).thenComparingInt(this::count);
     shards.forEach(shard -> moved(List.of(), shard.getPlacement().getHostsList()));
   }
 
-  /** A shard's new hosts, led by whoever leads it now, or else by one that can start at once. */
+  /**
+   * A shard's new hosts, led by whoever leads it now unless that host is sick or stopping, or else
+   * by one that can start at once.
+   */
   List<String> order(ShardState shard, List<String> hosts) {
     List<String> placed = shard.getPlacement().getHostsList();
     List<String> members = Progress.hosts(shard.getOpen());
+    boolean relief =
+        hosts.stream().anyMatch(h -> terrain.well(h) && shard.getCompleteList().contains(h));
     for (List<String> earlier : List.of(placed, members)) {
-      if (!earlier.isEmpty() && hosts.contains(earlier.getFirst())) {
+      if (!earlier.isEmpty()
+          && hosts.contains(earlier.getFirst())
+          && (terrain.well(earlier.getFirst()) || !relief)) {
         return ledBy(earlier.getFirst(), hosts);
       }
     }
     Comparator<String> complete = Comparator.comparing(h -> !shard.getCompleteList().contains(h));
+    Comparator<String> warm = Comparator.comparing(h -> shard.hasOpen() && ages.warming(h));
     return hosts.stream()
-        .min(complete.thenComparing(fittest))
+        .min(
+            complete
+                .thenComparing(h -> !terrain.well(h))
+                .thenComparing(warm)
+                .thenComparing(fittest))
         .map(h -> ledBy(h, hosts))
         .orElse(hosts);
   }
@@ -39,8 +53,7 @@ final class PrimaryChooser {
   List<String> evened(List<String> hosts) {
     String now = hosts.getFirst();
     String best = hosts.stream().min(fittest).orElse(now);
-    boolean better =
-        terrain.draining(now) != terrain.draining(best) || count(now) > count(best) + 1;
+    boolean better = unfit(now) != unfit(best) || count(now) > count(best) + 1;
     return better ? ledBy(best, hosts) : hosts;
   }
 
@@ -53,7 +66,11 @@ final class PrimaryChooser {
     }
   }
 
-  private int count(String host) {
+  private boolean unfit(String host) {
+    return terrain.draining(host) || !terrain.well(host);
+  }
+
+  int count(String host) {
     return led.getOrDefault(host, 0);
   }
 

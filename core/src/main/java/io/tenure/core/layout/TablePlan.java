@@ -1,5 +1,6 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.layout.MoveBudget.Purpose;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,8 @@ final class TablePlan {
   private final Table table;
   private final Policy policy;
   private final Terrain terrain;
-  private final BiPredicate<List<String>, List<String>> affordable;
+  private final MoveBudget.Grant affordable;
+  private final Ramp.Ages ages;
   private final Predicate<String> mayReturn;
   private final Placer placer;
   private final PrimaryChooser primaries;
@@ -39,6 +40,7 @@ final class TablePlan {
   private final Map<Integer, ShardPlacement> changes = new TreeMap<>();
   private @Nullable String unmet;
   private boolean putOff;
+  private boolean mendingWaits;
 
   /**
    * Starts from the table as it is; shards that do not exist yet count as placed nowhere.
@@ -50,8 +52,10 @@ final class TablePlan {
       Table table,
       int shardCount,
       Terrain terrain,
-      BiPredicate<List<String>, List<String>> affordable,
-      Predicate<String> mayReturn) {
+      MoveBudget.Grant affordable,
+      Predicate<String> mayReturn,
+      Ramp.Ages ages) {
+    this.ages = ages;
     this.table = table;
     this.policy = table.policy();
     this.terrain = terrain;
@@ -59,7 +63,7 @@ final class TablePlan {
     this.mayReturn = mayReturn;
     placer = terrain.placer(table);
     List<ShardState> known = terrain.shards(table.number());
-    primaries = new PrimaryChooser(terrain, known);
+    primaries = new PrimaryChooser(terrain, known, ages);
     for (int index = 0, next = 0; index < shardCount; index++) {
       boolean exists = next < known.size() && known.get(next).getPlacement().getIndex() == index;
       shards.add(exists ? known.get(next++) : unplaced(index));
@@ -68,6 +72,11 @@ final class TablePlan {
 
   Collection<ShardPlacement> changes() {
     return changes.values();
+  }
+
+  /** Whether a move that would mend something had to wait for others to finish. */
+  boolean mendingWaits() {
+    return mendingWaits;
   }
 
   /** Every placement, with the changes made. */
@@ -176,9 +185,9 @@ final class TablePlan {
       return null;
     }
     boolean same = best.size() == placed.size() && best.containsAll(placed);
-    if (same || !(pressing(shard, usable, best) || affordable.test(placed, best))) {
+    if (same || !(pressing(shard, usable, best) || mayMove(shard, copies, best))) {
       putOff |= !same;
-      record(shard, placed, true);
+      record(shard, primaries.order(shard, placed), true);
       return null;
     }
     placer.move(placed, best);
@@ -202,20 +211,51 @@ final class TablePlan {
   }
 
   private boolean improve(ShardState shard, List<String> hosts) {
-    boolean allowed = affordable.test(placed(shard), hosts);
+    boolean allowed =
+        warmEnough(placed(shard), hosts) && affordable.take(Purpose.BALANCE, placed(shard), hosts);
     if (allowed) {
       record(shard, hosts, true);
     }
     return allowed;
   }
 
-  /** Whether writes or a repair are stuck until the change is made, or a lost host is back. */
+  /** Whether writes or a repair are stuck until the change is made. */
   private boolean pressing(ShardState shard, List<String> usable, List<String> best) {
     return usable.size() != policy.replicas()
         || usable.size() != placed(shard).size()
         || policy.broken(terrain.sites(usable)) != null
-        || usable.stream().anyMatch(host -> !best.contains(host) && unwilling(shard, host))
-        || best.stream().anyMatch(shard.getPlacement().getAwaitedList()::contains);
+        || usable.stream().anyMatch(host -> !best.contains(host) && unwilling(shard, host));
+  }
+
+  /**
+   * For a change that could wait. A lost host that is back needs no budget, as it copies little.
+   */
+  private boolean mayMove(ShardState shard, List<Copy> copies, List<String> best) {
+    if (!warmEnough(placed(shard), best)) {
+      return false;
+    }
+    if (best.stream().anyMatch(shard.getPlacement().getAwaitedList()::contains)) {
+      return true;
+    }
+    Purpose purpose = placer.sound(copies) ? Purpose.BALANCE : Purpose.MENDING;
+    boolean allowed = affordable.take(purpose, placed(shard), best);
+    mendingWaits |= !allowed && purpose == Purpose.MENDING;
+    return allowed;
+  }
+
+  /** Whether each host that would gain a replica, or the lead, is ready for one more. */
+  private boolean warmEnough(List<String> from, List<String> to) {
+    double each = (double) shards.size() / terrain.hostCount();
+    for (String host : to) {
+      if (!from.contains(host)
+          && placer.load(host) >= ages.replicas(host, each * policy.replicas())) {
+        return false;
+      }
+    }
+    String first = to.getFirst();
+    return first.equals(from.getFirst())
+        || !from.containsAll(to)
+        || primaries.count(first) < ages.primaries(first, each);
   }
 
   private boolean unwilling(ShardState shard, String host) {
@@ -306,13 +346,14 @@ final class TablePlan {
     if (shard.getOpen().getNumber() != 0) {
       lost.addAll(placed(shard));
     }
+    List<String> awaited = shard.getPlacement().getAwaitedList();
     lost.removeIf(
         host ->
-            terrain.well(host)
+            (terrain.well(host) && !(ages.filling(host) && awaited.contains(host)))
                 || (terrain.usable(host) && hosts.contains(host))
                 || terrain.gone(host)
                 || terrain.draining(host)
-                || !mayReturn.test(host));
+                || !(mayReturn.test(host) || ages.filling(host)));
     return lost;
   }
 

@@ -85,6 +85,10 @@ final class Terrain {
     return shards.getOrDefault(table, List.of());
   }
 
+  int hostCount() {
+    return hosts.size();
+  }
+
   /** Every host on the roster, by name. */
   List<Site> sites() {
     return sites(List.copyOf(hosts.keySet()));

@@ -12,7 +12,7 @@ import java.util.Set;
  *
  * @param mayReturn the lost hosts that are still worth waiting for
  */
-record Turn(List<Part> parts, int shardCount, Set<String> mayReturn) {
+record Turn(List<Part> parts, int shardCount, Set<String> mayReturn, Ramp.Ages ages) {
   /** A lost rack fits in this. Only tangled rules, or a huge table, keep other tables waiting. */
   private static final long EFFORT_LIMIT = 16_384;
 
@@ -24,6 +24,7 @@ record Turn(List<Part> parts, int shardCount, Set<String> mayReturn) {
    *
    * @param conforming false if the changes are only for balance
    * @param putOff whether some move had to wait for others to finish
+   * @param mendingWaits whether such a move was one that mends something
    * @param stoppedAt the shard at which a later turn must go on, or 0 if this one reached the end
    */
   record Outcome(
@@ -31,6 +32,7 @@ record Turn(List<Part> parts, int shardCount, Set<String> mayReturn) {
       Collection<ShardPlacement> changes,
       boolean conforming,
       boolean putOff,
+      boolean mendingWaits,
       int stoppedAt) {}
 
   List<Outcome> take(Terrain terrain, MoveBudget budget) {
@@ -38,12 +40,19 @@ record Turn(List<Part> parts, int shardCount, Set<String> mayReturn) {
   }
 
   private Outcome plan(Part part, Terrain terrain, MoveBudget budget) {
-    var plan = new TablePlan(part.table(), shardCount, terrain, budget::take, mayReturn::contains);
+    var plan =
+        new TablePlan(part.table(), shardCount, terrain, budget::take, mayReturn::contains, ages);
     int stoppedAt = plan.conform(part.from(), EFFORT_LIMIT);
     boolean conforming = !plan.changes().isEmpty();
     if (stoppedAt == 0 && !conforming) {
       plan.balance();
     }
-    return new Outcome(part.table(), plan.changes(), conforming, budget.exceeded(), stoppedAt);
+    return new Outcome(
+        part.table(),
+        plan.changes(),
+        conforming,
+        budget.exceeded(),
+        plan.mendingWaits(),
+        stoppedAt);
   }
 }

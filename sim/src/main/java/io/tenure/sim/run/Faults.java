@@ -130,6 +130,9 @@ final class Faults {
     SimDisk disk = host.disk();
     return switch (kind) {
       case KILL -> {
+        if (dice.oneIn(3)) {
+          yield terminate(host);
+        }
         host.kill();
         yield host::start;
       }
@@ -180,6 +183,14 @@ final class Faults {
           SLOW_HANDOVER ->
           throw new IllegalArgumentException(kind + " is brought about elsewhere");
     };
+  }
+
+  /** As by SIGTERM. If the fault ends first, the handover is cut short by a kill. */
+  private Runnable terminate(Machine<Node> host) {
+    world.trace().note(host + " is told to stop");
+    host.submit(
+        () -> host.get().shards().handOver().always(() -> world.after(Duration.ZERO, host::kill)));
+    return host::restart;
   }
 
   /** Slow enough to hold its shards up, and mostly too quick to be taken for dead. */

@@ -7,12 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Holding;
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.layout.ClassEffect;
 import io.tenure.core.layout.ShardExplanation;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -88,6 +94,35 @@ class RulesTest {
 
     rig.settle().assertOnePerRack();
     assertThat(rig.world.await(client.write(held, "straight")).getRelaxed()).isFalse();
+  }
+
+  @Test
+  void aBentRuleIsMendedBeforeOtherClassesAreBalanced() {
+    var group = new SimGroup(new World(1), Settings.DEFAULTS);
+    group.addCluster("use", 4, 2);
+    group.init(512);
+    var classes = new ArrayList<>(Rig.classes("prefer " + BY_RACK));
+    for (int other = 0; other < 4; other++) {
+      classes.add(new ClassSpec("other" + other, 3, false, List.of()));
+    }
+    group.found(List.of("use"), classes);
+    var rig = new Rig(group, "use");
+    rig.ask(layout -> layout.pause(true));
+    group.addHost("use", Map.of("rack", "r3")).start();
+    group.addHost("use", Map.of("rack", "r3")).start();
+    rig.world.runFor(ofSeconds(25));
+
+    rig.ask(layout -> layout.pause(false));
+    rig.world.pollWithin(
+        ofMinutes(2), () -> rig.shards().stream().noneMatch(s -> s.getPlacement().getRelaxed()));
+
+    List<ShardPlacement> placed = rig.shards().stream().map(ShardState::getPlacement).toList();
+    assertThat(placed).noneMatch(ShardPlacement::getRelaxed);
+    assertThat(placed)
+        .filteredOn(
+            each -> each.getHostsList().contains("h5") || each.getHostsList().contains("h6"))
+        .as("the bent class's shards, and one budget's worth of others")
+        .hasSizeBetween(512, 512 + 64);
   }
 
   @Test

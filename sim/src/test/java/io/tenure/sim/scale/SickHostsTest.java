@@ -168,7 +168,7 @@ class SickHostsTest {
   void aHostThatSaysItIsStoppingLeavesItsShardsAndItsOffice() {
     start(12, 4);
     Machine<Node> stopping = leader();
-    stopping.get().shards().announceStopping();
+    stopping.get().shards().handOver();
     play(5);
     assertThat(verdicts()).containsExactly(Map.entry(stopping.name(), Kind.STOPPING));
     assertThat(shardsOn(stopping)).isZero();

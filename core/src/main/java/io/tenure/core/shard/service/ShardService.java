@@ -49,6 +49,7 @@ public final class ShardService implements Shards {
   private static final int SHARDS_AT_A_TIME = 128;
 
   private final Ports ports;
+  private final Controller controller;
   private final Roster roster;
   private final ShardMapMachine map;
   private final HostHealth health;
@@ -69,6 +70,7 @@ public final class ShardService implements Shards {
       Roster roster,
       Store store) {
     this.ports = ports;
+    this.controller = controller;
     this.roster = roster;
     map = new ShardMapMachine(controller);
     health = new Judge(ports, messenger, controller, roster, map::mostReplicas).health();
@@ -122,9 +124,13 @@ public final class ShardService implements Shards {
     return health;
   }
 
-  /** Has this process's shards moved to other hosts. It cannot be taken back. */
-  public void announceStopping() {
+  /**
+   * Has other hosts take this process's shards and offices, for good. Completes, within seconds and
+   * never refused, when it can end unfelt or waiting longer would not help.
+   */
+  public Async<Done> handOver() {
     lookout.announceStopping();
+    return new Retreat(ports, controller, map).await();
   }
 
   /** How many replicas are on this host's disk, former ones included. */
