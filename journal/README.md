@@ -14,6 +14,8 @@ models are not in this repository.
 |---|---|
 | [asking-every-cluster](asking-every-cluster.md) | An object has one home, found through a directory, so that an activation need not ask every cluster |
 | [creating-a-name](creating-a-name.md) | A new name is decided in one round trip |
+| [directory-places](directory-places.md) | A slot that changes hands votes in both its lists, and only the leaver ships |
+| [an-old-group](an-old-group.md) | Old seats are reported, asked and stored together, and their records stay apart |
 | [finding-a-roamer](finding-a-roamer.md) | Scouts ask the other clusters while the directory is asked; geography sets the rest of the wait |
 | [deciding-a-configuration](deciding-a-configuration.md) | The clusters vote on each version, and grant only under a lease from the others |
 | [forwarding-on-receipt](forwarding-on-receipt.md) | News is passed on at once, to a few fixed peers |

@@ -33,3 +33,32 @@ Working it through found four traps. Each is now a planted bug.
 
 `ChurnTest` has rivals race for names in eight clusters that are added and retired several at a time, faster than
 slots change hands, with most decisions never learned, restarts, dark clusters and clusters that hear of no list's end.
+Of ten planted bugs, its twelve seeds caught four surely. The others are too rare for it, and each has a script in
+`PlacesTest`. In 400 seeds no name had two homes.
+
+## Measured
+
+In the simulator: six clusters of one host, 80 ms apart, with 30,000 names. The one that is retired keeps all 16 slots.
+Both ways ran in the same build, the old one by having a host claim release 0.2. Disk and CPU include deleting the old
+entries. CPU is the simulator's thread for the whole group, in the second of two runs, whose first was up to 40% higher.
+
+| | Calls | Wide-area bytes | Disk bytes | CPU |
+|---|---|---|---|---|
+| A live keeper is retired, before | 330,000 | 15.7 MB | 100 MB | 2.2 s |
+| Now | 30,000 | 1.3 MB | 15 MB | 0.23 s |
+| A dark one, before | 240,000 | 11.4 MB | 92 MB | 1.9 s |
+| Now | 120,000 | 5.2 MB | 10 MB | 0.71 s |
+| A seventh is added, before | 0 | 0 | 0 | 0.03 s |
+| Now, taking 11 places | 20,693 | 0.9 MB | 13 MB | 0.17 s |
+
+A new name while a fourth cluster is added to three took 325 ms, and now 83. The retirements took 5.2 to 5.6 s either
+way, since a single shard has only four batches under way.
+
+For a dark keeper all four others ship, though three would do, so that the slowest holds nothing up. An added cluster
+now costs work that it did not before. That is the price of its sharing the load.
+
+## What was nearly missed
+
+A spare cluster that is not joined does not hold the upgrade back, so it may still run 0.2, and an operator may ask it
+for a change. It would append a list with a key of its own, and the slot's entries would be lost. A configuration now
+repeats its version in a field that 0.2 copies unchanged, and the clusters do not vote for one in which the two differ.

@@ -40,6 +40,7 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "change": change.planned,
     "change-announced": change.announced,
     "outage": change.outage,
+    "empty-retirement": bulk.empty_retirement,
     "large-retirement": bulk.retirement,
     "import": bulk.imports,
     "placer": interfaces.placer,

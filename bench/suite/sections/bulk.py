@@ -51,6 +51,21 @@ def retirement(bench: Bench) -> Json:
         return figures | {"evicted": load.report(*STAYING).evicted}
 
 
+def empty_retirement(bench: Bench) -> Json:
+    """Retires one of three idle clusters that have three classes of 1,024 shards and no objects."""
+    topology = {
+        "clusters": {cluster: {"hosts": 3} for cluster in "abc"},
+        "shards": 1024,
+        "classes": {name: {"survive": "rack"} for name in "xyz"},
+    }
+    with group(bench, topology) as lab:
+        heir = lab.hosts("a")[0]
+        began = time.time()
+        ask(heir, "/v1/config/retire", {"clusters": ["c"], "heir": "a"})
+        wait_for("every list", lambda: not _unfinished(heir), LIMIT_SECONDS, every=0.05)
+        return {"handoverSeconds": time.time() - began}
+
+
 def imports(bench: Bench) -> Json:
     """Imports 300,000 objects of 1 KiB into clusters of 3 and 9 hosts; exports an empty class."""
     file = bench.new_path("import.jsonl")

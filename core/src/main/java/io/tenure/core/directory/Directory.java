@@ -130,6 +130,9 @@ public final class Directory {
                 Async.attempt(() -> way.apply(proposer))
                     .recover(
                         refusal -> {
+                          if (proposer.isOutdated() && attempt < MAX_DUELS) {
+                            return resolve(name, proposal, way, attempt + 1, proposer.promised());
+                          }
                           if (refusal.code() != ErrorCode.CONFLICT || attempt == MAX_DUELS) {
                             throw proposer.metOverload()
                                 ? new Refusal(

@@ -45,6 +45,11 @@ final class Proposer {
     return overloaded;
   }
 
+  /** Whether the slot has had another list since this try began, which its keepers go by. */
+  boolean isOutdated() {
+    return slot.hasChanged();
+  }
+
   long promised() {
     return heard.getPromised();
   }
@@ -68,7 +73,7 @@ final class Proposer {
               boolean blank = proposal == 0 && slot.earlier.isEmpty() && votes.allAre(0, 0);
               return blank ? Async.of(NEVER_CREATED) : classicBallot();
             },
-            refusal -> fast ? classicBallot() : Async.refused(refusal))
+            refusal -> fast && !isOutdated() ? classicBallot() : Async.refused(refusal))
         .forwardTo(result);
     return result;
   }

@@ -103,6 +103,11 @@ final class Slot {
         .toList();
   }
 
+  boolean hasChanged() {
+    return ConfigView.current(configView.chain(ShardId.DIRECTORY, chain.getSubject())).getIndex()
+        != current.getIndex();
+  }
+
   void tell(DirectoryEntry.Builder news) {
     askAll(Step.LEARN, news);
   }

@@ -9,11 +9,13 @@ import io.tenure.sim.group.ConfigurationWatch;
 import io.tenure.sim.world.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -26,12 +28,20 @@ class ChurnTest {
   private static final int STEPS = 2_500;
   private static final int STEPS_PER_NAME = 4;
 
+  private static final IntSummaryStatistics DECIDED = new IntSummaryStatistics();
+
   private final Map<String, Integer> homes = new LinkedHashMap<>();
   private final List<String> wrong = new ArrayList<>();
   private SplittableRandom dice = new SplittableRandom(0);
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("churn.seeds", 12));
+  }
+
+  /** One seed's faults may keep the directory shut nearly throughout, but not those of most. */
+  @AfterAll
+  static void manyNamesWereDecided() {
+    assertThat(DECIDED.getAverage()).isGreaterThan(STEPS / STEPS_PER_NAME / 4.0);
   }
 
   @ParameterizedTest
@@ -79,7 +89,7 @@ class ChurnTest {
         .forEach(cluster -> rig.host(cluster).powerOff());
 
     assertThat(wrong).isEmpty();
-    assertThat(homes).hasSizeGreaterThan(STEPS / STEPS_PER_NAME / 10);
+    DECIDED.accept(homes.size());
     homes.forEach(
         (name, home) ->
             assertThat(rig.homeOf(staying.getFirst(), name, 99)).as(name).isEqualTo(home));

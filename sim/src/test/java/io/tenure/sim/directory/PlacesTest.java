@@ -12,7 +12,9 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.DirectoryCall.Step;
 import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
+import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +113,30 @@ class PlacesTest {
   }
 
   @Test
+  void aBallotThatAChangeOvertakesStartsAgainByItself() {
+    var rig = new Rig("abc", "d");
+    var late = rig.hold(call -> !call.isShipped());
+    Async<Integer> home = rig.resolve("a", NAME, 1);
+    rig.add("a", "d");
+    late.heal();
+
+    assertThat(rig.world.await(home)).isEqualTo(1);
+  }
+
+  @Test
+  void aBusyDirectorySaysSo() {
+    var rig = new Rig("a", "b");
+    rig.host("a").disk().latency(Duration.ofMillis(200));
+    List<Async<Integer>> rush =
+        IntStream.range(0, 30_000).mapToObj(i -> rig.resolve("b", "1/n" + i, 1)).toList();
+    var codes = new HashSet<ErrorCode>();
+    rush.forEach(home -> home.whenDone(_ -> {}, refusal -> codes.add(refusal.code())));
+    rig.run(5);
+
+    assertThat(codes).containsExactly(ErrorCode.OVERLOADED);
+  }
+
+  @Test
   void aListThatShrinksHasANameOnAMajorityOfThoseWhoStay() {
     var rig = new Rig("abcde", "");
     var losses = rig.drop(call -> "bc".contains(call.to()));
@@ -135,6 +161,23 @@ class PlacesTest {
     rig.run(150);
 
     assertThat(rig.isAtRest("c")).isFalse();
+  }
+
+  @Test
+  void aSecondChangeWaitsForWhatTheFirstHasYetToDeliver() {
+    var rig = new Rig("a", "bc");
+    rig.homeOf("a", NAME, 1);
+    var shipments = rig.drop(Rig.Call::isShipped);
+    rig.add("a", "bc");
+    rig.retire("b", "a");
+    rig.run(20);
+    assertThat(rig.isAtRest("b")).isFalse();
+
+    shipments.heal();
+    rig.awaitRest("b");
+    rig.host("a").powerOff();
+
+    assertThat(rig.homeOf("b", NAME, 2)).isEqualTo(1);
   }
 
   @Test
