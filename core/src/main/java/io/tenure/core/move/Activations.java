@@ -13,7 +13,10 @@ import io.tenure.core.rpc.Async;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Grant;
 
-/** The entry to activation, and the parts that each {@link Search} works with. */
+/**
+ * An activation goes straight to its grant at {@link Home}, and only if the object is elsewhere
+ * becomes a {@link Search}, which works with these parts.
+ */
 public record Activations(
     Ports ports,
     ConfigView configView,
@@ -30,6 +33,22 @@ public record Activations(
   public Async<Grant.Builder> activate(ServedShard served, Activate claim) {
     scouts.earn();
     detours.earn();
-    return new Search(this, served, claim, grants.admit(claim.getSession())).start();
+    return pursue(served, claim, grants.admit(claim.getSession()));
+  }
+
+  /** Of an activation or a prefetch that has been admitted. */
+  Async<Grant.Builder> pursue(ServedShard served, Activate claim, int seat) {
+    long beganNanos = ports.scheduler().nowNanos();
+    return home()
+        .visit(served, seat, claim, false, null)
+        .then(
+            visit ->
+                visit.grant() != null
+                    ? Async.of(visit.grant())
+                    : new Search(this, served, claim, seat, beganNanos).start(visit));
+  }
+
+  Home home() {
+    return new Home(records, waiters, grants, arrivals, announcements);
   }
 }

@@ -51,7 +51,7 @@ public final class Prefetches {
             .setIfOwned(IfOwned.WAIT)
             .setWaitMs(Limits.WAIT_MS)
             .build();
-    Async<?> search = Async.attempt(new Search(parts, served, claim, seat)::start);
+    Async<?> search = Async.attempt(() -> parts.pursue(served, claim, seat));
     search.whenDone(
         here -> parts.ports().probe().count("prefetch_done"),
         refusal -> parts.ports().probe().count("prefetch_given_up"));

@@ -1,16 +1,14 @@
 package io.tenure.core.move;
 
 import io.tenure.core.directory.Directory;
+import io.tenure.core.move.Home.Visit;
 import io.tenure.core.ownership.Announcements;
-import io.tenure.core.ownership.Grants;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
-import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Fetch;
@@ -28,9 +26,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One activation. It looks at this cluster's own seat, where it usually ends. Otherwise it follows
- * the directory and the pointers to the holder, which sends the object here. A hint or a scout may
- * overtake the step that it is waiting for, but it only ever goes one way at a time.
+ * An activation that did not find its object at {@link Home}. It follows the directory and the
+ * pointers to the holder, which sends the object here. A hint or a scout may overtake the step that
+ * it is waiting for, but it only ever goes one way at a time.
  *
  * <p>A prefetch goes the same way, and its grant is empty. It has time, so it asks no seat on the
  * off chance: it sends no scouts and takes no detour.
@@ -51,28 +49,18 @@ final class Search {
 
   private boolean contended;
 
-  /** What the own seat had: the object, now granted, or only this record. */
-  private record Visit(Grant.@Nullable Builder grant, Head head) {
-    static Visit granted(Grant.Builder grant) {
-      return new Visit(grant, Head.getDefaultInstance());
-    }
-  }
-
-  Search(Activations parts, ServedShard served, Activate claim, int seat) {
+  Search(Activations parts, ServedShard served, Activate claim, int seat, long beganNanos) {
     this.parts = parts;
     this.served = served;
     this.claim = claim;
     this.seat = seat;
-    beganNanos = parts.ports().scheduler().nowNanos();
+    this.beganNanos = beganNanos;
   }
 
-  Async<Grant.Builder> start() {
-    return visitHome(false, null)
-        .then(
-            visit ->
-                visit.grant() != null
-                    ? Async.of(visit.grant())
-                    : parts.arrivals().expecting(served, claim.getId(), () -> leave(visit.head())));
+  /** Sets out from what the own seat had in place of the object. */
+  Async<Grant.Builder> start(Visit own) {
+    contended = own.waited();
+    return parts.arrivals().expecting(served, claim.getId(), () -> leave(own.head()));
   }
 
   private Async<Grant.Builder> leave(Head own) {
@@ -215,7 +203,7 @@ final class Search {
 
   private Async<Grant.Builder> goOn(Visit visit, Lead lead) {
     if (visit.grant() != null) {
-      return Async.of(visit.grant());
+      return Async.of(visit.grant().setContended(contended));
     }
     if (visit.head().getGeneration() >= lead.generation()) {
       return follow(orHint(Lead.from(seat, visit.head())));
@@ -255,64 +243,13 @@ final class Search {
 
   private Async<Visit> visitHome(boolean firstHome, @Nullable Parcel parcel) {
     return parts
-        .waiters()
-        .claim(
-            served,
-            seat,
-            claimNow(),
-            (ifOwned, waited) -> {
-              contended |= waited;
-              return parts
-                  .records()
-                  .current(
-                      served,
-                      seat,
-                      claim.getId(),
-                      ifOwned,
-                      record -> atHome(record, ifOwned, firstHome, parcel));
+        .home()
+        .visit(served, seat, claimNow(), firstHome, parcel)
+        .map(
+            visit -> {
+              contended |= visit.waited();
+              return visit;
             });
-  }
-
-  private Async<Visit> atHome(
-      SeatRecord record, IfOwned ifOwned, boolean firstHome, @Nullable Parcel parcel) {
-    if (Announcements.isPrefetch(claim)) {
-      return leaveFree(record, firstHome, parcel);
-    }
-    Grants grants = parts.grants();
-    grants.admit(claim.getSession());
-    Head head = record.head();
-    Async<Grant.Builder> grant;
-    if (parcel != null && parcel.isNewerThan(head)) {
-      if (parcel.head().getKind() == Head.Kind.HELD) {
-        record.isStillCarried();
-        grant = grants.install(record, parcel.head(), parcel.state(), claim);
-      } else {
-        grant = grants.create(record, parcel.head(), claim);
-      }
-      grant.whenDone(granted -> parts.arrivals().announce(record, parcel.from()), refused -> {});
-    } else if (head.getKind() == Head.Kind.HELD) {
-      grant = grants.grant(record, claim, ifOwned);
-    } else if (head.getKind() == Head.Kind.DELETED
-        || (head.getKind() == Head.Kind.NONE && firstHome)) {
-      grant = grants.create(record, head, claim);
-    } else {
-      return Async.of(new Visit(null, head));
-    }
-    return grant.map(granted -> Visit.granted(granted.setContended(contended)));
-  }
-
-  private Async<Visit> leaveFree(SeatRecord record, boolean firstHome, @Nullable Parcel parcel) {
-    Async<Done> installed = parcel == null ? Async.DONE : parts.arrivals().install(record, parcel);
-    return installed.map(
-        done -> {
-          Head head = record.head();
-          if (head.getKind() == Head.Kind.MOVED
-              || (head.getKind() == Head.Kind.NONE && !firstHome)) {
-            return new Visit(null, head);
-          }
-          parts.announcements().note(record);
-          return Visit.granted(Grant.newBuilder());
-        });
   }
 
   private long nowNanos() {

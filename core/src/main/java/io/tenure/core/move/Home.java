@@ -1,0 +1,114 @@
+package io.tenure.core.move;
+
+import io.tenure.core.ownership.Announcements;
+import io.tenure.core.ownership.Grants;
+import io.tenure.core.ownership.Waiters;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Head;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.IfOwned;
+import org.jspecify.annotations.Nullable;
+
+/** A claim at this cluster's own seat. That is all there is to most activations. */
+record Home(
+    SeatRecords records,
+    Waiters waiters,
+    Grants grants,
+    Arrivals arrivals,
+    Announcements announcements) {
+
+  /**
+   * What the seat had: the object, now granted, or only this record.
+   *
+   * @param waited whether the claim stood in line for an owner
+   */
+  record Visit(Grant.@Nullable Builder grant, Head head, boolean waited) {}
+
+  /**
+   * Grants the object if it is here, once it is free.
+   *
+   * @param firstHome whether a name with no record is known to belong here
+   * @param parcel the object, if it has just been fetched
+   */
+  Async<Visit> visit(
+      ServedShard served, int seat, Activate claim, boolean firstHome, @Nullable Parcel parcel) {
+    return waiters.claim(
+        served,
+        seat,
+        claim,
+        (ifOwned, waited) ->
+            records.current(
+                served,
+                seat,
+                claim.getId(),
+                ifOwned,
+                record ->
+                    Announcements.isPrefetch(claim)
+                        ? leaveFree(record, firstHome, parcel)
+                        : outcome(
+                            record, grant(record, claim, ifOwned, firstHome, parcel), waited)));
+  }
+
+  private static Async<Visit> outcome(
+      SeatRecord record, @Nullable Async<Grant.Builder> grant, boolean waited) {
+    return grant == null
+        ? Async.of(new Visit(null, record.head(), waited))
+        : grant.map(granted -> new Visit(granted.setContended(waited), record.head(), waited));
+  }
+
+  /** Null if the object is elsewhere. */
+  private @Nullable Async<Grant.Builder> grant(
+      SeatRecord record,
+      Activate claim,
+      IfOwned ifOwned,
+      boolean firstHome,
+      @Nullable Parcel parcel) {
+    grants.admit(claim.getSession());
+    Head head = record.head();
+    if (parcel != null && parcel.isNewerThan(head)) {
+      return install(record, claim, parcel);
+    }
+    if (head.getKind() == Head.Kind.HELD) {
+      return grants.grant(record, claim, ifOwned);
+    }
+    return isElsewhere(head, firstHome) ? null : grants.create(record, head, claim);
+  }
+
+  private Async<Grant.Builder> install(SeatRecord record, Activate claim, Parcel parcel) {
+    Async<Grant.Builder> grant;
+    if (parcel.head().getKind() == Head.Kind.HELD) {
+      record.isStillCarried();
+      grant = grants.install(record, parcel.head(), parcel.state(), claim);
+    } else {
+      grant = grants.create(record, parcel.head(), claim);
+    }
+    grant.whenDone(granted -> arrivals.announce(record, parcel.from()), refused -> {});
+    return grant;
+  }
+
+  /** A prefetch brings the object here, and its grant is empty. */
+  private Async<Visit> leaveFree(SeatRecord record, boolean firstHome, @Nullable Parcel parcel) {
+    Async<Done> installed = parcel == null ? Async.DONE : arrivals.install(record, parcel);
+    return installed.map(
+        done -> {
+          if (isElsewhere(record.head(), firstHome)) {
+            return new Visit(null, record.head(), false);
+          }
+          announcements.note(record);
+          return new Visit(Grant.newBuilder(), record.head(), false);
+        });
+  }
+
+  private static boolean isElsewhere(Head head, boolean firstHome) {
+    return switch (head.getKind()) {
+      case HELD, DELETED -> false;
+      case NONE -> !firstHome;
+      default -> true;
+    };
+  }
+}
