@@ -36,6 +36,8 @@ tests:
       - { series: 'tenure_certificate_expiry_timestamp_seconds{cluster="us",host="h1"}', values: 86400x40 }
       - { series: 'tenure_group_cluster_dark{cluster="us",host="h1",peer="eu"}', values: 1x40 }
       - { series: 'tenure_group_cluster_dark{cluster="us",host="h1",peer="us"}', values: 0x40 }
+      - { series: 'tenure_memory_kept_bytes{cluster="us",host="h1"}', values: 95x40 }
+      - { series: 'tenure_memory_keepable_bytes{cluster="us",host="h1"}', values: 100x40 }
     promql_expr_test:
       - expr: count by (alertname, cluster, peer) (ALERTS{alertstate="firing"})
         eval_time: 40m
@@ -48,5 +50,7 @@ tests:
           - { labels: '{alertname="TenureDiskDamaged",cluster="eu"}', value: 1 }
           - { labels: '{alertname="TenureHostSick",cluster="us",peer="h7"}', value: 1 }
           - { labels: '{alertname="TenureHostsDown",cluster="us"}', value: 1 }
+          - { labels: '{alertname="TenureMemoryFilling",cluster="us"}', value: 1 }
+          - { labels: '{alertname="TenureMemoryFull",cluster="us"}', value: 1 }
           - { labels: '{alertname="TenureNoLeader",cluster="eu"}', value: 1 }
           - { labels: '{alertname="TenureRepairStalled",cluster="us"}', value: 1 }

@@ -78,6 +78,14 @@ groups:
           summary: "{{ $labels.cluster }}/{{ $labels.host }} has no room to save"
           action: Free space or raise its quota, and add hosts.
 
+      - alert: TenureMemoryFull
+        expr: tenure_memory_kept_bytes / tenure_memory_keepable_bytes >= 0.9
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }}/{{ $labels.host }} has no memory for more objects"
+          action: Restart it with a larger heap, or add hosts. Its objects are still served.
+
       - alert: TenureHostsDown
         expr: max by (cluster) (tenure_cluster_hosts{state="down"}) > 0
         for: 10m
@@ -169,6 +177,14 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }}/{{ $labels.host }} has {{ $value | humanizePercentage }} of its disk left"
           action: Add hosts or disk.
+
+      - alert: TenureMemoryFilling
+        expr: tenure_memory_kept_bytes / tenure_memory_keepable_bytes > 0.65
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cluster }}/{{ $labels.host }} has used {{ $value | humanizePercentage }} of its memory for objects"
+          action: Add hosts or heap now, while the others could still take over a lost rack's share.
 
       - alert: TenureCertificateExpiring
         expr: min by (cluster) (tenure_certificate_expiry_timestamp_seconds) - time() < 14 * 86400

@@ -135,7 +135,7 @@ public final class ServedShard {
           ShardMark after = change.apply(before.toBuilder()).build();
           return after.equals(before)
               ? Async.DONE
-              : primary().note(key.bytes(), after.toByteString());
+              : primary().mark(key.bytes(), after.toByteString());
         });
   }
 

@@ -2,24 +2,28 @@ package io.tenure.core.shard;
 
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.store.Store;
+import io.tenure.core.wire.MemoryState;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
+import io.tenure.core.work.Memory;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The host's policy, asked once for each table in a batch, and the one limit that holds whatever
- * the rules say: a full disk.
+ * The host's policy, asked once for each table in a batch, and the limits that hold whatever the
+ * rules say: a full disk, and a full memory.
  */
 public final class PlacementCheck {
   private final Scheduler scheduler;
   private final Store store;
+  private final Memory memory;
   private final Int2ObjectMap<String> objections = new Int2ObjectArrayMap<>();
   private @Nullable HostPolicy policy;
 
-  public PlacementCheck(Scheduler scheduler, Store store) {
+  public PlacementCheck(Scheduler scheduler, Store store, Memory memory) {
+    this.memory = memory;
     this.scheduler = scheduler;
     this.store = store;
   }
@@ -33,6 +37,21 @@ public final class PlacementCheck {
     return store.hasRoom();
   }
 
+  public MemoryState memory() {
+    return switch (memory.level()) {
+      case ROOMY -> MemoryState.MEMORY_ROOMY;
+      case TIGHT -> MemoryState.MEMORY_TIGHT;
+      case FULL, OVERDRAWN -> MemoryState.MEMORY_FULL;
+    };
+  }
+
+  private String shortage() {
+    if (memory.level() == Memory.Level.OVERDRAWN) {
+      return "its memory is nearly used up";
+    }
+    return hasRoom() ? "" : "its disk is nearly full";
+  }
+
   /** Why this host's copies of the table do not count toward a save; empty if they do. */
   public String objection(int table) {
     String objection = objections.get(table);
@@ -40,9 +59,7 @@ public final class PlacementCheck {
       if (objections.isEmpty()) {
         scheduler.soon(objections::clear);
       }
-      objection =
-          Objects.requireNonNullElse(
-              policy().objection(table), hasRoom() ? "" : "its disk is nearly full");
+      objection = Objects.requireNonNullElse(policy().objection(table), shortage());
       objections.put(table, objection);
     }
     return objection;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Reads show committed records only, and throw an {@code UNAVAILABLE} refusal for a corrupt one.
  * The caller has at most one change to a key under way. Changes commit in the order asked. One that
  * is refused as {@code UNKNOWN} may yet commit, and by then the handle has ended; any other refusal
- * means that nothing was changed.
+ * means that nothing was changed. A new record is refused while a member's memory is full.
  */
 public interface PrimaryHandle {
   ShardId shard();
@@ -37,7 +37,9 @@ public interface PrimaryHandle {
   /** Commits on the class's full number of replicas, all within the strict rules, or is refused. */
   Async<Done> save(ByteString key, ByteString head, ByteString body);
 
-  /** Throws the {@code RULES_UNMET} refusal that {@link #save} would give now. */
+  /**
+   * Throws the {@code RULES_UNMET} refusal that {@link #save} would give a new record now or soon.
+   */
   void requireRules();
 
   /** Replaces an existing record's head and keeps its body. Goes on when the rules are unmet. */
@@ -45,6 +47,11 @@ public interface PrimaryHandle {
 
   /** Commits a record with an empty body. Goes on when the rules are unmet. */
   Async<Done> note(ByteString key, ByteString head);
+
+  /**
+   * A {@link #note} of the shard's own, of which there are few. Goes on when memory is full too.
+   */
+  Async<Done> mark(ByteString key, ByteString head);
 
   /** Removes a record; in time it costs no disk or memory. Goes on when the rules are unmet. */
   Async<Done> remove(ByteString key);

@@ -12,6 +12,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.work.Memory;
 import io.tenure.host.net.Guard;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -73,6 +74,20 @@ final class Gauges {
     add("disk_free_bytes", "What is left of the disk or quota", (double) disk.freeBytes());
     add("disk_capacity_bytes", "The size of the disk or quota", (double) disk.capacityBytes());
     flag("disk_full", "Whether the disk is too full to save on", !node.shards().hasRoom());
+    Memory memory = node.work().memory();
+    add(
+        "memory_kept_bytes",
+        "Heap that the index and the shards take",
+        (double) memory.keptBytes());
+    add(
+        "memory_keepable_bytes",
+        "How much they may take before new objects are refused",
+        (double) memory.keepableBytes());
+    add("memory_passing_bytes", "Heap that open calls hold", (double) memory.passingBytes());
+    add(
+        "lag_seconds",
+        "How long work lately waited for the thread",
+        node.work().lag().nanos() / 1e9);
   }
 
   private void release(String of, Release release) {

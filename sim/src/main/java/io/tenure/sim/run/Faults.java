@@ -4,6 +4,7 @@ import io.tenure.core.Node;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.work.Memory;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
@@ -163,7 +164,7 @@ final class Faults {
         yield () -> disk.latency(plan.diskLatency());
       }
       case SICK_HOST -> sicken(host);
-      case LOW_DISK -> fill(host, 900 << 10);
+      case LOW_DISK -> dice.oneIn(3) ? fillMemory(host) : fill(host, 900 << 10);
       case FULL_DISK -> fillUp(dice.oneIn(3) ? group.hosts(cluster) : List.of(host));
       case CORRUPTION, WIPE, ROLL_BACK, CLONE ->
           forget(kind, forgetful.getOrDefault(cluster, host));
@@ -183,6 +184,19 @@ final class Faults {
           SLOW_HANDOVER ->
           throw new IllegalArgumentException(kind + " is brought about elsewhere");
     };
+  }
+
+  /** Makes its memory tight, full or overdrawn, until the cure or a restart. */
+  private Runnable fillMemory(Machine<Node> host) {
+    if (!host.running()) {
+      return () -> {};
+    }
+    Memory memory = host.get().work().memory();
+    long[] ballast = {memory.keepableBytes() / 100 * dice.pick(List.of(95, 105, 140))};
+    world.trace().note("the memory of " + host + " fills");
+    world.count("sim_memory_filled");
+    memory.keep(() -> ballast[0]);
+    return () -> ballast[0] = 0;
   }
 
   /** As by SIGTERM. If the fault ends first, the handover is cut short by a kill. */

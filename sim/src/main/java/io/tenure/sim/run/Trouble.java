@@ -17,6 +17,7 @@ public enum Trouble {
   OUTAGE,
   SLOW_DISK,
   SICK_HOST,
+  /** Or, one time in three, little memory. */
   LOW_DISK,
   FULL_DISK,
   CORRUPTION,

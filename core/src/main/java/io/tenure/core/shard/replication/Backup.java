@@ -10,6 +10,7 @@ import io.tenure.core.shard.Replicas;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.store.Store;
+import io.tenure.core.wire.MemoryState;
 import io.tenure.core.wire.RunRemark;
 import io.tenure.core.wire.RunRemark.Verdict;
 import io.tenure.core.wire.ShardBatch;
@@ -175,12 +176,14 @@ public final class Backup {
     disk.commit(run.getCommitted());
     replica.raiseHorizon(run.getHorizon());
     String objection = placementCheck.objection(ShardId.unpack(run.getShard()).table());
-    if (objection.isEmpty() && replica.complete()) {
+    MemoryState memory = placementCheck.memory();
+    if (objection.isEmpty() && replica.complete() && memory == MemoryState.MEMORY_ROOMY) {
       return RunRemark.getDefaultInstance();
     }
     return RunRemark.newBuilder()
         .setIncomplete(!replica.complete())
         .setObjection(objection)
+        .setMemory(memory)
         .build();
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.core.shard.replication;
 
+import io.tenure.core.wire.MemoryState;
 import io.tenure.core.wire.RunRemark;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardMember;
@@ -36,6 +37,7 @@ final class BackupProgress {
   private long latestBatch;
   private boolean complete;
   private String objection = "";
+  private MemoryState memory = MemoryState.MEMORY_ROOMY;
   private boolean queued;
   private boolean retired;
 
@@ -71,6 +73,10 @@ final class BackupProgress {
 
   String objection() {
     return objection;
+  }
+
+  MemoryState memory() {
+    return memory;
   }
 
   boolean retired() {
@@ -110,7 +116,8 @@ final class BackupProgress {
     if (untoldForATick
         || toldHorizon < primary.replica().horizon()
         || !complete
-        || !objection.isEmpty()) {
+        || !objection.isEmpty()
+        || memory != MemoryState.MEMORY_ROOMY) {
       wake();
     }
   }
@@ -165,6 +172,7 @@ final class BackupProgress {
       latestBatch = batch;
       complete = !remark.getIncomplete();
       objection = remark.getObjection();
+      memory = remark.getMemory();
     }
     if (wasJoined != joined() || wasComplete != complete) {
       primary.membersChanged();

@@ -7,6 +7,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
+import io.tenure.core.wire.MemoryState;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
@@ -72,14 +73,15 @@ final class LiveHandle implements PrimaryHandle {
   @Override
   public Async<Done> save(ByteString key, ByteString head, ByteString body) {
     Refusal refusal = serving ? primary.whyCannotSave() : null;
-    return refusal != null
-        ? Async.refused(refusal)
-        : change(ShardEntry.Kind.PUT, key, head, body, true);
+    return refusal != null ? Async.refused(refusal) : put(key, head, body, true);
   }
 
   @Override
   public void requireRules() {
     Refusal refusal = serving ? primary.whyCannotSave() : ended();
+    if (refusal == null) {
+      refusal = primary.whyCannotGrow(MemoryState.MEMORY_TIGHT);
+    }
     if (refusal != null) {
       throw refusal;
     }
@@ -92,6 +94,11 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public Async<Done> note(ByteString key, ByteString head) {
+    return put(key, head, ByteString.EMPTY, false);
+  }
+
+  @Override
+  public Async<Done> mark(ByteString key, ByteString head) {
     return change(ShardEntry.Kind.PUT, key, head, ByteString.EMPTY, false);
   }
 
@@ -134,6 +141,13 @@ final class LiveHandle implements PrimaryHandle {
       }
       return keys.next(limit);
     };
+  }
+
+  private Async<Done> put(ByteString key, ByteString head, ByteString body, boolean save) {
+    Refusal full = serving ? primary.whyCannotGrow(MemoryState.MEMORY_FULL) : null;
+    return full != null && disk().position(key) == 0
+        ? Async.refused(full)
+        : change(ShardEntry.Kind.PUT, key, head, body, save);
   }
 
   private Async<Done> change(

@@ -7,6 +7,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.MemoryState;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardState;
@@ -191,6 +192,25 @@ final class Primary {
       }
     }
     return null;
+  }
+
+  /** Names a member whose memory has come to that state; null if there is none. */
+  @Nullable Refusal whyCannotGrow(MemoryState limit) {
+    if (host.placementCheck().memory().compareTo(limit) >= 0) {
+      return outOfMemory(term.getMembers(0));
+    }
+    for (BackupProgress backup : backups) {
+      if (backup.memory().compareTo(limit) >= 0) {
+        return outOfMemory(backup.member);
+      }
+    }
+    return null;
+  }
+
+  private static Refusal outOfMemory(ShardMember member) {
+    return new Refusal(
+        ErrorCode.RULES_UNMET,
+        member.getHost() + " has no memory for more objects; add hosts, or give them larger heaps");
   }
 
   /** A player waits for the entry that is appended next. */

@@ -48,6 +48,9 @@ public final class ShardService implements Shards {
   /** A host that started thousands of terms in one go would seem silent meanwhile. */
   private static final int SHARDS_AT_A_TIME = 128;
 
+  /** Of the heap, for each shard of the cluster, wherever it is. */
+  private static final long MAPPED_SHARD_BYTES = 800;
+
   private final Ports ports;
   private final Controller controller;
   private final Roster roster;
@@ -76,7 +79,8 @@ public final class ShardService implements Shards {
     health = new Judge(ports, messenger, controller, roster, map::mostReplicas).health();
     new TermIssuer(ports, messenger, controller, roster, map, health).listen();
 
-    placementCheck = new PlacementCheck(ports.scheduler(), store);
+    placementCheck = new PlacementCheck(ports.scheduler(), store, work.memory());
+    work.memory().keep(() -> map.states().size() * MAPPED_SHARD_BYTES);
     replicas = new Replicas(store, ports.probe());
     lookout = new Lookout(ports, messenger, controller, roster, health);
     var outbox = new Outbox(ports, messenger, roster, store, lookout);

@@ -1,0 +1,86 @@
+package io.tenure.sim.objects;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.work.Memory;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One host of three has a heap for some hundreds of records, and so is in every shard. */
+class FullMemoryTest {
+  private static final long SMALL_HEAP = 512 << 10;
+
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private final Machine<Node> small;
+  private final SimClient game;
+
+  FullMemoryTest() {
+    group.addCluster("use", 3, 3);
+    small = group.host("use/h2");
+    small.heap(SMALL_HEAP);
+    group.init(4);
+    group.found(List.of("use"), List.of(SimGroup.INVENTORY));
+    game = group.client("use");
+  }
+
+  @Test
+  void newObjectsAreRefusedAtTheLimitAndTheOldOnesAreServedAcrossARestart() {
+    Holding sword = world.await(game.activate("inventory", "sword", Claim.FAIL.orCreate()));
+    fill();
+    for (int i = 0; i < 200; i++) {
+      String id = "p" + i;
+      assertThatThrownBy(() -> world.await(game.activate("inventory", id, Claim.FAIL.orCreate())))
+          .hasMessageContaining("h2 has no memory for more objects");
+    }
+    Memory memory = small.get().work().memory();
+    assertThat(memory.keptBytes()).isLessThan(memory.keepableBytes() * 102 / 100);
+
+    world.await(game.write(sword, "sharp"));
+    small.restart();
+    world.runFor(ofSeconds(5));
+    world.await(game.write(sword, "sharper"));
+    group.check("use");
+  }
+
+  @Test
+  void deletingMakesRoomAgain() {
+    List<Holding> minted = fill();
+    minted.forEach(each -> world.await(game.delete(each)));
+    assertThat(
+            world.pollWithin(
+                ofSeconds(200), () -> small.get().work().memory().level() == Memory.Level.ROOMY))
+        .isTrue();
+    world.runFor(ofSeconds(2));
+    world.await(game.mint("inventory"));
+  }
+
+  /** Mints until twenty in a row are refused, which shows that every shard does so. */
+  private List<Holding> fill() {
+    var minted = new ArrayList<Holding>();
+    for (int refused = 0; refused < 20; ) {
+      try {
+        minted.add(world.await(game.mint("inventory")));
+        refused = 0;
+      } catch (Refusal full) {
+        assertThat(full.code()).isEqualTo(ErrorCode.RULES_UNMET);
+        refused++;
+      }
+      assertThat(minted).hasSizeLessThan(1_000);
+    }
+    return minted;
+  }
+}
