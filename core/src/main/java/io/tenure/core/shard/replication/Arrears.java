@@ -30,6 +30,13 @@ final class Arrears {
   private long cleared;
   private long clearedAtNanos;
   private double nanosPerWork;
+
+  /** How much work that pace was taken from. */
+  private long sampleWork;
+
+  /** The most work in one change since nothing was owed. */
+  private long largest;
+
   private boolean late;
   private long lateSinceNanos;
   private long slowUntilNanos;
@@ -46,7 +53,9 @@ final class Arrears {
   void owe(long work) {
     if (owed == 0) {
       clearedAtNanos = scheduler.nowNanos();
+      largest = 0;
     }
+    largest = Math.max(largest, work);
     owed += work;
   }
 
@@ -67,7 +76,9 @@ final class Arrears {
     long now = scheduler.nowNanos();
     cleared += lot.work();
     clearedAtNanos = now;
-    nanosPerWork = (double) (now - lot.clearedAtNanos()) / (cleared - lot.cleared());
+    sampleWork = cleared - lot.cleared();
+    // Less than a trifle takes as long as a trifle does: its time is all latency.
+    nanosPerWork = (double) (now - lot.clearedAtNanos()) / Math.max(TRIFLE, sampleWork);
     if (!late) {
       lateSinceNanos = now;
     }
@@ -86,7 +97,9 @@ final class Arrears {
 
   /** How long a further change would wait; zero unless the host is slow. */
   long waitNanos() {
-    return owed > TRIFLE && slow() ? (long) (owed * nanosPerWork) : 0;
+    // The pace of small changes says nothing about one large state, which is no queue either.
+    long queued = largest > sampleWork ? owed - largest : owed;
+    return queued > TRIFLE && slow() ? (long) (queued * nanosPerWork) : 0;
   }
 
   private boolean staysLate(long now) {
