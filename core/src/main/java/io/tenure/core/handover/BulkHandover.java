@@ -271,7 +271,7 @@ public final class BulkHandover {
           .then(closed -> served.confirm())
           .map(
               confirmed ->
-                  new Pass(pace, served, chores.unlock(served, open), () -> anyStands(open)));
+                  new Pass(pace, served, chores.passOn(served, open), () -> anyStands(open)));
     }
 
     private static boolean anyStands(List<Cohort> some) {

@@ -47,7 +47,7 @@ public final class Chores {
   }
 
   /** Completes once the record is safe in a later list. */
-  Pass.Chore unlock(ServedShard served, List<Cohort> cohorts) {
+  Pass.Chore passOn(ServedShard served, List<Cohort> cohorts) {
     return new Pass.Chore() {
       @Override
       public boolean concerns(Key key) {
