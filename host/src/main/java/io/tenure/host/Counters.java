@@ -1,23 +1,24 @@
 package io.tenure.host;
 
 import io.tenure.core.port.Probe;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 
-/** How often each notable event has happened in this process. For the core's thread only. */
+/** How often each notable event has happened in this process. Any thread may count. */
 final class Counters implements Probe {
-  private final Map<String, long[]> counts = new HashMap<>();
+  private final Map<String, LongAdder> counts = new ConcurrentHashMap<>();
 
   @Override
   public void count(String event) {
-    counts.computeIfAbsent(event, _ -> new long[1])[0]++;
+    counts.computeIfAbsent(event, _ -> new LongAdder()).increment();
   }
 
   SortedMap<String, Long> snapshot() {
     var sorted = new TreeMap<String, Long>();
-    counts.forEach((event, count) -> sorted.put(event, count[0]));
+    counts.forEach((event, count) -> sorted.put(event, count.sum()));
     return sorted;
   }
 }

@@ -15,6 +15,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.host.api.ObjectRoutes;
 import io.tenure.host.api.SessionRoutes;
 import io.tenure.host.disk.FolderDisk;
+import io.tenure.host.http.Handlers;
 import io.tenure.host.http.HttpConnection;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
@@ -68,6 +69,10 @@ public final class Host implements AutoCloseable {
   private final HostSpec spec;
   private final Loop loop;
   private final Loop clients;
+
+  /** Apart even on a small machine, since one large body takes it for milliseconds. */
+  private final Loop http;
+
   private final ScheduledExecutorService chores =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("certificate", true));
   private final Counters counters = new Counters();
@@ -82,10 +87,11 @@ public final class Host implements AutoCloseable {
     loop = new Loop(onBug);
     boolean roomy = Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_TWO_LOOPS;
     clients = roomy ? new Loop("clients", onBug) : loop;
+    http = new Loop("http", onBug);
     this.spec = spec;
     guard = spec.tls() == null ? Guard.NONE : secure(spec.tls());
     listener = new Listener(loop, spec.listen(), counters);
-    httpListener = new Listener(loop, spec.http(), counters);
+    httpListener = new Listener(http, spec.http(), counters);
     disk = FolderDisk.open(spec.data(), spec.quotaBytes(), loop);
   }
 
@@ -144,6 +150,7 @@ public final class Host implements AutoCloseable {
   @Override
   public void close() throws IOException {
     chores.shutdownNow();
+    http.close();
     clients.close();
     loop.close();
     disk.close();
@@ -205,8 +212,9 @@ public final class Host implements AutoCloseable {
     loop.every(TimeUnit.SECONDS.toNanos(1), () -> disk.remap(heap));
     running = node.start();
     tcp.serve(listener, new ClientListener(loop, clients, guard, gateway));
+    var handlers = new Handlers(loop, http, node.work().memory());
     httpListener.accept(
-        connection -> HttpConnection.setUp(loop, router, guard, node.work().memory(), connection));
+        connection -> HttpConnection.setUp(http, router, guard, handlers, connection));
   }
 
   private static void crash(Throwable cause) {

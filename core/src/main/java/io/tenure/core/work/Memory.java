@@ -91,6 +91,11 @@ public final class Memory {
     statesLimit = (long) (usable * STATES_SHARE);
   }
 
+  /** Whether {@link #hold} counts a state of this size. */
+  public static boolean isLarge(int bytes) {
+    return bytes > SMALL_BYTES;
+  }
+
   /** Counts something that stays for as long as the data does. It is read often. */
   public void keep(LongSupplier bytes) {
     kept.add(bytes);
@@ -128,7 +133,7 @@ public final class Memory {
    * it. Only owners may have the last third of the room, since claims can stay open for a minute.
    */
   public <T> Async<T> open(Work kind, Use use, int stateBytes, Supplier<Async<T>> work) {
-    int bytes = CALL_BYTES + (stateBytes <= SMALL_BYTES ? stateBytes : 0);
+    int bytes = CALL_BYTES + (isLarge(stateBytes) ? 0 : stateBytes);
     if (callsBytes + bytes > (kind == Work.OWNER ? callsLimit : callsLimit / 3 * 2)) {
       throw refusal("this host has as many calls open as its memory allows");
     }
@@ -143,7 +148,7 @@ public final class Memory {
    * for each use always fits, so that a small heap is slow and not stuck.
    */
   public <T> Async<T> hold(Use use, int bytes, Supplier<Async<T>> work) {
-    if (bytes <= SMALL_BYTES) {
+    if (!isLarge(bytes)) {
       return work.get();
     }
     long held = statesByUse.getOrDefault(use, 0L);

@@ -5,6 +5,7 @@ import static io.tenure.host.api.GameCalls.unsigned;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.rpc.Done;
+import io.tenure.host.http.Bulky;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
@@ -63,11 +64,22 @@ public final class ObjectRoutes {
       long version,
       byte[] state,
       boolean created,
-      boolean needsStanding) {}
+      boolean needsStanding)
+      implements Bulky {
+    @Override
+    public int bytes() {
+      return state.length;
+    }
+  }
 
   record Saved(long version, boolean relaxed) {}
 
-  record State(long version, byte[] state) {}
+  record State(long version, byte[] state) implements Bulky {
+    @Override
+    public int bytes() {
+      return state.length;
+    }
+  }
 
   public void addTo(Router router, Gateway gateway) {
     var calls = new GameCalls(gateway);

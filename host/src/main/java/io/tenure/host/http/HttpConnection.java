@@ -17,7 +17,6 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.work.Memory;
 import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
@@ -35,7 +34,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private final Loop loop;
   private final Router router;
   private final Access access;
-  private final Memory memory;
+  private final Handlers handlers;
   private final Channel channel;
   private final Listener listener;
   private final RequestLimiter limiter;
@@ -43,19 +42,21 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private boolean busy;
   private boolean admitted;
 
-  private HttpConnection(Loop loop, Router router, Guard guard, Memory memory, Channel channel) {
+  private HttpConnection(
+      Loop loop, Router router, Guard guard, Handlers handlers, Channel channel) {
     super(false);
     this.loop = loop;
     this.router = router;
-    this.memory = memory;
+    this.handlers = handlers;
     this.channel = channel;
     access = new Access(guard, channel);
     listener = Listener.of(channel);
     limiter = listener.limiter(loop, guard);
   }
 
-  public static void setUp(Loop loop, Router router, Guard guard, Memory memory, Channel channel) {
-    var connection = new HttpConnection(loop, router, guard, memory, channel);
+  public static void setUp(
+      Loop loop, Router router, Guard guard, Handlers handlers, Channel channel) {
+    var connection = new HttpConnection(loop, router, guard, handlers, channel);
     guard.accepted(channel);
     channel
         .pipeline()
@@ -105,17 +106,19 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       Throwable fault = request.decoderResult().cause();
       boolean keep = HttpUtil.isKeepAlive(request) && (fault == null || fault instanceof Refusal);
       loop.guard(
-          () ->
-              Async.attempt(() -> carryOut(request))
-                  .whenDone(
-                      response -> answer(response, keep),
-                      refusal -> send(Answers.refusing(refusal), keep && admitted)));
+          () -> {
+            try {
+              carryOut(request, keep);
+            } catch (Refusal refusal) {
+              send(Answers.refusing(refusal), keep && admitted);
+            }
+          });
       request.release();
     }
     channel.config().setAutoRead(waiting.isEmpty());
   }
 
-  private Async<FullHttpResponse> carryOut(FullHttpRequest request) {
+  private void carryOut(FullHttpRequest request, boolean keepAlive) {
     if (!admitted) {
       listener.requireRoom();
       admitted = true;
@@ -133,13 +136,13 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       if (route.method().equals(request.method().name())) {
         String principal = access.admit(request, route.role());
         var call = new Call(match.parts(), target.parameters(), principal);
-        return route
-            .handler()
-            .apply(call, ByteBufUtil.getBytes(request.content()))
-            .map(Answers::of);
+        byte[] body = ByteBufUtil.getBytes(request.content());
+        handlers.run(
+            body.length, route.reader().read(call, body), response -> send(response, keepAlive));
+        return;
       }
     }
-    return Async.of(noRoute(request, matches));
+    send(noRoute(request, matches), keepAlive);
   }
 
   /** Never {@code NOT_FOUND}, which a client would take to be said of its object. */
@@ -155,16 +158,6 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     return response.setStatus(HttpResponseStatus.METHOD_NOT_ALLOWED);
   }
 
-  private void answer(FullHttpResponse response, boolean keepAlive) {
-    try {
-      memory.hold(
-          Memory.Use.UNREAD, response.content().readableBytes(), () -> send(response, keepAlive));
-    } catch (Refusal full) {
-      String reason = "the answer was dropped: " + full.reason();
-      send(Answers.refusing(new Refusal(ErrorCode.UNKNOWN, reason, 200)), keepAlive);
-    }
-  }
-
   private Async<Done> send(FullHttpResponse response, boolean keepAlive) {
     var sent = new Async<Done>();
     response.headers().set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
@@ -178,7 +171,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
               } else if (waiting.isEmpty()) {
                 busy = false;
               } else {
-                // Not from here, as this may be the middle of the core's work.
+                // Not from here, or a long line of refused requests would recurse.
                 loop.soon(this::resume);
               }
             });

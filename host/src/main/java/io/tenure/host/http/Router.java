@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -21,8 +22,12 @@ import tools.jackson.core.JacksonException;
 public final class Router {
   private static final byte[] NO_FIELDS = {'{', '}'};
 
-  record Route(
-      String method, List<String> pattern, Role role, BiFunction<Call, byte[], Async<?>> handler) {}
+  /** Reads a body on the connection's thread, and returns what is left for the core's. */
+  interface Reader {
+    Supplier<Async<?>> read(Call call, byte[] body);
+  }
+
+  record Route(String method, List<String> pattern, Role role, Reader reader) {}
 
   record Match(Route route, Map<String, String> parts) {}
 
@@ -30,23 +35,30 @@ public final class Router {
 
   /** Serves HEAD too, which load balancers probe with. The codec leaves the body out. */
   public void get(String path, Role role, Function<Call, Async<?>> handler) {
-    add("GET", path, role, (call, body) -> handler.apply(call));
-    add("HEAD", path, role, (call, body) -> handler.apply(call));
+    add("GET", path, role, (call, body) -> () -> handler.apply(call));
+    add("HEAD", path, role, (call, body) -> () -> handler.apply(call));
   }
 
   public void delete(String path, Role role, Function<Call, Async<?>> handler) {
-    add("DELETE", path, role, (call, body) -> handler.apply(call));
+    add("DELETE", path, role, (call, body) -> () -> handler.apply(call));
   }
 
   /** A POST that needs no body. */
   public void post(String path, Role role, Function<Call, Async<?>> handler) {
-    add("POST", path, role, (call, body) -> handler.apply(call));
+    add("POST", path, role, (call, body) -> () -> handler.apply(call));
   }
 
   /** A POST whose body is a record, read by the strict rules of {@link Json}. */
   public <B> void post(
       String path, Role role, Class<B> bodyType, BiFunction<Call, B, Async<?>> handler) {
-    add("POST", path, role, (call, body) -> handler.apply(call, parse(body, bodyType)));
+    add(
+        "POST",
+        path,
+        role,
+        (call, bytes) -> {
+          B body = parse(bytes, bodyType);
+          return () -> handler.apply(call, body);
+        });
   }
 
   List<Match> matching(List<String> segments) {
@@ -64,13 +76,12 @@ public final class Router {
     return List.of(path.split("/", -1));
   }
 
-  private void add(
-      String method, String path, Role role, BiFunction<Call, byte[], Async<?>> handler) {
+  private void add(String method, String path, Role role, Reader reader) {
     List<String> pattern = segments(path);
     if (routes.stream().anyMatch(r -> r.method().equals(method) && r.pattern().equals(pattern))) {
       throw new IllegalStateException("two handlers for " + method + " " + path);
     }
-    routes.add(new Route(method, pattern, role, handler));
+    routes.add(new Route(method, pattern, role, reader));
   }
 
   private static @Nullable Map<String, String> bind(List<String> pattern, List<String> segments) {

@@ -9,7 +9,7 @@ import java.util.concurrent.RejectedExecutionException;
  * Neither loop ever waits for the other, since both carry renewals: a sender that must be bounded
  * asks how much is {@link #untakenBytes untaken}.
  */
-final class Relay {
+public final class Relay {
   /** A task counts for this much beside the bytes that it carries. */
   private static final int TASK_BYTES = 512;
 
@@ -23,17 +23,17 @@ final class Relay {
 
   private volatile long sentBytes;
 
-  Relay(Loop from, Loop to) {
+  public Relay(Loop from, Loop to) {
     this.from = from;
     this.to = to;
   }
 
   /** On the sending loop. */
-  long untakenBytes() {
+  public long untakenBytes() {
     return bundleBytes + sentBytes;
   }
 
-  void pass(int bytes, Runnable task) {
+  public void pass(int bytes, Runnable task) {
     if (from == to) {
       to.guard(task);
       return;

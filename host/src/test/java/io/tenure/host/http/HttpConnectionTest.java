@@ -15,6 +15,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -30,8 +31,29 @@ class HttpConnectionTest {
 
   record Echo(String id, Body body) {}
 
+  record Parsed(String thread) {
+    Parsed {
+      thread += HttpConnectionTest.thread();
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Large(String threads, byte[] state) implements Bulky {
+    @Override
+    public String threads() {
+      return threads + " " + thread();
+    }
+
+    @Override
+    public int bytes() {
+      return state.length;
+    }
+  }
+
   private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
   private final Loop loop = new Loop(bugs::add);
+  private final Loop http = new Loop("http", bugs::add);
+  private final Memory memory = new Memory(_ -> {}, 1L << 30);
   private Listener listener;
 
   @BeforeEach
@@ -50,16 +72,22 @@ class HttpConnectionTest {
           loop.after(1, () -> result.refuse(new Refusal(ErrorCode.OVERLOADED, "busy", 1500)));
           return result;
         });
-    var memory = new Memory(_ -> {}, 1L << 30);
-    listener = new Listener(loop, new Address("127.0.0.1:0"), _ -> {});
+    router.post(
+        "/threads",
+        Role.ANYONE,
+        Parsed.class,
+        (_, body) -> Async.of(new Large(body.thread() + " " + thread(), new byte[1 << 20])));
+    var handlers = new Handlers(loop, http, memory);
+    listener = new Listener(http, new Address("127.0.0.1:0"), _ -> {});
     loop.execute(
         () ->
             listener.accept(
-                channel -> HttpConnection.setUp(loop, router, Guard.NONE, memory, channel)));
+                channel -> HttpConnection.setUp(http, router, Guard.NONE, handlers, channel)));
   }
 
   @AfterEach
   void stop() {
+    http.close();
     loop.close();
     assertThat(bugs).isEmpty();
   }
@@ -96,6 +124,19 @@ class HttpConnectionTest {
     assertThat(answers)
         .containsSubsequence(
             "429", "retry-after: 2", "\"retryAfterMs\":1500", "413", "TOO_LARGE", "200", "\"b\"");
+  }
+
+  @Test
+  void onlyTheHandlerRunsOnTheCoreAndAnAnswersMemoryIsGivenBack() throws IOException {
+    assertThat(exchange(post("/threads", "{\"thread\":\"\"}", "Connection: close")))
+        .contains("\"http core http\"");
+    while (CompletableFuture.supplyAsync(memory::passingBytes, loop).join() > 0) {
+      Thread.yield();
+    }
+  }
+
+  private static String thread() {
+    return Thread.currentThread().getName().replaceAll("-.*", "");
   }
 
   @Test

@@ -1,0 +1,93 @@
+package io.tenure.host.http;
+
+import com.google.protobuf.MessageLite;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.work.Memory;
+import io.tenure.host.net.Loop;
+import io.tenure.host.net.Relay;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Runs routes' handlers on the core's thread for connections that are served on another. So TLS,
+ * HTTP and the JSON of objects' states, which cost many times what a call does, hold up no commit.
+ */
+public final class Handlers {
+  /** While the core is this far behind, it is given no more large bodies. */
+  private static final int MOST_UNTAKEN_BYTES = 16 << 20;
+
+  private final Memory memory;
+  private final Relay requests;
+  private final Relay answers;
+
+  /** An answer, which {@code encode} may finish on any thread. */
+  private record Answer(int bytes, Supplier<FullHttpResponse> encode) {
+    static Answer of(Object value) {
+      return switch (value) {
+        case Bulky bulky -> new Answer(bulky.bytes(), () -> Answers.of(bulky));
+        case MessageLite message ->
+            new Answer(message.getSerializedSize(), () -> Answers.of(message));
+        default -> {
+          // It may be a view of the core's own state.
+          FullHttpResponse response = Answers.of(value);
+          yield new Answer(response.content().readableBytes(), () -> response);
+        }
+      };
+    }
+
+    static Answer refusing(Refusal refusal) {
+      return new Answer(0, () -> Answers.refusing(refusal));
+    }
+  }
+
+  public Handlers(Loop core, Loop connections, Memory memory) {
+    this.memory = memory;
+    requests = new Relay(connections, core);
+    answers = new Relay(core, connections);
+  }
+
+  /**
+   * On the connections' loop, as {@code send} is called in the end.
+   *
+   * @param send its result says when the answer has left
+   */
+  void run(
+      int bodyBytes, Supplier<Async<?>> handler, Function<FullHttpResponse, Async<Done>> send) {
+    if (Memory.isLarge(bodyBytes) && requests.untakenBytes() > MOST_UNTAKEN_BYTES) {
+      throw new Refusal(ErrorCode.OVERLOADED, "too many large requests are waiting", 200);
+    }
+    requests.pass(
+        bodyBytes,
+        () ->
+            Async.attempt(() -> handler.get().map(Answer::of))
+                .whenDone(
+                    answer -> hold(answer, send), refusal -> pass(Answer.refusing(refusal), send)));
+  }
+
+  private void hold(Answer answer, Function<FullHttpResponse, Async<Done>> send) {
+    try {
+      memory.hold(Memory.Use.UNREAD, answer.bytes(), () -> pass(answer, send));
+    } catch (Refusal full) {
+      String reason = "the answer was dropped: " + full.reason();
+      pass(Answer.refusing(new Refusal(ErrorCode.UNKNOWN, reason, 200)), send);
+    }
+  }
+
+  /** The core is woken to hear that an answer has left only if it counts that answer's memory. */
+  private Async<Done> pass(Answer answer, Function<FullHttpResponse, Async<Done>> send) {
+    var left = new Async<Done>();
+    answers.pass(
+        answer.bytes(),
+        () -> {
+          Async<Done> sent = send.apply(answer.encode().get());
+          if (Memory.isLarge(answer.bytes())) {
+            sent.always(() -> requests.pass(0, () -> left.complete(Done.DONE)));
+          }
+        });
+    return left;
+  }
+}
