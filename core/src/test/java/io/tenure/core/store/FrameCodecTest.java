@@ -44,7 +44,8 @@ class FrameCodecTest {
   /** Released data has this layout, so it cannot change without a new log format. */
   @Test
   void theLayoutIsTheReleasedOne() {
-    assertThat(HexFormat.of().formatHex(encode(FRAME).array()).substring(2 * AT))
+    assertThat(
+            HexFormat.of().formatHex(ByteString.copyFrom(encode(FRAME).position(AT)).toByteArray()))
         .isEqualTo(
             "bcfda1c9010203040000000000000006000000000000000700000000000000080000000000000009"
                 + "d1a8bb960000000500000004000301006b657968656164626f647921");
@@ -54,7 +55,7 @@ class FrameCodecTest {
   void anyFlippedBitOfTheFrontLosesTheFrameAndAnyOfTheBodyOnlyTheBody() {
     for (int bit = 0; bit < 8 * FrameCodec.bytes(ENTRY); bit++) {
       ByteBuffer bytes = encode(FRAME);
-      bytes.array()[AT + bit / 8] ^= (byte) (1 << bit % 8);
+      bytes.put(AT + bit / 8, (byte) (bytes.get(AT + bit / 8) ^ (1 << (bit % 8))));
       boolean inBody = bit / 8 >= FRONT;
       assertThat(FrameCodec.startsAt(bytes, AT, TAG)).as("bit %d", bit).isEqualTo(inBody);
       if (inBody) {

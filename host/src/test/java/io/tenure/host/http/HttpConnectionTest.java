@@ -131,7 +131,7 @@ class HttpConnectionTest {
     assertThat(exchange(post("/threads", "{\"thread\":\"\"}", "Connection: close")))
         .contains("\"http core http\"");
     while (CompletableFuture.supplyAsync(memory::passingBytes, loop).join() > 0) {
-      Thread.yield();
+      Thread.onSpinWait();
     }
   }
 
