@@ -98,18 +98,11 @@ abstract class Call {
     Request.Builder request = request();
     kind = request.getCallCase();
     request.setUnsure(urgency() == Urgency.UNSURE_WRITE);
+    request.setRoutesPosition(context.router().position());
     // Every third try goes round by another host, in case only the path to the primary is broken.
     Link link = ++attempts % 3 == 0 ? context.router().another() : context.router().primary(name);
-    long sentAt = context.now();
-    link.send(
-        request,
-        Math.min(ATTEMPT_TIMEOUT_NANOS, deadline() - sentAt),
-        response -> {
-          if (response.hasFailure()) {
-            attemptFailed(sentAt, link.heardAt());
-          }
-          answered(response);
-        });
+    var attempt = new Attempt(link);
+    link.send(request, Math.min(ATTEMPT_TIMEOUT_NANOS, deadline() - attempt.sentAt), attempt);
   }
 
   final boolean worthRepeating(long delayNanos) {
@@ -144,7 +137,7 @@ abstract class Call {
     }
   }
 
-  private void answered(Response response) {
+  private void answered(Response response, boolean overtaken) {
     if (response.getMisrouted()) {
       context.router().refresh();
     }
@@ -158,7 +151,11 @@ abstract class Call {
     if (last.getCode() == ErrorCode.SESSION_EXPIRED) {
       session.end();
     }
-    if (Failures.passing(last) || rulesMayMend()) {
+    if (overtaken && (last.getCode() == ErrorCode.UNKNOWN || last.getCode() == ErrorCode.UNAVAILABLE)) {
+      // The new primary has refused nothing, so it is tried at once, and directly.
+      attempts = 0;
+      context.ports().after(0, this::repeat);
+    } else if (Failures.passing(last) || rulesMayMend()) {
       backOff();
     } else {
       giveUp();
@@ -203,5 +200,30 @@ abstract class Call {
   private void conclude(Response verdict) {
     observer.accept(verdict);
     finish(verdict);
+  }
+
+  private final class Attempt implements Link.Routed {
+    final long sentAt = context.now();
+    private final Link link;
+    private final boolean direct;
+
+    Attempt(Link link) {
+      this.link = link;
+      direct = link.equals(context.router().routed(name));
+    }
+
+    @Override
+    public boolean overtaken() {
+      Link primary = context.router().routed(name);
+      return direct && primary != null && !primary.equals(link);
+    }
+
+    @Override
+    public void accept(Response response) {
+      if (response.hasFailure()) {
+        attemptFailed(sentAt, link.heardAt());
+      }
+      answered(response, response.hasFailure() && overtaken());
+    }
   }
 }

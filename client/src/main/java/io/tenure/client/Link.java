@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import io.tenure.protocol.wire.Empty;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
 import io.tenure.protocol.Requests;
@@ -39,6 +40,12 @@ final class Link implements Connection.Listener {
   private record Held(
       Request.Builder call, long expiry, long timeoutNanos, Consumer<Response> answer) {}
 
+  /** Takes the answer to a call that was sent to a shard's primary. */
+  interface Routed extends Consumer<Response> {
+    /** Whether the shard has another primary by now. */
+    boolean overtaken();
+  }
+
   /** {@code waitNanos} is how long the request lets the host wait for an owner. */
   private record Attempt(
       long sentAt, long expiry, long waitNanos, int bytes, Consumer<Response> answer) {}
@@ -53,6 +60,7 @@ final class Link implements Connection.Listener {
   private int uploadingBytes;
   private long lastId;
   private boolean ticking;
+  private boolean watching;
   private int silentTicks;
   private int strikes;
   private int slowTicks;
@@ -190,6 +198,7 @@ final class Link implements Connection.Listener {
   @Override
   public void closed(String reason, boolean reached) {
     connection = null;
+    watching = false;
     silentTicks = 0;
     strikes = Math.min(strikes + 1, MAX_DOUBLINGS);
     nextProbe = ports.nowNanos() + (TICK_NANOS << strikes);
@@ -203,6 +212,31 @@ final class Link implements Connection.Listener {
                 .answer()
                 .accept(Failures.response(ErrorCode.UNAVAILABLE, address + ": " + reason)));
     fail(orphans, reached ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE, reason);
+  }
+
+  /** Asks for the routes, now and whenever they change while this connection lasts. */
+  void watchRoutes() {
+    watching = true;
+    send(
+        Request.newBuilder().setRoutes(Empty.getDefaultInstance()).setWatchRoutes(true),
+        PING_TIMEOUT_NANOS,
+        notices);
+  }
+
+  boolean watching() {
+    return watching;
+  }
+
+  /** Stops waiting for the calls whose shard has moved on. They end as {@code UNKNOWN}. */
+  void dropOvertaken() {
+    if (attempts.isEmpty()) {
+      return;
+    }
+    var overtaken = new ArrayList<Attempt>();
+    attempts
+        .values()
+        .removeIf(each -> each.answer() instanceof Routed call && call.overtaken() && overtaken.add(each));
+    fail(overtaken, ErrorCode.UNKNOWN, "the shard has a new primary");
   }
 
   /** A request with no call. */

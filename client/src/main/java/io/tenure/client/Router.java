@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import java.util.HashSet;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Empty;
@@ -23,12 +24,21 @@ final class Router {
   private static final long SCOUTING_NANOS = 2_000_000_000L;
   private static final int SCOUTS = 8;
 
+  /** Hosts that push routes. With several, one is outside the rack that has just gone silent. */
+  private static final int WATCHED = 3;
+
+  /** An older table is taken only after this, for a cluster that was recovered from an old disk. */
+  private static final long STALE_ROUTES_NANOS = 2_000_000_000L;
+
   private final ClientPorts ports;
   private final List<String> seeds;
   private final Consumer<Response> notices;
   private final Map<String, Link> links = new LinkedHashMap<>();
   private final Map<String, Routes.ClassRoutes> primaries = new HashMap<>();
   private List<Link> routed = List.of();
+  private final List<Link> watched = new ArrayList<>();
+  private long position;
+  private long adoptedAt;
   private List<Link> known;
   private Link current;
   private boolean refreshing;
@@ -64,14 +74,22 @@ final class Router {
   }
 
   Link primary(ObjectName name) {
+    Link primary = routed(name);
+    return primary != null && primary.healthy() ? primary : any();
+  }
+
+  /** The object's primary as the routes have it, whether or not it answers. */
+  @Nullable Link routed(ObjectName name) {
     Routes.ClassRoutes shards = primaries.get(name.className());
-    if (shards != null && shards.getPrimariesCount() > 0) {
-      int index = shards.getPrimaries(Ids.shard(Ids.hash(name.id()), shards.getPrimariesCount()));
-      if (index >= 0 && index < routed.size() && routed.get(index).healthy()) {
-        return routed.get(index);
-      }
+    if (shards == null || shards.getPrimariesCount() == 0) {
+      return null;
     }
-    return any();
+    int index = shards.getPrimaries(Ids.shard(Ids.hash(name.id()), shards.getPrimariesCount()));
+    return index >= 0 && index < routed.size() ? routed.get(index) : null;
+  }
+
+  long position() {
+    return position;
   }
 
   /** Asks for fresh routes, unless that was just done. */
@@ -86,9 +104,7 @@ final class Router {
             Request.newBuilder().setRoutes(Empty.getDefaultInstance()),
             REFRESH_TIMEOUT_NANOS,
             response -> {
-              if (response.getRoutes().getHostsCount() > 0) {
-                adopt(response.getRoutes());
-              }
+              offer(response.getRoutes());
               ports.after(REFRESH_GAP_NANOS, () -> refreshing = false);
             });
   }
@@ -127,6 +143,52 @@ final class Router {
     return null;
   }
 
+  private void notice(Response notice) {
+    if (notice.hasRoutes()) {
+      offer(notice.getRoutes());
+    } else {
+      notices.accept(notice);
+    }
+  }
+
+  /** Hosts of an earlier release give no position, and their tables are taken as they come. */
+  private void offer(Routes routes) {
+    boolean older = routes.getPosition() != 0 && routes.getPosition() < position;
+    if (routes.getHostsCount() == 0 || closed || (older && ports.nowNanos() - adoptedAt < STALE_ROUTES_NANOS)) {
+      return;
+    }
+    List<Link> before = routed;
+    boolean later = position != 0 && routes.getPosition() > position;
+    position = routes.getPosition();
+    adoptedAt = ports.nowNanos();
+    adopt(routes);
+    var up = new HashSet<>(routed);
+    for (Link link : before) {
+      if (later && !up.contains(link)) {
+        link.close("its cluster says that it is down");
+      } else {
+        link.dropOvertaken();
+      }
+    }
+    keepWatching();
+  }
+
+  private void keepWatching() {
+    watched.removeIf(link -> !link.watching() || !routed.contains(link));
+    if (watched.size() == WATCHED) {
+      return;
+    }
+    // Not neighbours in the list, whose names may well put them in one rack.
+    var shuffled = new ArrayList<>(routed);
+    while (watched.size() < WATCHED && !shuffled.isEmpty()) {
+      Link link = shuffled.remove(ports.random().nextInt(shuffled.size()));
+      if (!watched.contains(link) && link.healthy()) {
+        watched.add(link);
+        link.watchRoutes();
+      }
+    }
+  }
+
   private void adopt(Routes routes) {
     routed = routes.getHostsList().stream().map(this::link).toList();
     primaries.clear();
@@ -147,6 +209,6 @@ final class Router {
   }
 
   private Link link(String address) {
-    return links.computeIfAbsent(address, unused -> new Link(ports, address, notices, this::scout));
+    return links.computeIfAbsent(address, unused -> new Link(ports, address, this::notice, this::scout));
   }
 }

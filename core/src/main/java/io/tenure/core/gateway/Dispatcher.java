@@ -1,5 +1,6 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.controller.Controller;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
@@ -26,7 +27,8 @@ final class Dispatcher implements Gateway {
   private final ConfigView configView;
   private final ServedShards servedShards;
   private final Sessions sessions;
-  private final RouteTable routes;
+  private final Controller controller;
+  private final RouteWatchers routes;
   private final ObjectCalls objectCalls;
   private final Intake intake;
   private final ApiLevel apiLevel;
@@ -48,7 +50,8 @@ final class Dispatcher implements Gateway {
       ConfigView configView,
       ServedShards servedShards,
       Sessions sessions,
-      RouteTable routes,
+      Controller controller,
+      RouteWatchers routes,
       ObjectCalls objectCalls,
       Intake intake,
       ApiLevel apiLevel) {
@@ -57,6 +60,7 @@ final class Dispatcher implements Gateway {
     this.configView = configView;
     this.servedShards = servedShards;
     this.sessions = sessions;
+    this.controller = controller;
     this.routes = routes;
     this.objectCalls = objectCalls;
     messenger.serve(
@@ -89,16 +93,27 @@ final class Dispatcher implements Gateway {
       case RENEW -> sessions.renew(request.getRenew().getSession(), principal).map(this::leased);
       case CLOSE_SESSION ->
           sessions.close(request.getCloseSession().getSession(), principal).map(ObjectCalls::done);
-      case ROUTES -> Async.of(Response.newBuilder().setRoutes(routes.current()));
+      case ROUTES -> Async.of(Response.newBuilder().setRoutes(routes.ask(caller, request.getWatchRoutes())));
       case CALL_NOT_SET -> Async.of(ObjectCalls.done(Done.DONE));
       case ACTIVATE, MINT, PREFETCH, RESERVE, WRITE, READ, RELEASE, DELETE ->
           intake.admit(request, () -> route(caller, request));
     };
   }
 
-  /** A call whose shard is between primaries waits for the next one, but only once. */
   private Async<Response.Builder> route(Caller caller, Request request) {
     Destination to = locate(request);
+    if (to.served() != null || request.getRoutesPosition() <= controller.position()) {
+      return deliverWhenServed(caller, request, to);
+    }
+    // The caller has a later map, which may well say that this host is the primary.
+    return intake.after(
+        controller.catchUp(request.getRoutesPosition()).recover(_ -> Async.DONE),
+        request,
+        () -> deliverWhenServed(caller, request, locate(request)));
+  }
+
+  /** A call whose shard is between primaries waits for the next one, but only once. */
+  private Async<Response.Builder> deliverWhenServed(Caller caller, Request request, Destination to) {
     Async<Done> failover = to.served() == null ? servedShards.failover(to.shard()) : null;
     if (failover == null) {
       return deliver(caller, request, to);
@@ -132,7 +147,7 @@ final class Dispatcher implements Gateway {
   }
 
   private Async<Response.Builder> forward(ShardId shard, Caller caller, Request request) {
-    var call = ForwardedCall.newBuilder().setRequest(request).setPrincipal(caller.principal());
+    var call = ForwardedCall.newBuilder().setRequest(request.toBuilder().setRoutesPosition(controller.position())).setPrincipal(caller.principal());
     int timeoutMs = FORWARD_MS + Target.waitMs(request.getActivate());
     return servedShards
         .forward(shard, caller instanceof Forwarded, call.build(), Response.class, timeoutMs)

@@ -1,5 +1,6 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.shard.ShardMap;
 import io.tenure.core.Settings;
 import io.tenure.core.catalog.Inspector;
 import io.tenure.core.catalog.Pages;
@@ -71,6 +72,7 @@ public final class ObjectService {
       Group group,
       Sessions sessions,
       Shards shards,
+      ShardMap map,
       Layout layout) {
     var configView = new ConfigView(group, controller, ports.self().cluster());
     var servedShards = new ServedShards(ports, messenger, controller, group, shards);
@@ -142,7 +144,7 @@ public final class ObjectService {
             configView,
             servedShards,
             sessions,
-            new RouteTable(controller, roster, group, shards),
+            controller, new RouteWatchers(ports.scheduler(), new RouteTable(controller, roster, group, shards, map)),
             new ObjectCalls(
                 sessions,
                 owners,

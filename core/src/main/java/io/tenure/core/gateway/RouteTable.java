@@ -1,5 +1,7 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.shard.ShardMap;
+import java.util.Map;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
@@ -16,15 +18,19 @@ final class RouteTable {
   private final Roster roster;
   private final Group group;
   private final Shards shards;
+  private final ShardMap map;
   private Routes routes = Routes.getDefaultInstance();
+  // By table, what the routes say of its class.
+  private final Map<Integer, Routes.ClassRoutes> built = new HashMap<>();
   private long position = -1;
   private long version;
 
-  RouteTable(Controller controller, Roster roster, Group group, Shards shards) {
+  RouteTable(Controller controller, Roster roster, Group group, Shards shards, ShardMap map) {
     this.controller = controller;
     this.roster = roster;
     this.group = group;
     this.shards = shards;
+    this.map = map;
   }
 
   /** Built once for each change, since every client asks after one. */
@@ -37,8 +43,29 @@ final class RouteTable {
     return routes;
   }
 
+  /** Told when a primary or a host differs from the table last built; a backup changes no route. */
+  void onOutdated(Runnable listener) {
+    roster.onChange(listener);
+    map.onChange(
+        changed -> {
+          if (changed.stream().anyMatch(this::outdates)) {
+            listener.run();
+          }
+        });
+  }
+
+  private boolean outdates(ShardId shard) {
+    Routes.ClassRoutes told = built.get(shard.table());
+    if (told == null || shard.index() >= told.getPrimariesCount()) {
+      return shard.table() != ShardId.DIRECTORY;
+    }
+    int number = told.getPrimaries(shard.index());
+    Address primary = shards.primaryAddress(shard);
+    return primary == null ? number >= 0 : number < 0 || !primary.text().equals(routes.getHosts(number));
+  }
+
   private Routes build() {
-    var table = Routes.newBuilder();
+    var table = Routes.newBuilder().setPosition(position);
     var numbers = new HashMap<Address, Integer>();
     for (Roster.Host host : roster.hosts()) {
       if (host.up()) {
@@ -52,6 +79,7 @@ final class RouteTable {
         Address primary = shards.primaryAddress(new ShardId(objectClass.getTable(), index));
         primaries.addPrimaries(primary == null ? -1 : numbers.getOrDefault(primary, -1));
       }
+      built.put(objectClass.getTable(), primaries.build());
     }
     return table.build();
   }

@@ -1,5 +1,6 @@
 package io.tenure.host.net;
 
+import io.tenure.protocol.wire.Routes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -88,6 +89,18 @@ final class ClientConnection extends Framed implements Caller {
     }
     answers.pass(0, () -> outbox.add(Response.newBuilder().setWanted(tenancy).build()));
     return true;
+  }
+
+  @Override
+  public boolean connected() {
+    return channel.isActive();
+  }
+
+  @Override
+  public void tellRoutes(Routes routes) {
+    if (!outbox.isFull()) {
+      answers.pass(routes.getSerializedSize(), () -> outbox.add(Response.newBuilder().setRoutes(routes).build()));
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tenure.sim.group;
 
+import io.tenure.protocol.wire.Routes;
 import io.tenure.client.port.Connection;
 import io.tenure.core.Node;
 import io.tenure.core.gateway.Caller;
@@ -68,6 +69,16 @@ final class ClientSocket implements Connection, Caller {
   public boolean tellWanted(Tenancy tenancy) {
     answer(Response.newBuilder().setWanted(tenancy).build());
     return !closed;
+  }
+
+  @Override
+  public boolean connected() {
+    return open() && client.running();
+  }
+
+  @Override
+  public void tellRoutes(Routes routes) {
+    answer(Response.newBuilder().setRoutes(routes).build());
   }
 
   boolean open() {

@@ -1,0 +1,54 @@
+package io.tenure.sim.layout;
+
+import static io.tenure.sim.layout.Rig.BY_RACK;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ForwardedCall;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Clients are told of new primaries, and need not find them out. */
+class RoutePushTest {
+  private final Rig rig = Rig.of(8, 4, 16, BY_RACK).populate(64, 10).settle();
+  private final SimClient client = rig.group.client("use");
+  private final List<Holding> held = rig.holdAll(client);
+
+  @Test
+  void noCallGoesAstrayAfterAPlannedMove() {
+    rig.ask(layout -> layout.drain("h8"));
+    rig.settle();
+    var forwarded = new int[1];
+    rig.world.network().watch(flight -> forwarded[0] += flight.body() instanceof ForwardedCall ? 1 : 0);
+
+    held.forEach(each -> rig.world.await(client.write(each, "x")));
+
+    assertThat(forwarded[0]).isZero();
+  }
+
+  @Test
+  void callsInFlightToASilentHostMoveAsSoonAsItsShardsDo() {
+    Machine<Node> silent =
+        rig.hosts().reversed().stream().filter(host -> !host.get().controller().leading()).findFirst().orElseThrow();
+    silent.pause();
+    List<? extends Async<?>> writes = held.stream().map(each -> client.write(each, "x")).toList();
+
+    rig.world.runUntil(
+        ofSeconds(5),
+        () ->
+            rig.shards().stream()
+                .flatMap(shard -> shard.getOpen().getMembersList().stream())
+                .noneMatch(member -> member.getHost().equals(silent.name())));
+    rig.world.runFor(ofMillis(50));
+
+    assertThat(writes).allMatch(Async::isDone);
+    writes.forEach(rig.world::await);
+    rig.group.check();
+  }
+}
