@@ -151,7 +151,8 @@ abstract class Call {
     if (last.getCode() == ErrorCode.SESSION_EXPIRED) {
       session.end();
     }
-    if (overtaken && (last.getCode() == ErrorCode.UNKNOWN || last.getCode() == ErrorCode.UNAVAILABLE)) {
+    if (overtaken
+        && (last.getCode() == ErrorCode.UNKNOWN || last.getCode() == ErrorCode.UNAVAILABLE)) {
       // The new primary has refused nothing, so it is tried at once, and directly.
       attempts = 0;
       context.ports().after(0, this::repeat);

@@ -1,9 +1,9 @@
 package io.tenure.client;
 
-import io.tenure.protocol.wire.Empty;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -235,7 +235,9 @@ final class Link implements Connection.Listener {
     var overtaken = new ArrayList<Attempt>();
     attempts
         .values()
-        .removeIf(each -> each.answer() instanceof Routed call && call.overtaken() && overtaken.add(each));
+        .removeIf(
+            each ->
+                each.answer() instanceof Routed call && call.overtaken() && overtaken.add(each));
     fail(overtaken, ErrorCode.UNKNOWN, "the shard has a new primary");
   }
 

@@ -1,6 +1,5 @@
 package io.tenure.client;
 
-import java.util.HashSet;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Empty;
@@ -9,6 +8,7 @@ import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Routes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -154,7 +154,9 @@ final class Router {
   /** Hosts of an earlier release give no position, and their tables are taken as they come. */
   private void offer(Routes routes) {
     boolean older = routes.getPosition() != 0 && routes.getPosition() < position;
-    if (routes.getHostsCount() == 0 || closed || (older && ports.nowNanos() - adoptedAt < STALE_ROUTES_NANOS)) {
+    if (routes.getHostsCount() == 0
+        || closed
+        || (older && ports.nowNanos() - adoptedAt < STALE_ROUTES_NANOS)) {
       return;
     }
     List<Link> before = routed;
@@ -209,6 +211,7 @@ final class Router {
   }
 
   private Link link(String address) {
-    return links.computeIfAbsent(address, unused -> new Link(ports, address, this::notice, this::scout));
+    return links.computeIfAbsent(
+        address, unused -> new Link(ports, address, this::notice, this::scout));
   }
 }

@@ -61,7 +61,17 @@ public final class Node {
     shards.setPolicy(layout.hostPolicy());
     objects =
         new ObjectService(
-            ports, settings, messenger, work, controller, roster, group, sessions, shards, shards.map(), layout);
+            ports,
+            settings,
+            messenger,
+            work,
+            controller,
+            roster,
+            group,
+            sessions,
+            shards,
+            shards.map(),
+            layout);
   }
 
   /**

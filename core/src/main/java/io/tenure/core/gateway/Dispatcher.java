@@ -93,7 +93,8 @@ final class Dispatcher implements Gateway {
       case RENEW -> sessions.renew(request.getRenew().getSession(), principal).map(this::leased);
       case CLOSE_SESSION ->
           sessions.close(request.getCloseSession().getSession(), principal).map(ObjectCalls::done);
-      case ROUTES -> Async.of(Response.newBuilder().setRoutes(routes.ask(caller, request.getWatchRoutes())));
+      case ROUTES ->
+          Async.of(Response.newBuilder().setRoutes(routes.ask(caller, request.getWatchRoutes())));
       case CALL_NOT_SET -> Async.of(ObjectCalls.done(Done.DONE));
       case ACTIVATE, MINT, PREFETCH, RESERVE, WRITE, READ, RELEASE, DELETE ->
           intake.admit(request, () -> route(caller, request));
@@ -113,7 +114,8 @@ final class Dispatcher implements Gateway {
   }
 
   /** A call whose shard is between primaries waits for the next one, but only once. */
-  private Async<Response.Builder> deliverWhenServed(Caller caller, Request request, Destination to) {
+  private Async<Response.Builder> deliverWhenServed(
+      Caller caller, Request request, Destination to) {
     Async<Done> failover = to.served() == null ? servedShards.failover(to.shard()) : null;
     if (failover == null) {
       return deliver(caller, request, to);
@@ -147,7 +149,10 @@ final class Dispatcher implements Gateway {
   }
 
   private Async<Response.Builder> forward(ShardId shard, Caller caller, Request request) {
-    var call = ForwardedCall.newBuilder().setRequest(request.toBuilder().setRoutesPosition(controller.position())).setPrincipal(caller.principal());
+    var call =
+        ForwardedCall.newBuilder()
+            .setRequest(request.toBuilder().setRoutesPosition(controller.position()))
+            .setPrincipal(caller.principal());
     int timeoutMs = FORWARD_MS + Target.waitMs(request.getActivate());
     return servedShards
         .forward(shard, caller instanceof Forwarded, call.build(), Response.class, timeoutMs)

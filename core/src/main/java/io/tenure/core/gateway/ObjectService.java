@@ -1,6 +1,5 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.shard.ShardMap;
 import io.tenure.core.Settings;
 import io.tenure.core.catalog.Inspector;
 import io.tenure.core.catalog.Pages;
@@ -44,8 +43,10 @@ import io.tenure.core.record.Pace;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShards;
 import io.tenure.core.record.Standby;
+import io.tenure.core.record.StateRepair;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.session.Sessions;
+import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
@@ -83,6 +84,7 @@ public final class ObjectService {
     var records =
         new SeatRecords(configView, rpc, new Heir(ports.probe(), settings, configView, rpc));
     new Standby(configView).serve(rpc);
+    new StateRepair(ports, configView, servedShards, rpc).serve(shards);
 
     var owners = new Owners(ports, configView, sessions);
     var announcements = new Announcements(ports.scheduler());
@@ -144,7 +146,9 @@ public final class ObjectService {
             configView,
             servedShards,
             sessions,
-            controller, new RouteWatchers(ports.scheduler(), new RouteTable(controller, roster, group, shards, map)),
+            controller,
+            new RouteWatchers(
+                ports.scheduler(), new RouteTable(controller, roster, group, shards, map)),
             new ObjectCalls(
                 sessions,
                 owners,

@@ -1,16 +1,16 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.shard.ShardMap;
-import java.util.Map;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.protocol.wire.Routes;
 import java.util.HashMap;
+import java.util.Map;
 
 /** Tells clients where each shard's primary is, so that they can skip the forwarding hop. */
 final class RouteTable {
@@ -61,7 +61,9 @@ final class RouteTable {
     }
     int number = told.getPrimaries(shard.index());
     Address primary = shards.primaryAddress(shard);
-    return primary == null ? number >= 0 : number < 0 || !primary.text().equals(routes.getHosts(number));
+    return primary == null
+        ? number >= 0
+        : number < 0 || !primary.text().equals(routes.getHosts(number));
   }
 
   private Routes build() {

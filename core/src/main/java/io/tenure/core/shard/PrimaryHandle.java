@@ -3,6 +3,7 @@ package io.tenure.core.shard;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.ShardEntry;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,12 @@ public interface PrimaryHandle {
 
   /** Whether the layout bends a {@code prefer} rule. */
   boolean relaxed();
+
+  /** The keys and heads of the records whose body is damaged on this host. */
+  List<ShardEntry> headsOfDamaged();
+
+  /** Runs the listener once, as soon as this host's copy has a damaged record. */
+  void onDamage(Runnable listener);
 
   /** Meets every record that exists throughout the scan at least once. */
   Scan scan();

@@ -226,6 +226,14 @@ final class Compaction {
     ShardEntry entry = withBody ? replica.records.whole(row) : replica.records.front(row);
     budget.spendOnRead(withBody ? row.bodyBytes() : row.headBytes());
     Index index = replica.state.index;
+    if (entry == null && withBody && replica.records.front(row) != null) {
+      // The head is kept, since a standby can supply a state but not its owner.
+      index.put(row.losingBody());
+      if (isCondemned(row.headAt())) {
+        move(replica, row.losingBody(), budget);
+      }
+      return;
+    }
     if (entry == null) {
       // Its repair brings the whole record, so no part of it need hold a segment back.
       Row lost = row.losing(row.headAt());

@@ -145,14 +145,13 @@ final class Index {
   }
 
   List<Long> damagedPositions() {
-    if (!hasDamage()) {
-      return List.of();
-    }
-    return IntStream.range(0, rows.size())
+    return hasDamage() ? damagedRows().stream().map(Row::position).sorted().toList() : List.of();
+  }
+
+  List<Row> damagedRows() {
+    return IntStream.range(0, hasDamage() ? rows.size() : 0)
         .mapToObj(rows::get)
         .filter(Row::isDamaged)
-        .map(Row::position)
-        .sorted()
         .toList();
   }
 

@@ -148,6 +148,11 @@ final class LogReplica implements Store.Replica {
   }
 
   @Override
+  public List<ShardEntry> headsOfDamaged() {
+    return records.headsOfDamaged();
+  }
+
+  @Override
   public List<Long> damaged() {
     return state.index.damagedPositions();
   }

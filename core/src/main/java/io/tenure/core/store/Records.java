@@ -7,6 +7,7 @@ import io.tenure.core.wire.ShardEntry;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one replica's committed records from the log, and marks in the index what is damaged. */
@@ -81,6 +82,10 @@ final class Records {
     return amended == null ? null : withBody(amended, saved.getBody());
   }
 
+  List<ShardEntry> headsOfDamaged() {
+    return index.damagedRows().stream().map(this::front).filter(Objects::nonNull).toList();
+  }
+
   static ShardEntry withBody(ShardEntry head, ByteString body) {
     return head.toBuilder().setKind(ShardEntry.Kind.PUT).setBody(body).build();
   }
@@ -133,7 +138,10 @@ final class Records {
     }
     ShardEntry entry = log.read(address, bytes, withBody);
     if (entry == null) {
-      index.put(row.losing(address));
+      // A head has its own checksum. With it, a state can be taken back from another cluster.
+      boolean headSound =
+          withBody && row.isOneFrame() && log.read(address, row.headBytes(), false) != null;
+      index.put(headSound ? row.losingBody() : row.losing(address));
     }
     return entry;
   }

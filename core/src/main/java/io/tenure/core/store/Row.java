@@ -48,6 +48,10 @@ record Row(Digest key, long position, long headAt, long bodyAt, int headBytes, i
     return headAt == bodyAt;
   }
 
+  Row losingBody() {
+    return new Row(key, position, headAt, LOST, headBytes, bodyBytes);
+  }
+
   /** Without whatever it had in the frame at an address. */
   Row losing(long address) {
     return new Row(

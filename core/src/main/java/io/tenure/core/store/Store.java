@@ -128,6 +128,11 @@ public interface Store {
     /** The positions of the committed records known to be damaged, ascending. Usually empty. */
     List<Long> damaged();
 
+    /** Those damaged records that have lost only their body, without it. */
+    default List<ShardEntry> headsOfDamaged() {
+      return List.of();
+    }
+
     /** About how much disk the records need. */
     long bytes();
 

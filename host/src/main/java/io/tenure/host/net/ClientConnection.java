@@ -1,6 +1,5 @@
 package io.tenure.host.net;
 
-import io.tenure.protocol.wire.Routes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -18,6 +17,7 @@ import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Routes;
 import io.tenure.protocol.wire.Tenancy;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +99,9 @@ final class ClientConnection extends Framed implements Caller {
   @Override
   public void tellRoutes(Routes routes) {
     if (!outbox.isFull()) {
-      answers.pass(routes.getSerializedSize(), () -> outbox.add(Response.newBuilder().setRoutes(routes).build()));
+      answers.pass(
+          routes.getSerializedSize(),
+          () -> outbox.add(Response.newBuilder().setRoutes(routes).build()));
     }
   }
 

@@ -1,12 +1,12 @@
 package io.tenure.sim.group;
 
-import io.tenure.protocol.wire.Routes;
 import io.tenure.client.port.Connection;
 import io.tenure.core.Node;
 import io.tenure.core.gateway.Caller;
 import io.tenure.core.port.Address;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Routes;
 import io.tenure.protocol.wire.Tenancy;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;

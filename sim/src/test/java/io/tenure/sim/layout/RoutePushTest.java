@@ -25,7 +25,9 @@ class RoutePushTest {
     rig.ask(layout -> layout.drain("h8"));
     rig.settle();
     var forwarded = new int[1];
-    rig.world.network().watch(flight -> forwarded[0] += flight.body() instanceof ForwardedCall ? 1 : 0);
+    rig.world
+        .network()
+        .watch(flight -> forwarded[0] += flight.body() instanceof ForwardedCall ? 1 : 0);
 
     held.forEach(each -> rig.world.await(client.write(each, "x")));
 
@@ -35,7 +37,10 @@ class RoutePushTest {
   @Test
   void callsInFlightToASilentHostMoveAsSoonAsItsShardsDo() {
     Machine<Node> silent =
-        rig.hosts().reversed().stream().filter(host -> !host.get().controller().leading()).findFirst().orElseThrow();
+        rig.hosts().reversed().stream()
+            .filter(host -> !host.get().controller().leading())
+            .findFirst()
+            .orElseThrow();
     silent.pause();
     List<? extends Async<?>> writes = held.stream().map(each -> client.write(each, "x")).toList();
 

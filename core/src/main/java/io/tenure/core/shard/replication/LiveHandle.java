@@ -22,6 +22,7 @@ final class LiveHandle implements PrimaryHandle {
   private final Primary primary;
   private final long number;
   private final List<Runnable> endListeners = new ArrayList<>();
+  private final List<Runnable> damageListeners = new ArrayList<>(1);
   private boolean serving = true;
   private boolean patient;
 
@@ -130,6 +131,25 @@ final class LiveHandle implements PrimaryHandle {
   @Override
   public boolean relaxed() {
     return primary.term().getRelaxed();
+  }
+
+  @Override
+  public List<ShardEntry> headsOfDamaged() {
+    return disk().headsOfDamaged();
+  }
+
+  @Override
+  public void onDamage(Runnable listener) {
+    damageListeners.add(listener);
+    checkDamage();
+  }
+
+  void checkDamage() {
+    if (serving && !disk().damaged().isEmpty()) {
+      List<Runnable> due = List.copyOf(damageListeners);
+      damageListeners.clear();
+      due.forEach(Runnable::run);
+    }
   }
 
   @Override

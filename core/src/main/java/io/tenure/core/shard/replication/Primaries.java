@@ -113,6 +113,10 @@ public final class Primaries {
     if (primary != null) {
       report(primary);
       primary.advance();
+      LiveHandle handle = primary.handle();
+      if (handle != null) {
+        handle.checkDamage();
+      }
     }
   }
 

@@ -1,0 +1,130 @@
+package io.tenure.core.record;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.Shards;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ShardEntry;
+import io.tenure.protocol.wire.Empty;
+import java.util.List;
+
+/**
+ * Takes a damaged state back from a standby, for when no replica of this cluster has it any more.
+ *
+ * <p>The record's own head must be sound. It alone knows the owner and the epoch, and its sequence
+ * number shows whether a standby's state is the very one that was lost.
+ */
+public final class StateRepair {
+  private static final long FIRST_PAUSE_NANOS = SECONDS.toNanos(2);
+  private static final long LONGEST_PAUSE_NANOS = SECONDS.toNanos(64);
+
+  private final Ports ports;
+  private final ConfigView configView;
+  private final ServedShards servedShards;
+  private final ClusterRpc rpc;
+
+  public StateRepair(
+      Ports ports, ConfigView configView, ServedShards servedShards, ClusterRpc rpc) {
+    this.ports = ports;
+    this.configView = configView;
+    this.servedShards = servedShards;
+    this.rpc = rpc;
+  }
+
+  /** Lends this cluster's copies to others, and mends the shards that this host comes to serve. */
+  public void serve(Shards shards) {
+    rpc.serve(ClusterRequest.KindCase.LEND_COPY, StateRepair::lend);
+    shards.onServe(primary -> watch(primary, FIRST_PAUSE_NANOS));
+  }
+
+  private void watch(PrimaryHandle primary, long pauseNanos) {
+    // The pause lets the shard's other replicas, which are nearer, supply the record first.
+    primary.onDamage(() -> ports.scheduler().after(pauseNanos, () -> mend(primary, pauseNanos)));
+  }
+
+  private void mend(PrimaryHandle primary, long pauseNanos) {
+    if (!primary.serving()) {
+      return;
+    }
+    Async<Done> pass = Async.DONE;
+    for (ShardEntry damaged : primary.headsOfDamaged()) {
+      pass = pass.then(_ -> Async.attempt(() -> mend(primary, damaged)).recover(_ -> Async.DONE));
+    }
+    pass.always(
+        () -> {
+          boolean stuck = primary.serving() && !primary.headsOfDamaged().isEmpty();
+          watch(primary, stuck ? Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS) : FIRST_PAUSE_NANOS);
+        });
+  }
+
+  private Async<Done> mend(PrimaryHandle primary, ShardEntry damaged) {
+    Key key = Key.parse(damaged.getKey());
+    ServedShard served = servedShards.at(primary.shard());
+    if (served == null || key.kind() != Key.Kind.HOME) {
+      return Async.DONE;
+    }
+    Head head = parse(damaged.getHead());
+    KeeperList list =
+        ConfigView.list(configView.chain(served.table(), key.subject()), head.getList());
+    if (list == null || ConfigView.standbys(list).isEmpty()) {
+      return Async.DONE;
+    }
+    ClusterRequest.Builder request =
+        ClusterRpc.request(served.table(), key.subject(), key.id())
+            .setList(head.getList())
+            .setLendCopy(Empty.getDefaultInstance());
+    List<Async<ByteString>> offers =
+        ConfigView.standbys(list).stream()
+            .map(standby -> rpc.ask(standby, request).map(copy -> stateOf(head, copy)))
+            .toList();
+    return Async.first(1, offers)
+        .then(
+            states ->
+                served.withKeyLock(
+                    damaged.getKey(), () -> restore(served, damaged, head, states.getFirst())));
+  }
+
+  private Async<Done> restore(ServedShard served, ShardEntry damaged, Head head, ByteString state) {
+    // Another replica may have mended the record meanwhile, and its owner gone on from there.
+    if (!served.primary().headsOfDamaged().contains(damaged)) {
+      return Async.DONE;
+    }
+    ports.probe().count("record_mended_from_standby");
+    return served.commit(damaged.getKey(), head, state);
+  }
+
+  private static ByteString stateOf(Head head, ClusterAnswer copy) {
+    if (copy.getHead().getKind() != head.getKind()
+        || copy.getHead().getSequence() != head.getSequence()) {
+      throw Refusals.unavailable("the standby has another change of the record");
+    }
+    return copy.getBody();
+  }
+
+  private static Async<ClusterAnswer> lend(ServedShard served, ClusterRequest request) {
+    ByteString key =
+        new Key(Key.Kind.COPY, request.getSubject(), request.getList(), request.getId()).bytes();
+    return Async.of(
+        ClusterAnswer.newBuilder()
+            .setHead(served.read(key, Head.getDefaultInstance()))
+            .setBody(served.primary().body(key))
+            .build());
+  }
+
+  private static Head parse(ByteString head) {
+    try {
+      return Head.parseFrom(head);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a record passed its checksum but does not parse", e);
+    }
+  }
+}
