@@ -17,6 +17,8 @@ models are not in this repository.
 | [directory-places](directory-places.md) | A slot that changes hands votes in both its lists, and only the leaver ships |
 | [an-old-group](an-old-group.md) | Old seats are reported, asked and stored together, and their records stay apart |
 | [finding-a-roamer](finding-a-roamer.md) | Scouts ask the other clusters while the directory is asked; geography sets the rest of the wait |
+| [announcing](announcing.md) | A prefetch is a claim with no session, which waits behind everyone |
+| [reserving-minted-ids](reserving-minted-ids.md) | A standby learns of an id before it is minted, so that minting is local |
 | [deciding-a-configuration](deciding-a-configuration.md) | The clusters vote on each version, and grant only under a lease from the others |
 | [forwarding-on-receipt](forwarding-on-receipt.md) | News is passed on at once, to a few fixed peers |
 | [settling-by-leases](settling-by-leases.md) | A version is settled by the leases given, not by the roster |
@@ -74,7 +76,8 @@ models are not in this repository.
 
 | Entry | Decision |
 |---|---|
-| [client](client.md) | One state machine; a write whose outcome is unknown loses the object |
+| [client](client.md) | One state machine; an owner keeps its object through an unknown write; hosts remember ended activations |
+| [write-and-release](write-and-release.md) | A hold's last write releases it, and a lease says when every host knows that |
 | [conformance](conformance.md) | One suite for every language, behind a proxy that edits answers |
 | [trades](trades.md) | Pledge in the inventory, decide in the escrow |
 

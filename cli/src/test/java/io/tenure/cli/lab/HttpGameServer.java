@@ -83,6 +83,13 @@ final class HttpGameServer implements AutoCloseable {
         "/v1/objects/" + className + "/" + HostClient.encode(grant.get("id").asString()), grant);
   }
 
+  /** Any call under /v1/objects, with the session added to its body. */
+  JsonNode send(String path, Map<String, Object> keys) {
+    var body = new HashMap<>(keys);
+    body.put("session", session);
+    return repeat(() -> post("/v1/objects/" + path, body));
+  }
+
   JsonNode write(Held held, long version, String state) {
     var body = new HashMap<>(proof(held));
     body.putAll(Map.of("version", version, "state", state.getBytes(UTF_8)));

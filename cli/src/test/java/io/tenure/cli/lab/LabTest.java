@@ -109,6 +109,25 @@ class LabTest {
   }
 
   @Test
+  void reservesMintsPrefetchesAndSavesAsItReleases() {
+    try (var east = new HttpGameServer(lab.host("use/h2"), "east-3");
+        var europe = new HttpGameServer(lab.host("deu/h1"), "europe-3")) {
+      east.send("escrow/reserve", Map.of("request", 1));
+      assertThat(east.mint("escrow").grant().get("created").booleanValue()).isTrue();
+
+      var funded = east.send("escrow", Map.of("request", 2, "state", "Y29pbnM="));
+      assertThat(funded.get("version").intValue()).isEqualTo(1);
+      String id = funded.get("id").asString();
+      europe.send("escrow/" + id + "/prefetch", Map.of());
+      String epoch = funded.get("epoch").asString();
+      east.send(
+          "escrow/" + id + "/write",
+          Map.of("epoch", epoch, "version", 2, "state", "c3dvcmQ=", "release", true));
+      assertThat(europe.activate("escrow", id, Map.of()).state()).isEqualTo("sword");
+    }
+  }
+
+  @Test
   void aMintedObjectHoldsTheLargestStateUntilItIsDeleted() {
     try (var east = new HttpGameServer(lab.host("use/h2"), "east-2");
         var europe = new HttpGameServer(lab.host("deu/h1"), "europe-2")) {
