@@ -17,6 +17,9 @@ fact every host listed all its unfinished chains, and compared each with every o
 sends one request to that cluster, and the retirement takes 136 gossip messages with facts in them. The simulator ran
 it in 2.5 s of one thread for all three hosts. Before, 520 changes with two classes had not ended after nine minutes.
 
+On real processes (four clusters of one host, 16 shards, 8 classes, 262 joinings, one run on a busy machine) the heir
+was retired in 2.1 s. The slowest creation of a name elsewhere took 101 ms meanwhile, and 37 ms before.
+
 ## How far to fold
 
 | Option | |

@@ -57,6 +57,20 @@ way, since a single shard has only four batches under way.
 For a dark keeper all four others ship, though three would do, so that the slowest holds nothing up. An added cluster
 now costs work that it did not before. That is the price of its sharing the load.
 
+## An empty cluster
+
+Retiring one of three idle clusters of three hosts, with three classes of 1,024 shards, on a quiet machine of 32 cores.
+These are the times that `config retire --wait` prints, from three alternating runs; starting the command adds a second.
+
+| 0.2.0, without its ahead-of-time cache | Now |
+|---|---|
+| 28.5, 28.5 and 28.9 s | 1.7, 1.7 and 1.9 s |
+
+Nearly all of it was [handover's slow start](pacing-handover.md): with places alone it still took 26.6 s, and without the
+slow start 3.1 s, in single runs on a busy machine. The rest came from waiting less. Duties begin on the news, not at the
+next second's tick; a host reports as its last shard ends; and gossip holds facts back for 250 ms, not 2 s. Each of the 4,096
+shards still commits once, to pin the configuration. `bench/run --only empty-retirement` repeats it.
+
 ## What was nearly missed
 
 A spare cluster that is not joined does not hold the upgrade back, so it may still run 0.2, and an operator may ask it
