@@ -23,6 +23,7 @@ models are not in this repository.
 | [forwarding-on-receipt](forwarding-on-receipt.md) | News is passed on at once, to a few fixed peers |
 | [settling-by-leases](settling-by-leases.md) | A version is settled by the leases given, not by the roster |
 | [voting-after-recovery](voting-after-recovery.md) | A recovered controller learns its forgotten vote from the other clusters |
+| [mixed-releases](mixed-releases.md) | A cluster moves on to a release by itself, for good, once every host has it |
 | [blank-hosts](blank-hosts.md) | What is blank goes with most of its seeds, or waits for an operator |
 | [losing-a-cluster](losing-a-cluster.md) | Each class chooses whether it outlives its cluster, and only an operator gives data up |
 | [giving-up-shards](giving-up-shards.md) | A cluster that gives up lost shards takes a new seat, and inherits from itself |
@@ -41,6 +42,8 @@ models are not in this repository.
 | [voters-that-forget](voters-that-forget.md) | A restarted voter trusts nothing on its disk until it has asked the others |
 | [sessions](sessions.md) | Renewals stay out of the log, and a lapse is final |
 | [replacing-a-member](replacing-a-member.md) | A shard writes to all members, and a substitute counts at once |
+| [stand-ins](stand-ins.md) | Stand-ins hide a late member, but more shards would be lost with their hosts, so the judge works alone |
+| [shared-syncs](shared-syncs.md) | Writes and releases wait up to 2 ms to share a sync; grants never wait |
 | [light-grants](light-grants.md) | Grants and releases carry only the record's head |
 | [blaming-a-host](blaming-a-host.md) | The leader tries an accused host itself before replacing it |
 | [forgetting-tombstones](forgetting-tombstones.md) | A shard forgets tombstones below a horizon |
