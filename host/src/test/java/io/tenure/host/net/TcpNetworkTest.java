@@ -392,11 +392,11 @@ class TcpNetworkTest {
   @Test
   void aCallFromALaterReleaseIsNotAnsweredAsDone() throws Exception {
     try (Socket client = connect(new End(), "TNC1")) {
-      // The id 7, and an empty message in field 14.
-      client.getOutputStream().write(new byte[] {0, 0, 0, 4, 8, 7, 14 << 3 | 2, 0});
+      // The id 7, and an empty message in field 15.
+      client.getOutputStream().write(new byte[] {0, 0, 0, 4, 8, 7, 15 << 3 | 2, 0});
       Response answer = Response.parseFrom(frame(client));
       assertThat(answer.getId()).isEqualTo(7);
-      assertThat(answer.getFailure().getMessage()).contains("does not know the call", "14");
+      assertThat(answer.getFailure().getMessage()).contains("does not know the call", "15");
     }
   }
 
