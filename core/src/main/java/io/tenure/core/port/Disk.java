@@ -32,12 +32,20 @@ public interface Disk {
 
   long capacityBytes();
 
+  /** Whether reads have lately had to wait for the device, so that they are worth fetching. */
+  boolean readsAreCold();
+
   /** A large file. */
   interface File {
     long size();
 
     /** Fills the buffer, or as much of it as the file has. Sees every write that has synced. */
     void read(long offset, ByteBuffer into);
+
+    /**
+     * Calls back, later, once a {@link #read} of these bytes is unlikely to wait for the device.
+     */
+    void fetch(long offset, int bytes, Runnable fetched);
 
     /** The buffer is the disk's until {@code synced} runs. A crash before may keep any part. */
     void write(long offset, ByteBuffer data, Runnable synced);

@@ -100,7 +100,9 @@ public final class ServedShard {
   <T> Async<T> lock(ByteString key, Supplier<Async<T>> work) {
     if (!locks.containsKey(key)) {
       locks.put(key, null);
-      return work.get();
+      // A record that must come from the device makes only its own key wait.
+      Async<Done> fetched = primary.fetch(key);
+      return fetched.isDone() ? work.get() : fetched.then(_ -> work.get());
     }
     var line = locks.computeIfAbsent(key, _ -> new ArrayDeque<>(1));
     if (line.size() >= MAX_WAITING_FOR_A_KEY) {

@@ -30,6 +30,9 @@ public interface PrimaryHandle {
 
   void onEnd(Runnable listener);
 
+  /** Completes once reading the key is unlikely to hold the thread up. It is never refused. */
+  Async<Done> fetch(ByteString key);
+
   @Nullable ByteString head(ByteString key);
 
   /** Empty if there is no record. */

@@ -3,6 +3,8 @@ package io.tenure.core.store;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -131,6 +133,21 @@ final class Log {
     }
     ByteString body = withBody ? FrameCodec.body(in, 0) : ByteString.EMPTY;
     return body == null ? null : FrameCodec.decode(in, 0, body).entry();
+  }
+
+  boolean readsAreCold() {
+    return ports.disk().readsAreCold();
+  }
+
+  /** Completes once a {@link #read} of these bytes is unlikely to wait for the device. */
+  Async<Done> fetch(long address, int bytes) {
+    Segment segment = segments.at(address);
+    if (segment == null || address >= syncedEnd) {
+      return Async.DONE;
+    }
+    var fetched = new Async<Done>();
+    segment.file.fetch(Segment.offsetOf(address), bytes, () -> fetched.complete(Done.DONE));
+    return fetched;
   }
 
   long replayFrom() {

@@ -2,6 +2,8 @@ package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.store.Frame.Op;
 import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
@@ -124,6 +126,11 @@ final class LogReplica implements Store.Replica {
   @Override
   public void discard(ByteString meta, long through) {
     write(Op.DISCARD, through, meta);
+  }
+
+  @Override
+  public Async<Done> fetch(ByteString key) {
+    return log.readsAreCold() ? records.fetch(key) : Async.DONE;
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.protocol.wire.ErrorCode;
@@ -33,6 +35,17 @@ final class Records {
         ErrorCode.UNAVAILABLE,
         "This host's copy of the record is damaged, and is being rebuilt. Try again.",
         200);
+  }
+
+  /** A record whose head is still remembered has most likely not gone cold since it was used. */
+  Async<Done> fetch(ByteString key) {
+    Row row = index.find(hash.of(key));
+    if (row == null || row.isTombstone() || state.recentHeads().get(row) != null) {
+      return Async.DONE;
+    }
+    Async<Done> body = log.fetch(row.bodyAt(), row.bodyBytes());
+    Async<Done> head = row.isOneFrame() ? Async.DONE : log.fetch(row.headAt(), row.headBytes());
+    return body.then(_ -> head);
   }
 
   @Nullable ByteString head(ByteString key) {

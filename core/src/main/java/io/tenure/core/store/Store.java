@@ -1,6 +1,8 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ShardEntry;
 import java.util.List;
 import java.util.function.Consumer;
@@ -112,6 +114,14 @@ public interface Store {
 
     /** In one step, sets the metadata and removes all records and tombstones up to a position. */
     void discard(ByteString meta, long through);
+
+    /**
+     * Completes once reading the key's record is unlikely to wait for the device; as a rule, at
+     * once. Only a hint: the record may change meanwhile.
+     */
+    default Async<Done> fetch(ByteString key) {
+      return Async.DONE;
+    }
 
     /** Null if there is no committed record, or only a tombstone. */
     @Nullable ByteString head(ByteString key);

@@ -37,6 +37,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private final FileStore fileSystem;
   private final long quotaBytes;
   private final Lanes lanes;
+  private final ColdReads coldReads;
   private final Room room;
   private final Map<String, Long> sizes = new TreeMap<>();
   private final Map<String, LargeFile> opened = new HashMap<>();
@@ -48,6 +49,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     this.fileSystem = Files.getFileStore(folder.files());
     this.quotaBytes = quotaBytes.orElse(Long.MAX_VALUE);
     this.lanes = new Lanes(core);
+    this.coldReads = new ColdReads(lanes::reply);
     this.room =
         new Room(
             folder.reserve(),
@@ -91,7 +93,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     if (file == null) {
       Path path = path(name);
       Long size = sizes.get(name);
-      file = new LargeFile(path, lanes, room, grown -> resize(name, grown));
+      file = new LargeFile(path, lanes, coldReads, room, grown -> resize(name, grown));
       if (size == null) {
         file.create();
       } else {
@@ -132,6 +134,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     return Math.min(quotaBytes, space().totalBytes());
   }
 
+  @Override
+  public boolean readsAreCold() {
+    return coldReads.areCommon();
+  }
+
   /**
    * Call each second. The files are mapped while they are read often and take no more than {@code
    * memoryBytes}. Mapped pages count as the process's own, which an idle host should not have; and
@@ -150,6 +157,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     opened.clear();
     room.close();
     lanes.close();
+    coldReads.close();
     folder.close();
   }
 

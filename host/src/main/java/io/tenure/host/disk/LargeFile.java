@@ -29,6 +29,7 @@ final class LargeFile implements Disk.File {
   private final Path path;
   private final String name;
   private final Lanes lanes;
+  private final ColdReads coldReads;
   private final Room room;
   private final LongConsumer onResize;
   private List<Write> waiting = new ArrayList<>();
@@ -39,10 +40,11 @@ final class LargeFile implements Disk.File {
   private long size;
   private boolean closed;
 
-  LargeFile(Path path, Lanes lanes, Room room, LongConsumer onResize) {
+  LargeFile(Path path, Lanes lanes, ColdReads coldReads, Room room, LongConsumer onResize) {
     this.path = path;
     this.name = path.getFileName().toString();
     this.lanes = lanes;
+    this.coldReads = coldReads;
     this.room = room;
     this.onResize = onResize;
   }
@@ -75,14 +77,33 @@ final class LargeFile implements Disk.File {
   public void read(long offset, ByteBuffer into) {
     requireOpen();
     reads++;
-    if (mapping != null && mapping.read(offset, into)) {
-      return;
-    }
+    int bytes = into.remaining();
+    long began = System.nanoTime();
     try {
-      fill(offset, into);
+      if (mapping == null || !mapping.read(offset, into)) {
+        fill(offset, into);
+      }
     } catch (IOException failed) {
       throw new UncheckedIOException("Cannot read " + path, failed);
     }
+    coldReads.took(System.nanoTime() - began, bytes);
+  }
+
+  /** The bytes are thrown away, so it does not matter if the file is changed or deleted first. */
+  @Override
+  public void fetch(long offset, int bytes, Runnable fetched) {
+    Runnable read =
+        () -> {
+          var waste = ByteBuffer.allocate(Math.min(SLICE_BYTES, bytes));
+          try {
+            for (int done = 0; done < bytes; done += SLICE_BYTES) {
+              fill(offset + done, waste.clear());
+            }
+          } catch (IOException deletedOrFailing) {
+            // The read that follows meets the failure too, if it matters.
+          }
+        };
+    coldReads.elsewhere(read, bytes, fetched);
   }
 
   @Override

@@ -43,6 +43,11 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
     return real.capacityBytes();
   }
 
+  @Override
+  public boolean readsAreCold() {
+    return real.readsAreCold();
+  }
+
   private record SlowFile(File real, DelayLine syncs) implements File {
     @Override
     public long size() {
@@ -52,6 +57,11 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
     @Override
     public void read(long offset, ByteBuffer into) {
       real.read(offset, into);
+    }
+
+    @Override
+    public void fetch(long offset, int bytes, Runnable fetched) {
+      real.fetch(offset, bytes, fetched);
     }
 
     @Override

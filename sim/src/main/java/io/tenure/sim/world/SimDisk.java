@@ -27,6 +27,7 @@ public final class SimDisk {
   public static final Duration USUAL_LATENCY = Duration.ofNanos(400_000);
 
   private static final int SECTOR = 512;
+  private static final long FETCH_NANOS = 200_000;
   private static final long RETRY_NANOS = 100_000_000;
   private static final long DELETE_SYNCS_NANOS = 5_000_000_000L;
 
@@ -278,6 +279,12 @@ public final class SimDisk {
         }
 
         @Override
+        public void fetch(long offset, int bytes, Runnable fetched) {
+          world.count("sim_read_fetched");
+          world.schedule(FETCH_NANOS, null, () -> process.deliver(fetched));
+        }
+
+        @Override
         public void write(long offset, ByteBuffer data, Runnable synced) {
           // Not copied, so a caller that reuses the buffer too early spoils its own file.
           ByteBuffer view = data.duplicate();
@@ -335,6 +342,12 @@ public final class SimDisk {
     @Override
     public long capacityBytes() {
       return capacityBytes;
+    }
+
+    /** So that the faults of a slow disk also try the path of a read that waits. */
+    @Override
+    public boolean readsAreCold() {
+      return latencyNanos > USUAL_LATENCY.toNanos();
     }
 
     private void begin(

@@ -62,6 +62,11 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public Async<Done> fetch(ByteString key) {
+    return serving ? disk().fetch(key) : Async.DONE;
+  }
+
+  @Override
   public @Nullable ByteString head(ByteString key) {
     return disk().head(key);
   }
