@@ -8,6 +8,7 @@ import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
 import io.tenure.host.lab.Cut;
 import io.tenure.host.lab.LabNetwork;
+import io.tenure.host.lab.Slowness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +56,10 @@ public final class Rehearsal {
     Thread.ofPlatform().start(() -> run("load", workload, "--skip-preload", "--host", url));
     Thread.sleep(Duration.ofSeconds(3));
 
+    // First the leader, so that another is elected; then a host that is taken for a silent one.
+    sicken(hosts.getFirst(), new Slowness(0, 40, 0, 1_000, 1));
+    sicken(hosts.get(2), new Slowness(800, 0, 0, 1_000, 1));
+
     run("config", "add", "bra", "--host", url);
     run("config", "retire", "can", "--heir=use", "--wait", "--wait-limit=5s", "--host", url);
     cutOff("usw", hosts);
@@ -74,6 +79,13 @@ public final class Rehearsal {
 
   private static Path unpack(String resource, Path folder) throws IOException {
     return Files.writeString(folder.resolve(resource), Resources.text(Rehearsal.class, resource));
+  }
+
+  private static void sicken(LabHost host, Slowness how) throws InterruptedException {
+    host.client().post("/v1/lab/slow", how, Map.class);
+    Thread.sleep(Duration.ofMillis(1_500));
+    host.client().post("/v1/lab/slow", Slowness.NONE, Map.class);
+    Thread.sleep(Duration.ofMillis(3_500));
   }
 
   private static void cutOff(String cluster, List<LabHost> hosts) {

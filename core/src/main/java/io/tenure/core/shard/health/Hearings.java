@@ -110,7 +110,8 @@ final class Hearings {
             .filter(host -> host.rack().equals(rack) && quarantine.usable(host.peer().name()))
             .map(Roster.Host::peer)
             .toList();
-    LongSupplier patience = () -> PATIENCE_NANOS + usualNanos + controller.graceNanos();
+    // No grace: witnesses that are short of CPU have added theirs, and a new leader always lags.
+    LongSupplier patience = () -> PATIENCE_NANOS + usualNanos;
     return Async.all(hosts.stream().map(host -> probe(host, 0, patience)).toList())
         .map(
             findings -> {
