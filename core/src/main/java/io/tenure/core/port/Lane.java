@@ -1,6 +1,7 @@
 package io.tenure.core.port;
 
 import com.google.protobuf.Message;
+import io.tenure.core.wire.ContactProbe;
 import io.tenure.core.wire.ControlPush;
 import io.tenure.core.wire.ControlResults;
 import io.tenure.core.wire.ControlSubmit;
@@ -44,6 +45,7 @@ public enum Lane {
           StandingRequest.class,
           StandingReply.class,
           PeerComplaint.class,
+          ContactProbe.class,
           HealthProbe.class,
           HealthProbeReply.class);
 

@@ -37,6 +37,7 @@ public final class ClusterRpc {
   private final Group group;
   private final ServedShards servedShards;
   private final Bundles bundles;
+  private final ContactWatch contactWatch;
   private final Map<
           ClusterRequest.KindCase, BiFunction<ServedShard, ClusterRequest, Async<ClusterAnswer>>>
       handlers = new EnumMap<>(ClusterRequest.KindCase.class);
@@ -59,10 +60,17 @@ public final class ClusterRpc {
     this.group = configView.group();
     this.servedShards = servedShards;
     bundles = new Bundles(scheduler, work, servedShards, this::carry);
+    contactWatch = new ContactWatch(scheduler, messenger, group, servedShards::isSetAside);
     messenger.serve(
         ClusterRequest.class,
         Messenger.Scope.GROUP,
-        (from, request) -> gate.admit(request, () -> receive(request)));
+        (from, request) -> {
+          Async<ClusterAnswer> answer = gate.admit(request, () -> receive(request));
+          if (!request.getForwarded()) {
+            answer.always(() -> contactWatch.answered(from));
+          }
+          return answer;
+        });
   }
 
   public static ClusterRequest.Builder request(int table, int subject, String id) {
@@ -126,6 +134,9 @@ public final class ClusterRpc {
     // The contact's own call gives up first, so that silence here means the contact is silent.
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.getTimeoutMs() + WORK_MS / 4L);
     Async<ClusterAnswer> call = messenger.call(contact, request, ClusterAnswer.class, timeoutNanos);
+    if (failed == null && !isBackground(request) && !request.hasScout()) {
+      contactWatch.watch(call, seat, contact);
+    }
     return (request.getFetch().getClaim().getWaitMs() > 0
             ? Watch.over(scheduler, call, () -> group.seemsDark(seat))
             : call)

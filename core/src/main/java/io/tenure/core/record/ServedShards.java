@@ -40,6 +40,11 @@ public final class ServedShards {
     return new ShardId(table, Ids.shard(hash, controller.shardCount()));
   }
 
+  /** Whether this host has been judged sick, so that requests had better go through others. */
+  boolean isSetAside() {
+    return shards.health().verdict(ports.self().name()) != null;
+  }
+
   public int shardCount() {
     return controller.shardCount();
   }

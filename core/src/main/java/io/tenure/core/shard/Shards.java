@@ -21,6 +21,8 @@ public interface Shards {
    */
   @Nullable Async<Done> failover(ShardId shard);
 
+  HostHealth health();
+
   /** Why a shard has no primary, for an error message. */
   String whyUnavailable(ShardId shard);
 

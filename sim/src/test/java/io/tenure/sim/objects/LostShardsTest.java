@@ -8,6 +8,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.ChangeOutcome;
+import io.tenure.core.config.change.Change;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.rpc.Async;
@@ -104,11 +105,19 @@ class LostShardsTest {
     found(INVENTORY, "a", "b", "c");
     String id = idIn(victim, "p");
     put("a", "inventory", id, "old");
+    var hints =
+        drop(
+            request ->
+                request.hasDirectory() && request.getDirectory().getEntry().getHintSeat() != 0);
     put("b", "inventory", id, "new");
+    world.runFor(Duration.ofSeconds(10));
+    hints.heal();
     wipe();
     giveUp();
 
     world.runFor(PATIENCE);
+    // Only the survey of the seats is left to find it.
+    dropScouts();
     Claim afresh = Claim.FAIL.orCreate().acceptingLoss();
     assertThat(Stage.text(world.await(client("a").activate("inventory", id, afresh))))
         .isEqualTo("new");
@@ -116,6 +125,7 @@ class LostShardsTest {
 
   @Test
   void anObjectWhoseOnlyDirectoryEntryWasLostIsNotCreatedAgain() {
+    group.addCluster("b", 3, 3);
     found(ShardId.DIRECTORY, "a");
     Predicate<String> onlyTheEntryGoes =
         id -> entryOf(id).equals(victim) && !isDoomed(shardOf(INVENTORY, id));
@@ -125,7 +135,11 @@ class LostShardsTest {
     wipe();
     giveUp();
 
-    Holding holding = world.await(client("a").activate("inventory", id, Claim.FAIL.orCreate()));
+    group.change("a", new Change.Add(List.of("b")));
+    world.runFor(Duration.ofSeconds(5));
+    dropScouts();
+
+    Holding holding = world.await(client("b").activate("inventory", id, Claim.FAIL.orCreate()));
     assertThat(Stage.text(holding)).isEqualTo("sword");
     put("a", "inventory", fresh, "bow");
   }
@@ -245,6 +259,16 @@ class LostShardsTest {
     host.disk().restore(disk);
     host.start();
     world.runFor(Duration.ofSeconds(20));
+  }
+
+  private void dropScouts() {
+    drop(ClusterRequest::hasScout);
+  }
+
+  private SimNetwork.Fault drop(Predicate<ClusterRequest> which) {
+    return world
+        .network()
+        .drop(flight -> flight.body() instanceof ClusterRequest request && which.test(request));
   }
 
   private ChangeOutcome giveUp() {
