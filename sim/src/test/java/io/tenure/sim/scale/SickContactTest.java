@@ -61,7 +61,7 @@ class SickContactTest {
 
   @Test
   void aContactThatIsSetAsideIsAskedOnlyUntilItHasAnswered() {
-    contact.get().shards().announceStopping();
+    contact.get().shards().handOver();
     world.runFor(Duration.ofMillis(500));
     world.await(abroad.activate("inventory", "p", Claim.FAIL));
     world.runFor(Duration.ofMillis(200));

@@ -91,6 +91,18 @@ final class RaftCodec {
         .build();
   }
 
+  /** From a leader whose log ends there, to the voter that should succeed it. */
+  static RaftMessage invitation(RaftEndpoint leader, int term, int lastTerm, long lastIndex) {
+    return MODELS
+        .createTriggerLeaderElectionRequestBuilder()
+        .setGroupId(GROUP)
+        .setSender(leader)
+        .setTerm(term)
+        .setLastLogTerm(lastTerm)
+        .setLastLogIndex(lastIndex)
+        .build();
+  }
+
   static RaftEnvelope.Builder encode(RaftMessage message) {
     var out = RaftEnvelope.newBuilder().setTerm(message.getTerm());
     return switch (message) {
@@ -241,14 +253,7 @@ final class RaftCodec {
               .setSticky(!in.getInvited())
               .build();
       case STAND_NOW ->
-          MODELS
-              .createTriggerLeaderElectionRequestBuilder()
-              .setGroupId(GROUP)
-              .setSender(sender)
-              .setTerm(in.getTerm())
-              .setLastLogTerm(in.getStandNow().getTerm())
-              .setLastLogIndex(in.getStandNow().getIndex())
-              .build();
+          invitation(sender, in.getTerm(), in.getStandNow().getTerm(), in.getStandNow().getIndex());
       case VOTE_GRANTED ->
           MODELS
               .createVoteResponseBuilder()

@@ -8,6 +8,7 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
@@ -46,6 +47,7 @@ final class RaftMember {
   /** Time for the other voters to miss the leader too, or they would refuse the first to stand. */
   private static final long FIRST_TURN_NANOS = Duration.ofMillis(15).toNanos();
 
+  private static final long HANDOVER_NANOS = Duration.ofMillis(200).toNanos();
   private static final long AFTER_VOTING_NANOS = Duration.ofMillis(300).toNanos();
 
   /** In the library's time, in which a second is 250 ms. */
@@ -70,6 +72,7 @@ final class RaftMember {
   private final RaftNodeImpl node;
   private final Set<Async<?>> open = new LinkedHashSet<>();
   private final Map<Voter, Long> answeredNanos = new HashMap<>();
+  private @Nullable Voter heir;
   private int appliedTerm;
   private int leadingTerm;
   private long quietUntilNanos;
@@ -142,6 +145,9 @@ final class RaftMember {
   }
 
   Async<List<ByteString>> replicate(ControlBatch batch) {
+    if (heir != null) {
+      return Async.refused(deposed());
+    }
     return outcome(() -> node.<Async<List<ByteString>>>replicate(batch)).then(results -> results);
   }
 
@@ -180,6 +186,9 @@ final class RaftMember {
     if (message != null && !belowFloor(envelope.toBuilder())) {
       loop.enter(() -> node.handle(message));
     }
+    if (heir != null) {
+      loop.execute(this::inviteHeir);
+    }
   }
 
   /** Gives up the votes and acknowledgements counted so far, and stands again. */
@@ -195,11 +204,25 @@ final class RaftMember {
         });
   }
 
-  /** Commands are refused until the heir has won, or a leader's timeout has passed. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Whoever asked sees who leads.
-  void handOver(Voter heir) {
+  /**
+   * Takes no commands for a moment, so that the heir's log can be the longest, and invites it to
+   * stand. The library's own transfer waits a heartbeat whenever an entry is uncommitted, and fails
+   * if the heir stops being a voter meanwhile.
+   */
+  void handOver(Voter next) {
     ports.probe().count("controller_handed_over");
-    loop.enter(() -> node.transferLeadership(heir));
+    heir = next;
+    ports.scheduler().after(HANDOVER_NANOS + 3 * log.usualSyncNanos(), () -> heir = null);
+    loop.execute(this::inviteHeir);
+  }
+
+  /** The heir ignores this unless it has the whole log, so it is repeated at each answer. */
+  private void inviteHeir() {
+    BaseLogEntry last = node.state().log().lastLogOrSnapshotEntry();
+    if (heir != null && leadingTerm != 0 && node.state().commitIndex() == last.getIndex()) {
+      new Outbox()
+          .send(heir, RaftCodec.invitation(self, leadingTerm, last.getTerm(), last.getIndex()));
+    }
   }
 
   /**

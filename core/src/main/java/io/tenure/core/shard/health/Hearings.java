@@ -107,7 +107,7 @@ final class Hearings {
   private Async<Done> hear(String rack, long usualNanos) {
     List<Peer> hosts =
         quarantine.up().stream()
-            .filter(host -> host.rack().equals(rack) && quarantine.usable(host.peer().name()))
+            .filter(host -> host.rack().equals(rack) && quarantine.well(host.peer().name()))
             .map(Roster.Host::peer)
             .toList();
     // No grace: witnesses that are short of CPU have added theirs, and a new leader always lags.

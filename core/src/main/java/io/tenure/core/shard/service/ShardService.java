@@ -124,6 +124,7 @@ public final class ShardService implements Shards {
     return map;
   }
 
+  @Override
   public HostHealth health() {
     return health;
   }
