@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
@@ -193,7 +194,7 @@ public final class Judge {
         && quarantine.well(host)
         && quiet.witnesses(host).stream().allMatch(quarantine::well)) {
       String factor = quiet.commonFactor(host);
-      setAside(factor, kindOfDispute(quiet, factor), dispute(quiet, factor, host));
+      setAside(factor, kindOfDispute(quiet, factor), dispute(quiet, factor));
     }
   }
 
@@ -204,7 +205,7 @@ public final class Judge {
     if (process != null
         && stuck.keptUpNanos(host)
             >= Hearings.BEFORE_EXCLUDING_NANOS + Lane.DATA.graces() * grace) {
-      quarantine.exclude(process, kindOfDispute(stuck, factor), dispute(stuck, factor, host));
+      quarantine.exclude(process, kindOfDispute(stuck, factor), dispute(stuck, factor));
     }
   }
 
@@ -214,15 +215,14 @@ public final class Judge {
   }
 
   private static Verdict.Kind kindOfDispute(Testimony said, String factor) {
-    return said.disputes(factor) > 2 ? Verdict.Kind.SILENT : Verdict.Kind.BAD_LINK;
+    return said.opponents(factor).size() > 1 ? Verdict.Kind.SILENT : Verdict.Kind.BAD_LINK;
   }
 
-  private static String dispute(Testimony said, String factor, String accused) {
-    if (said.disputes(factor) > 2) {
-      return "replication to or from it gets no answer";
-    }
+  private static String dispute(Testimony said, String factor) {
+    Set<String> opponents = said.opponents(factor);
     return "replication between it and %s gets no answer"
-        .formatted(factor.equals(accused) ? String.join(" or ", said.witnesses(accused)) : accused);
+        .formatted(
+            opponents.size() > 1 ? opponents.size() + " hosts" : opponents.iterator().next());
   }
 
   private void setAside(String host, Verdict.Kind kind, String reason) {

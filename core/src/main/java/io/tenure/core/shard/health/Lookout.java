@@ -14,7 +14,6 @@ import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.Verdict;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,7 +36,6 @@ public final class Lookout {
   /** A leader of 0.2.0 takes any complaint to mean this much. */
   private static final long QUIET_IN_0_2_NANOS = MILLISECONDS.toNanos(500);
 
-  private static final int FEWEST_COMPARED = 4;
   private static final int TICKS_BETWEEN_REPEATS = 3;
 
   private final Ports ports;
@@ -90,69 +88,70 @@ public final class Lookout {
     timers.removeIf(PeerTimer::closed);
     complainedAtTick.values().removeIf(then -> ticks - then >= TICKS_BETWEEN_REPEATS);
     PeerComplaint.Builder complaint = PeerComplaint.newBuilder();
-    long usual = -1;
+    timers.forEach(PeerTimer::tick);
+    var usual = new Usual(timers);
     for (PeerTimer timer : timers) {
-      long took = timer.tick();
       if (timer.busy()) {
         tickSoon();
       }
-      if ((took > Lateness.slowNanos(0) || timer.quietNanos() >= Lateness.QUIET_NANOS)
-          && !complainedAtTick.containsKey(timer.peer)) {
-        usual = usual < 0 ? usualNanos() : usual;
-        consider(timer, took, usual, complaint);
+      if (!complainedAtTick.containsKey(timer.peer)
+          && (noteIfQuiet(timer, usual, complaint)
+              || noteIfSlow(timer, false, usual, complaint)
+              || noteIfSlow(timer, true, usual, complaint))) {
+        complainedAtTick.put(timer.peer, ticks);
       }
     }
     if (complaint.getSlowCount() + complaint.getLateCount() + complaint.getStuckCount() > 0) {
-      send(complaint.setUsualNanos(usual).build());
+      send(complaint.build());
     }
   }
 
-  private void consider(PeerTimer timer, long tookNanos, long usual, PeerComplaint.Builder into) {
-    // If this host is short of CPU, it may be the one that makes the answers late.
-    long grace = controller.ownGraceNanos();
+  private boolean noteIfQuiet(PeerTimer timer, Usual usual, PeerComplaint.Builder into) {
     long quiet = timer.quietNanos();
-    long often = timer.timings.longest(SLOW_ANSWERS);
-    if (quiet >= Lateness.QUIET_NANOS) {
-      ports.probe().count("shard_peer_late");
+    if (quiet < Lateness.QUIET_NANOS) {
+      return false;
     }
+    ports.probe().count("shard_peer_late");
     // A slow disk may take two long syncs to answer, and its host is still better than none.
     if (quiet >= (timer.labours(ports.scheduler().nowNanos()) ? 2 : 1) * STUCK_NANOS) {
       into.addStuck(timer.peer);
-    } else if (health.verdict(timer.peer.getHost()) != null) {
-      return;
-    } else if (quiet >= Math.max(leastQuietNanos(), Lateness.quietNanos(usual)) + grace) {
-      into.addLate(timer.peer);
-    } else if (Math.min(tookNanos, often) > Lateness.slowNanos(usual) + grace) {
-      into.addSlow(timer.peer).setSlowNanos(often);
-    } else {
-      if (often > Lateness.slowNanos(0)) {
-        ports.probe().count("shard_lateness_shared");
-      }
-      return;
+      return true;
     }
-    complainedAtTick.put(timer.peer, ticks);
+    if (!standsOut(timer, quiet, Math.max(leastQuietNanos(), Lateness.quietNanos(usual.ofAny())))) {
+      return false;
+    }
+    into.addLate(timer.peer).setUsualNanos(usual.ofAny());
+    return true;
+  }
+
+  /** Only on a fresh answer that was late itself, so that a peer is not accused of its past. */
+  private boolean noteIfSlow(
+      PeerTimer timer, boolean patient, Usual usual, PeerComplaint.Builder into) {
+    Stopwatch stopwatch = timer.stopwatch(patient);
+    long latest = stopwatch.read();
+    if (latest <= Lateness.slowNanos(0)) {
+      return false;
+    }
+    long often = Math.min(latest, stopwatch.timings.longest(SLOW_ANSWERS));
+    if (often <= Lateness.slowNanos(0)
+        || !standsOut(timer, often, Lateness.slowNanos(usual.of(patient)))) {
+      return false;
+    }
+    into.addSlow(timer.peer).setSlowNanos(often).setUsualNanos(usual.of(patient));
+    return true;
+  }
+
+  private boolean standsOut(PeerTimer timer, long tookNanos, long limitNanos) {
+    // If this host is short of CPU, it may be the one that makes the answers late.
+    if (tookNanos < limitNanos + controller.ownGraceNanos()) {
+      ports.probe().count("shard_lateness_shared");
+      return false;
+    }
+    return health.verdict(timer.peer.getHost()) == null;
   }
 
   private long leastQuietNanos() {
     return controller.clusterRuns(Release.V0_3) ? 0 : QUIET_IN_0_2_NANOS;
-  }
-
-  /**
-   * The middle one of the peers' longest recent answers. It is each one's longest, so that when all
-   * slow down at once, the others have shown it before any has been slow {@linkplain #SLOW_ANSWERS
-   * often}. Only the half that were timed last count: a peer that is seldom asked has old news, and
-   * a lost rack's hosts are not timed again.
-   */
-  private long usualNanos() {
-    long[] longest =
-        timers.stream()
-            .filter(timer -> timer.longestNanos() > 0)
-            .sorted(Comparator.comparingLong(PeerTimer::timedAtNanos).reversed())
-            .limit(Math.max(FEWEST_COMPARED, timers.size() / 2))
-            .mapToLong(PeerTimer::longestNanos)
-            .sorted()
-            .toArray();
-    return longest.length == 0 ? 0 : longest[(longest.length - 1) / 2];
   }
 
   private void disconnected(Address address) {

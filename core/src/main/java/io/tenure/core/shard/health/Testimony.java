@@ -1,6 +1,7 @@
 package io.tenure.core.shard.health;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,16 +59,22 @@ final class Testimony {
   String commonFactor(String accused) {
     String factor = accused;
     for (String witness : witnesses(accused)) {
-      if (disputes(witness) > disputes(factor)) {
+      if (opponents(witness).size() > opponents(factor).size()) {
         factor = witness;
       }
     }
     return factor;
   }
 
-  /** How many complaints the host makes or is the subject of. */
-  long disputes(String host) {
-    return witnesses(host).size()
-        + byAccused.values().stream().filter(spans -> spans.containsKey(host)).count();
+  /** The hosts that it accuses or is accused by. */
+  Set<String> opponents(String host) {
+    var opponents = new LinkedHashSet<>(witnesses(host));
+    byAccused.forEach(
+        (accused, spans) -> {
+          if (spans.containsKey(host)) {
+            opponents.add(accused);
+          }
+        });
+    return opponents;
   }
 }
