@@ -94,6 +94,8 @@ class TlsTest {
     "game-server-one, POST /v1/repair/pause, 403",
     "game-server-one, GET /v1/objects/inventory/p1, 403",
     "game-server-one, POST /v1/sessions, 200",
+    "reader-help, GET /v1/catalog/inventory, 200",
+    "reader-help, GET /v1/objects/inventory/nobody, 404",
     "reader-help, POST /v1/catalog/inventory, 403",
     "reader-help, POST /v1/sessions, 403",
     "reader-help, GET /v1/status, 403",

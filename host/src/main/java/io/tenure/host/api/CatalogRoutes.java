@@ -71,7 +71,7 @@ public final class CatalogRoutes implements RouteSet {
     Memory memory = node.work().memory();
     router.get(
         "/v1/objects/{class}/{id}",
-        Role.OPERATOR,
+        Role.READER,
         call ->
             node.objects()
                 .inspector()
@@ -82,9 +82,9 @@ public final class CatalogRoutes implements RouteSet {
                     call.flag("placement")));
     router.get(
         "/v1/catalog/{class}",
-        Role.OPERATOR,
+        Role.READER,
         call -> Async.of(node.objects().pages().sources(call.path("class"))));
-    router.get("/v1/catalog/{class}/page", Role.OPERATOR, call -> page(node, call));
+    router.get("/v1/catalog/{class}/page", Role.READER, call -> page(node, call));
     router.post(
         "/v1/catalog/{class}",
         Role.OPERATOR,
