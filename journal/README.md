@@ -44,6 +44,7 @@ models are not in this repository.
 | [replacing-a-member](replacing-a-member.md) | A shard writes to all members, and a substitute counts at once |
 | [stand-ins](stand-ins.md) | Stand-ins hide a late member, but more shards would be lost with their hosts, so the judge works alone |
 | [shared-syncs](shared-syncs.md) | Writes and releases wait up to 2 ms to share a sync; grants never wait |
+| [sharing-packets](sharing-packets.md) | What no player waits for lingers to share a packet; shards stay scattered |
 | [light-grants](light-grants.md) | Grants and releases carry only the record's head |
 | [blaming-a-host](blaming-a-host.md) | The leader tries an accused host itself before replacing it |
 | [forgetting-tombstones](forgetting-tombstones.md) | A shard forgets tombstones below a horizon |

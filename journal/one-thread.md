@@ -59,3 +59,17 @@ Wrong guess: that the second thread would batch by itself under load, as the fir
 the busy one, so flat out it woke for every few bytes and cost 13 µs of a 68 µs cycle. It now stands
 still while the core has two of its turns untaken. It still costs 9 µs, and
 [resting it longer](speed-cycles.md#a-second-look-what-stands-in-the-way) saves much only if every call waits for it.
+
+## HTTP, and cold reads
+
+Two things still held the core's thread for long. Both were measured on three hosts of a busy machine, once each, against release 0.2.0.
+
+**HTTP** now has a thread of its own on any machine, with its TLS and JSON; only a route's handler runs on the core's. Sharing the game
+servers' thread would have put renewals behind a large body. Cycles with a state of 1 MiB spend 20 to 24 ms on the new thread. The three core
+threads together went from 56 to 71 ms a cycle to 48 to 65, so most of that is still replication. An answer is encoded on the HTTP thread only if it is
+a protobuf message or says that it is `Bulky`, since others may be views of the core's state.
+
+**A read that misses the page cache** is first made by another thread, which throws the bytes away, while the call keeps its key's lock. The core then
+reads as it always did. So no segment need be pinned and nothing checked again, as it would if the other thread's bytes were used. Linux can
+say whether a read would wait (`RWF_NOWAIT`), but Java cannot ask. So reads are timed, and are handed over only while 8 of the last 64 were slow.
+With the files evicted every second under 1,000 activations a second, the core threads read 43 MiB from the device, and before that 171.
