@@ -129,6 +129,52 @@ class SickHostsTest {
   }
 
   @Test
+  void aMildSlownessMustLastToMoveAnything() {
+    start(12, 4);
+    for (Machine<Node> host : group.hosts()) {
+      host.sendLate(Duration.ofMillis(8));
+      world.after(Duration.ofMillis(700), () -> host.sendLate(Duration.ZERO));
+      play(1);
+    }
+    assertThat(world.probe("shard_host_set_aside")).isZero();
+
+    follower().sendLate(Duration.ofMillis(8));
+    play(3);
+    assertThat(verdicts()).containsOnlyKeys(follower().name());
+  }
+
+  @Test
+  void aNewLeaderIsNotDeposedForBeingBusy() {
+    start(12, 4);
+    Machine<Node> first = leader();
+    Sickness.DISK.afflict(first);
+    play(2);
+    Machine<Node> second = leader();
+    Runnable caughtUp = Sickness.LATE.afflict(second);
+    play(2);
+    caughtUp.run();
+    assertThat(leader()).isEqualTo(second).isNotEqualTo(first);
+    assertThat(verdicts()).containsOnlyKeys(first.name());
+  }
+
+  @Test
+  void hostsThatRelapsedKeepNoSickOneInItsShards() {
+    start(8, 4);
+    List<Machine<Node>> hosts = group.hosts().subList(1, 4);
+    for (Machine<Node> host : List.of(hosts.get(0), hosts.get(1), hosts.get(0), hosts.get(1))) {
+      Runnable cure = Sickness.DISK.afflict(host);
+      playUntil(() -> verdicts().containsKey(host.name()));
+      cure.run();
+      play(4);
+    }
+    assertThat(verdicts()).as("a quarter of the hosts, on longer probation").hasSize(2);
+
+    Sickness.DISK.afflict(hosts.get(2));
+    play(1);
+    assertThat(verdicts()).hasSize(2).containsKey(hosts.get(2).name());
+  }
+
+  @Test
   void whenAllSlowDownAtOnceNoneIsSick() {
     start(12, 4);
     group.hosts().forEach(Sickness.DISK::afflict);
@@ -182,6 +228,8 @@ class SickHostsTest {
     group.awaitServing();
     game = group.client("use");
     world.await(game.session());
+    // Until the leader is no longer new, and the hosts have their full share.
+    world.runFor(Duration.ofSeconds(25));
     play(2);
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Ports;
+import io.tenure.core.wire.Verdict;
 import java.util.List;
 
 /**
@@ -39,13 +40,16 @@ final class Abdication {
   }
 
   private void consider() {
-    if (waiting || !controller.leading() || verdicts.of(ports.self().name()) == null) {
+    Verdict own = verdicts.of(ports.self().name());
+    if (waiting || !controller.leading() || own == null) {
       return;
     }
     List<String> heirs = roster.voters().stream().filter(quarantine::well).toList();
     // The successor must know the verdict, or it would have to reach it all over again.
     boolean ready = verdicts.saved();
-    if (ready && !heirs.isEmpty()) {
+    // An election is work for everyone, so the office does not go from hand to hand.
+    boolean due = !quarantine.newInOffice() || own.getKind() == Verdict.Kind.STOPPING;
+    if (ready && due && !heirs.isEmpty()) {
       controller.handOver(heirs.get(ports.random().nextInt(heirs.size())));
     }
     waiting = true;

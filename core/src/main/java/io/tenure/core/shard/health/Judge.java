@@ -10,6 +10,7 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostHealth;
+import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.health.Prober.Finding;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
@@ -19,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -30,9 +30,6 @@ import java.util.stream.Stream;
  * cause is load, and moving shards would add to it.
  */
 public final class Judge {
-  /** Complaints that stop sooner were of a hiccup. */
-  private static final long SLOW_FOR_NANOS = MILLISECONDS.toNanos(125);
-
   private static final long QUIET_FOR_NANOS = MILLISECONDS.toNanos(300);
 
   /** A complaint is repeated within this time for as long as it holds. */
@@ -48,23 +45,16 @@ public final class Judge {
   private final Roster roster;
   private final Quarantine quarantine;
   private final Hearings hearings;
-  private final Testimony slow = new Testimony();
+  private final SlowHosts slowHosts;
+  private final Testimony slow;
   private final Testimony quiet = new Testimony();
   private final Testimony stuck = new Testimony();
-  private final Map<String, String> slowness = new HashMap<>();
   private final Map<String, Long> quietAtNanos = new HashMap<>();
   private long crowdedUntilNanos;
   private boolean reviewing;
 
-  /**
-   * @param mostReplicas the most that any class has
-   */
   public Judge(
-      Ports ports,
-      Messenger messenger,
-      Controller controller,
-      Roster roster,
-      IntSupplier mostReplicas) {
+      Ports ports, Messenger messenger, Controller controller, Roster roster, ShardMapMachine map) {
     this.ports = ports;
     this.controller = controller;
     this.roster = roster;
@@ -72,13 +62,15 @@ public final class Judge {
     var verdicts = new VerdictMachine(ports.scheduler(), controller, roster);
     var prober = new Prober(ports.scheduler(), messenger);
     quarantine = new Quarantine(ports, controller, roster, verdicts);
+    slowHosts = new SlowHosts(ports, quarantine, map);
+    slow = slowHosts.testimony;
     hearings =
         new Hearings(
             controller,
             quarantine,
             prober,
             host -> !quiet.witnesses(host).isEmpty(),
-            () -> quarantine.count(quarantine::usable) > mostReplicas.getAsInt());
+            () -> quarantine.count(quarantine::usable) > map.mostReplicas());
     new ProbeService(ports).serve(messenger);
     new Probation(ports, controller, quarantine, verdicts, prober).listen();
     new Abdication(ports, controller, roster, quarantine, verdicts).listen();
@@ -86,6 +78,7 @@ public final class Judge {
     controller.onLeadership(
         () -> {
           if (controller.leading()) {
+            quarantine.tookOffice();
             hearings.callRoll();
           }
         });
@@ -115,13 +108,7 @@ public final class Judge {
       running(complaint.getResetList()).forEach(host -> hearings.reset(host.peer()));
       running(complaint.getStuckList()).forEach(host -> hearOfStuck(witness, host.peer()));
       for (Roster.Host host : running(complaint.getSlowList())) {
-        slow.add(witness.name(), host.peer().name(), now());
-        slowness.put(
-            host.peer().name(),
-            "it often takes %s to answer, where others take %s at most"
-                .formatted(
-                    Lateness.text(complaint.getSlowNanos()),
-                    Lateness.text(complaint.getUsualNanos())));
+        slowHosts.hear(witness.name(), host.peer().name(), complaint);
       }
     }
     reviewSoon();
@@ -158,7 +145,7 @@ public final class Judge {
       if (crowded()) {
         ports.probe().count("shard_lateness_put_down_to_load");
       } else {
-        slow.accused().forEach(this::weighSlow);
+        slowHosts.weigh();
         quiet.accused().forEach(this::weighQuiet);
       }
     }
@@ -178,19 +165,11 @@ public final class Judge {
     return now() - crowdedUntilNanos < 0;
   }
 
-  /** A slow link is put up with: it carries a thousandth of a large cluster's calls. */
-  private void weighSlow(String host) {
-    int quorum = Math.clamp(roster.hosts().size() / 8, 2, 4);
-    if (slow.witnesses(host).size() >= quorum && slow.keptUpNanos(host) >= SLOW_FOR_NANOS) {
-      setAside(host, Verdict.Kind.SLOW, slowness.getOrDefault(host, ""));
-    }
-  }
-
   /** The host answers the leader, at least in the end. */
   private void weighQuiet(String host) {
     if (quiet.witnesses(host).size() > 1 && stallsAgain(host)) {
       setAside(host, Verdict.Kind.STALLS, "it stands still again and again");
-    } else if (quiet.keptUpNanos(host) >= QUIET_FOR_NANOS + controller.graceNanos()
+    } else if (quiet.keptUpNanos(host, 1) >= QUIET_FOR_NANOS + controller.graceNanos()
         && quarantine.well(host)
         && quiet.witnesses(host).stream().allMatch(quarantine::well)) {
       String factor = quiet.commonFactor(host);
@@ -203,7 +182,7 @@ public final class Judge {
     long grace = Math.max(controller.graceNanos(host), controller.graceNanos(factor));
     Peer process = quarantine.running(factor);
     if (process != null
-        && stuck.keptUpNanos(host)
+        && stuck.keptUpNanos(host, 1)
             >= Hearings.BEFORE_EXCLUDING_NANOS + Lane.DATA.graces() * grace) {
       quarantine.exclude(process, kindOfDispute(stuck, factor), dispute(stuck, factor));
     }

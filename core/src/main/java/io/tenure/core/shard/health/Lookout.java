@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * nothing. Its timer runs only while a batch is unanswered.
  */
 public final class Lookout {
-  /** A peer is slow if so many of its last sixteen timed answers were. */
-  private static final int SLOW_ANSWERS = 4;
-
   /** After this long a peer is complained of whatever the others do. */
   private static final long STUCK_NANOS = SECONDS.toNanos(2);
 
@@ -132,12 +129,12 @@ public final class Lookout {
     if (latest <= Lateness.slowNanos(0)) {
       return false;
     }
-    long often = Math.min(latest, stopwatch.timings.longest(SLOW_ANSWERS));
+    long often = Math.min(latest, stopwatch.oftenNanos());
     if (often <= Lateness.slowNanos(0)
         || !standsOut(timer, often, Lateness.slowNanos(usual.of(patient)))) {
       return false;
     }
-    into.addSlow(timer.peer).setSlowNanos(often).setUsualNanos(usual.of(patient));
+    into.addSlow(timer.peer).setSlowNanos(stopwatch.oftenNanos()).setUsualNanos(usual.of(patient));
     return true;
   }
 

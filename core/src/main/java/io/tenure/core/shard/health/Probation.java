@@ -12,11 +12,12 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Verdict;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,12 +39,17 @@ final class Probation {
 
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-  /** Each relapse doubles both of these. */
+  /**
+   * Each relapse makes this four times as long, since a host that fails only under load passes
+   * every probe.
+   */
   private static final long FIRST_PROOF_NANOS = SECONDS.toNanos(3);
 
+  /** Each relapse doubles this. */
   private static final long FIRST_EXCLUSION_NANOS = SECONDS.toNanos(1);
+
   private static final int MOST_DOUBLINGS = 4;
-  private static final long FORGIVEN_AFTER_NANOS = MINUTES.toNanos(2);
+  private static final long FORGIVEN_AFTER_NANOS = MINUTES.toNanos(10);
 
   private record Release(int doublings, long atNanos) {}
 
@@ -55,7 +61,7 @@ final class Probation {
   private final Quarantine quarantine;
   private final VerdictMachine verdicts;
   private final Prober prober;
-  private final Set<Peer> onTrial = new HashSet<>();
+  private final Map<Peer, Trial> onTrial = new LinkedHashMap<>();
   private final Map<String, Release> releases = new HashMap<>();
   private final Timings healthy = new Timings();
   private long healthyProbedAtNanos;
@@ -76,13 +82,26 @@ final class Probation {
 
   void listen() {
     quarantine.onChange(this::beginTrials);
+    quarantine.whenFull(this::releaseTheBest);
+  }
+
+  /** A host that is sick now does more harm than one that may relapse. */
+  private boolean releaseTheBest() {
+    Optional<Trial> best =
+        onTrial.values().stream()
+            .filter(trial -> isDue(trial.process) && trial.wellForNanos() >= FIRST_PROOF_NANOS)
+            .max(Comparator.comparingLong(Trial::wellForNanos));
+    best.ifPresent(Trial::release);
+    return best.isPresent();
   }
 
   private void beginTrials() {
     if (controller.leading()) {
       for (Roster.Host host : quarantine.up()) {
-        if (isDue(host.peer()) && onTrial.add(host.peer())) {
-          new Trial(host.peer()).probeSoon();
+        if (isDue(host.peer()) && !onTrial.containsKey(host.peer())) {
+          var trial = new Trial(host.peer());
+          onTrial.put(host.peer(), trial);
+          trial.probeSoon();
         }
       }
     }
@@ -138,6 +157,7 @@ final class Probation {
     private final Timings syncs = new Timings();
     private Timings answers = new Timings();
     private long wellSinceNanos = now();
+    private long answeredNanos = now();
 
     Trial(Peer process) {
       this.process = process;
@@ -168,6 +188,7 @@ final class Probation {
       if (verdict == null || !isDue(process)) {
         return;
       }
+      answeredNanos = now();
       answers.add(answer.tookNanos());
       syncs.add(answer.syncNanos());
       long usual = healthy.longest(SLOW_ANSWERS);
@@ -176,17 +197,25 @@ final class Probation {
         verdict = diagnose(verdict, answer, usual);
         startAgain();
       }
-      if (now() - wellSinceNanos >= FIRST_PROOF_NANOS << doublings) {
-        LOG.info("{} has proved itself, and may rejoin its shards", process);
-        ports.probe().count("shard_host_proved_well");
-        releases.put(process.name(), new Release(doublings, now()));
-        verdicts.lift(process.name());
+      if (wellForNanos() >= FIRST_PROOF_NANOS << (2 * doublings)) {
+        release();
       } else if (now() - beganNanos >= FIRST_EXCLUSION_NANOS << doublings) {
         // It answers, so a shard that has nobody else is better off with it.
         verdicts.put(verdict.toBuilder().clearExcluded().build());
       } else {
         verdicts.put(verdict);
       }
+    }
+
+    long wellForNanos() {
+      return answeredNanos - wellSinceNanos;
+    }
+
+    void release() {
+      LOG.info("{} has proved itself, and may rejoin its shards", process);
+      ports.probe().count("shard_host_proved_well");
+      releases.put(process.name(), new Release(doublings, now()));
+      verdicts.lift(process.name());
     }
 
     /** Its peers saw only that it was late. A probe also shows where the time goes. */

@@ -1,5 +1,7 @@
 package io.tenure.core.shard.health;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
@@ -8,6 +10,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.wire.Verdict;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,11 +22,14 @@ import org.slf4j.LoggerFactory;
  */
 final class Quarantine implements HostHealth {
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
+  private static final long NEW_IN_OFFICE_NANOS = SECONDS.toNanos(10);
 
   private final Ports ports;
   private final Controller controller;
   private final Roster roster;
   private final VerdictMachine verdicts;
+  private BooleanSupplier makeRoom = () -> false;
+  private long tookOfficeNanos;
   private int rollCalls;
 
   Quarantine(Ports ports, Controller controller, Roster roster, VerdictMachine verdicts) {
@@ -62,6 +68,20 @@ final class Quarantine implements HostHealth {
     verdicts.onChange(listener);
   }
 
+  /** Asked to lift some verdict when there is no room for another, and says whether it did. */
+  void whenFull(BooleanSupplier lift) {
+    makeRoom = lift;
+  }
+
+  void tookOffice() {
+    tookOfficeNanos = ports.scheduler().nowNanos();
+  }
+
+  /** Whether this leader is still compiling the leader's code, and catching up with its work. */
+  boolean newInOffice() {
+    return ports.scheduler().nowNanos() - tookOfficeNanos < NEW_IN_OFFICE_NANOS;
+  }
+
   void callRollUntil(Async<?> over) {
     rollCalls++;
     over.always(
@@ -89,7 +109,9 @@ final class Quarantine implements HostHealth {
   /** Has the host's shards moved wherever it has a substitute. */
   void setAside(Peer process, Verdict.Kind kind, String reason) {
     String name = process.name();
-    if (isCurrent(process) && (kind == Verdict.Kind.STOPPING || (well(name) && hasRoom(kind)))) {
+    if (isCurrent(process)
+        && (kind == Verdict.Kind.STOPPING
+            || (well(name) && (hasRoom(kind) || makeRoom.getAsBoolean())))) {
       LOG.warn("Moving shards off {}: {}", process, reason);
       ports.probe().count("shard_host_set_aside");
       verdicts.put(verdict(process, kind, reason).setExcluded(!usable(name)).build());

@@ -52,6 +52,11 @@ final class Stopwatch {
     return took;
   }
 
+  /** What four of the last sixteen answers took at least, or half of what three did. */
+  long oftenNanos() {
+    return Math.max(timings.longest(4), timings.longest(3) / 2);
+  }
+
   long startedNanos() {
     return startedNanos;
   }

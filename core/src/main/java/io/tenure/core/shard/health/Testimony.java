@@ -1,5 +1,6 @@
 package io.tenure.core.shard.health;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,12 +48,14 @@ final class Testimony {
     return byAccused.getOrDefault(accused, Map.of()).keySet();
   }
 
-  /** The longest that any one witness has kept its complaint up. */
-  long keptUpNanos(String accused) {
+  /** For how long at least so many witnesses have each kept their complaint up. */
+  long keptUpNanos(String accused, int witnesses) {
     return byAccused.getOrDefault(accused, Map.of()).values().stream()
-        .mapToLong(span -> span.lastNanos() - span.firstNanos())
-        .max()
-        .orElse(0);
+        .map(span -> span.lastNanos() - span.firstNanos())
+        .sorted(Comparator.reverseOrder())
+        .skip(witnesses - 1L)
+        .findFirst()
+        .orElse(0L);
   }
 
   /** The accused, unless one of its witnesses is in more disputes, and so likelier at fault. */

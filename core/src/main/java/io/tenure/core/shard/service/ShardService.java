@@ -76,7 +76,7 @@ public final class ShardService implements Shards {
     this.controller = controller;
     this.roster = roster;
     map = new ShardMapMachine(controller);
-    health = new Judge(ports, messenger, controller, roster, map::mostReplicas).health();
+    health = new Judge(ports, messenger, controller, roster, map).health();
     new TermIssuer(ports, messenger, controller, roster, map, health).listen();
 
     placementCheck = new PlacementCheck(ports.scheduler(), store, work.memory());
