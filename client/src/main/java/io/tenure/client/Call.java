@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Request;
@@ -11,7 +12,7 @@ import java.util.function.Consumer;
 abstract class Call {
   private static final long FIRST_BACKOFF_NANOS = 20_000_000L;
   private static final long MAX_BACKOFF_NANOS = 500_000_000L;
-  static final long ATTEMPT_TIMEOUT_NANOS = 5_000_000_000L;
+  static final long ATTEMPT_TIMEOUT_NANOS = Limits.ATTEMPT_MS * 1_000_000L;
   private static final int MAX_RULES_REPEATS = 3;
 
   /**

@@ -139,7 +139,8 @@ final class Link implements Connection.Listener {
     if (connection == null) {
       connection = ports.connect(address, this);
     }
-    Request request = call.setId(++lastId).build();
+    long leftMs = Math.max(1, TimeUnit.NANOSECONDS.toMillis(expiry - ports.nowNanos()));
+    Request request = call.setId(++lastId).setTimeoutMs((int) leftMs).build();
     if (!connection.send(request)) {
       answer.accept(tooMuchWaits());
       return;

@@ -12,6 +12,9 @@ public final class Limits {
   /** The longest that one attempt waits for an owner to let go. */
   public static final int WAIT_MS = 60_000;
 
+  /** How long a client waits for the answer to one attempt, beside that. */
+  public static final int ATTEMPT_MS = 5_000;
+
   /** Claimants queued for one object. */
   public static final int WAITERS = 256;
 

@@ -11,6 +11,7 @@ import io.tenure.core.wire.HostLeaseReply;
 import io.tenure.core.wire.HostLeaseRequest;
 import io.tenure.core.wire.LeaseTerms;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +25,6 @@ import org.slf4j.event.Level;
 final class HostLease {
   private static final Logger LOG = LoggerFactory.getLogger(HostLease.class);
   private static final long FIRST_RETRY_NANOS = MILLISECONDS.toNanos(100);
-  static final int RENEWALS_PER_LEASE = 4;
 
   private final Parts parts;
   private final Acceptor acceptor;
@@ -92,7 +92,7 @@ final class HostLease {
   }
 
   private void renew(long retryNanos) {
-    long longest = leaseNanos / RENEWALS_PER_LEASE / 2;
+    long longest = leaseNanos / Timings.RENEWALS_PER_LEASE / 2;
     // Asking a slow leader again would only slow it more.
     long waitNanos = retryNanos + parts.controller().graceNanos();
     schedule(Math.min(waitNanos, longest), Math.min(retryNanos * 3 / 2, longest));
@@ -130,7 +130,7 @@ final class HostLease {
     }
     logChange();
     if (version == parts.held().version() && (active() || seat() == null)) {
-      long period = leaseNanos / RENEWALS_PER_LEASE;
+      long period = leaseNanos / Timings.RENEWALS_PER_LEASE;
       // Bounded, since a leader may have been started with a longer lease.
       schedule(Math.max(period / 4, period - reply.getSoonerNanos()), FIRST_RETRY_NANOS * 2);
     }

@@ -9,6 +9,7 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.HostLeaseReply;
 import io.tenure.core.wire.HostLeaseRequest;
+import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,7 +115,7 @@ final class LeaseGrantor {
    * slack.
    */
   private long soonerNanos(Peer host, long now) {
-    long period = parts.settings().hostLease().toNanos() / HostLease.RENEWALS_PER_LEASE;
+    long period = parts.settings().hostLease().toNanos() / Timings.RENEWALS_PER_LEASE;
     int slots = Math.ceilDiv(given.size(), HOSTS_ASKING_TOGETHER);
     long slot = Math.floorMod(host.name().hashCode(), slots) * (period / slots);
     long late = Math.floorMod(now - leadingSinceNanos - slot, period);

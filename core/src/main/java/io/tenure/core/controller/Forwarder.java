@@ -10,6 +10,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.ControlResults;
 import io.tenure.core.wire.ControlSubmit;
+import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes this host's commands to the leader, a batch at a time, and through a failover. */
 final class Forwarder {
-  private static final long GIVE_UP_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long CALL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -66,7 +66,8 @@ final class Forwarder {
 
   private void flush() {
     long now = scheduler.nowNanos();
-    List<Pending> expired = queue.takeWhile(next -> now - next.sinceNanos() > GIVE_UP_NANOS);
+    List<Pending> expired =
+        queue.takeWhile(next -> now - next.sinceNanos() > Timings.COMMAND_PATIENCE_NANOS);
     if (!expired.isEmpty()) {
       CommandQueue.refuse(expired, noLeader());
     }

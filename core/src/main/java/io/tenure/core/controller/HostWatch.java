@@ -17,6 +17,7 @@ import io.tenure.core.wire.HostReport;
 import io.tenure.core.wire.RosterCommand;
 import io.tenure.core.wire.RosterHost;
 import io.tenure.core.wire.RosterResult;
+import io.tenure.core.work.Timings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -184,7 +185,7 @@ final class HostWatch {
     }
     return silences.nanos(first.name())
         < (watch(first.name()).gone
-            ? 2 * LeaderLink.BEAT_NANOS
+            ? 2 * Timings.BEAT_NANOS
             : Settings.outwaitNanos(settings.hostLease()));
   }
 
@@ -274,7 +275,7 @@ final class HostWatch {
         markDown(host, "its process is gone");
       }
     }
-    if (soonest < LeaderLink.BEAT_NANOS) {
+    if (soonest < Timings.BEAT_NANOS) {
       earlySweep = ports.scheduler().after(Math.max(soonest, LEAST_GAP_NANOS), this::sweep);
     }
     voters.review();

@@ -11,7 +11,7 @@ import io.tenure.core.rpc.Messenger.Scope;
 import io.tenure.core.wire.ControlPush;
 import io.tenure.core.wire.HostBeat;
 import io.tenure.core.wire.HostBeatReply;
-import java.time.Duration;
+import io.tenure.core.work.Timings;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,12 +24,6 @@ import org.slf4j.LoggerFactory;
 
 /** Every host's side of the heartbeat: finds the leader, reports to it, and notices its loss. */
 final class LeaderLink {
-  static final long BEAT_NANOS = Duration.ofMillis(400).toNanos();
-
-  /** Three beats, and some slack. */
-  static final long SILENCE_NANOS = Duration.ofMillis(1_300).toNanos();
-
-  static final long SUCCESSION_NANOS = Duration.ofSeconds(8).toNanos();
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderLink.class);
 
@@ -104,9 +98,9 @@ final class LeaderLink {
 
   void start() {
     // A voter's disk gives it a roster, and so a rest, before it has sent anything.
-    sentNanos = ports.scheduler().nowNanos() - SUCCESSION_NANOS;
+    sentNanos = ports.scheduler().nowNanos() - Timings.SUCCESSION_NANOS;
     tick();
-    ports.scheduler().every(BEAT_NANOS, this::tick);
+    ports.scheduler().every(Timings.BEAT_NANOS, this::tick);
   }
 
   @Nullable Address leader() {
@@ -170,7 +164,7 @@ final class LeaderLink {
     strain.beat();
     boolean silent =
         ports.scheduler().nowNanos() - heardNanos
-            > SILENCE_NANOS + allowedRestNanos + strain.graceNanos();
+            > Timings.SILENCE_NANOS + allowedRestNanos + strain.graceNanos();
     if (silent && consensus.leadingTerm() == 0) {
       drop();
     }
@@ -191,7 +185,7 @@ final class LeaderLink {
   private boolean resting() {
     long rest = restNanos();
     return rest > 0
-        && ports.scheduler().nowNanos() - sentNanos < rest + BEAT_NANOS / 8
+        && ports.scheduler().nowNanos() - sentNanos < rest + Timings.BEAT_NANOS / 8
         && (leader == null || strain.ownGraceNanos() <= sentGraceNanos);
   }
 
@@ -210,7 +204,7 @@ final class LeaderLink {
    */
   private boolean awaitsSuccessor() {
     return !lastLeaderName.isEmpty()
-        && ports.scheduler().nowNanos() - heardNanos < SUCCESSION_NANOS;
+        && ports.scheduler().nowNanos() - heardNanos < Timings.SUCCESSION_NANOS;
   }
 
   private void tryOnce(Address candidate) {

@@ -1,10 +1,11 @@
 package io.tenure.core.controller;
 
-import static io.tenure.core.controller.LeaderLink.BEAT_NANOS;
+import static io.tenure.core.work.Timings.BEAT_NANOS;
 
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.HostBeat;
+import io.tenure.core.work.Timings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -79,7 +80,7 @@ final class Silences {
     if (!host.up() && beat.getGraceNanos() > 0) {
       mistakes.add(host.rack(), nanos(name));
     }
-    if (of(name).awaited && now - begunNanos < LeaderLink.SUCCESSION_NANOS) {
+    if (of(name).awaited && now - begunNanos < Timings.SUCCESSION_NANOS) {
       arrivalNanos = now;
     }
     end(name);
@@ -127,10 +128,10 @@ final class Silences {
       }
       long grace = Math.max(patience, graces.beforeDownNanos(name));
       long counted = now - silence.sinceNanos - silence.restNanos - grace;
-      if (counted >= LeaderLink.SILENCE_NANOS) {
+      if (counted >= Timings.SILENCE_NANOS) {
         silent.accept(host);
       } else {
-        soonest = Math.min(soonest, LeaderLink.SILENCE_NANOS - counted);
+        soonest = Math.min(soonest, Timings.SILENCE_NANOS - counted);
         if (counted > OVERDUE_NANOS && host.up() && !host.peer().equals(ports.self())) {
           doubtedRacks.add(host.rack());
         }

@@ -1,6 +1,7 @@
 package io.tenure.core.controller;
 
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.work.Timings;
 import java.time.Duration;
 import java.util.Arrays;
 
@@ -16,7 +17,6 @@ final class Strain {
   /** A renewal waits for a thread about so often, on its way through a host and a quorum. */
   private static final int WAITS_PER_EXCHANGE = 6;
 
-  private static final long MAX_GRACE_NANOS = Duration.ofSeconds(4).toNanos();
   private static final int BEATS_REMEMBERED = 12;
 
   private final Scheduler scheduler;
@@ -28,7 +28,7 @@ final class Strain {
 
   Strain(Scheduler scheduler) {
     this.scheduler = scheduler;
-    beatNanos = scheduler.nowNanos() - LeaderLink.BEAT_NANOS;
+    beatNanos = scheduler.nowNanos() - Timings.BEAT_NANOS;
   }
 
   void beat() {
@@ -42,7 +42,7 @@ final class Strain {
   /** Counts a stall that has only just ended, before the late beat has had its turn. */
   long ownGraceNanos() {
     long lag = Math.max(worstLagNanos, overdueNanos()) - USUAL_LAG_NANOS;
-    return Math.clamp(lag * WAITS_PER_EXCHANGE, 0, MAX_GRACE_NANOS);
+    return Math.clamp(lag * WAITS_PER_EXCHANGE, 0, Timings.MOST_GRACE_NANOS);
   }
 
   /** What the leader finds that it, its quorum, or much of the cluster needs. */
@@ -55,6 +55,6 @@ final class Strain {
   }
 
   private long overdueNanos() {
-    return scheduler.nowNanos() - beatNanos - LeaderLink.BEAT_NANOS;
+    return scheduler.nowNanos() - beatNanos - Timings.BEAT_NANOS;
   }
 }

@@ -9,6 +9,7 @@ import io.tenure.core.wire.HostBeat;
 import io.tenure.core.wire.RosterCommand;
 import io.tenure.core.wire.RosterNames;
 import io.tenure.core.wire.RosterResult;
+import io.tenure.core.work.Timings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -74,7 +75,7 @@ final class VoterKeeper {
       return;
     }
     long now = ports.scheduler().nowNanos();
-    if (now - reviewedNanos > LeaderLink.SILENCE_NANOS) {
+    if (now - reviewedNanos > Timings.SILENCE_NANOS) {
       // This host was paused, or did not lead, so every voter has its full time again.
       watchingSinceNanos = now;
     }
@@ -106,15 +107,13 @@ final class VoterKeeper {
     }
     long silence = consensus.silenceNanos(voter);
     long watched = Math.min(silence, now - watchingSinceNanos);
-    if (watched > LeaderLink.SILENCE_NANOS && logIsGone(voter)) {
+    if (watched > Timings.SILENCE_NANOS && logIsGone(voter)) {
       return VoterPlan.Health.GONE;
     }
     if (watched > PATIENCE_NANOS + graces.beforeDownNanos(voter.name())) {
       return VoterPlan.Health.DEFUNCT;
     }
-    return silence > 2 * LeaderLink.BEAT_NANOS
-        ? VoterPlan.Health.SILENT
-        : VoterPlan.Health.ANSWERING;
+    return silence > 2 * Timings.BEAT_NANOS ? VoterPlan.Health.SILENT : VoterPlan.Health.ANSWERING;
   }
 
   private boolean logIsGone(Voter voter) {

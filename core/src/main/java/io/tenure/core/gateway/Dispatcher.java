@@ -12,6 +12,7 @@ import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ForwardedCall;
 import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.work.Timings;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Request;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorts clients' calls: to the sessions, to a shard here, or on to the host that serves it. */
 final class Dispatcher implements Gateway {
-  /** Enough for a call that crosses several clusters, on top of any wait that it asked for. */
-  private static final int FORWARD_MS = 10_000;
 
   private final ConfigView configView;
   private final ServedShards servedShards;
@@ -153,7 +152,7 @@ final class Dispatcher implements Gateway {
         ForwardedCall.newBuilder()
             .setRequest(request.toBuilder().setRoutesPosition(controller.position()))
             .setPrincipal(caller.principal());
-    int timeoutMs = FORWARD_MS + Target.waitMs(request.getActivate());
+    int timeoutMs = Timings.FORWARD_MS + Target.waitMs(request.getActivate());
     return servedShards
         .forward(shard, caller instanceof Forwarded, call.build(), Response.class, timeoutMs)
         .map(Response::toBuilder)

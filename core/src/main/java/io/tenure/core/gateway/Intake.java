@@ -12,6 +12,7 @@ import io.tenure.core.work.Timings;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.Request;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -66,7 +67,10 @@ record Intake(WorkScheduler work, Probe probe) {
   }
 
   private static long patienceNanos(Request request) {
-    return request.getUnsure() ? Timings.UNSURE_PATIENCE_NANOS : patienceNanos(kindOf(request));
+    long most =
+        request.getUnsure() ? Timings.UNSURE_PATIENCE_NANOS : patienceNanos(kindOf(request));
+    long given = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(request.getTimeoutMs()));
+    return given == 0 ? most : Math.min(most, (long) (given * Timings.STARTING_SHARE));
   }
 
   private static long patienceNanos(Work kind) {

@@ -13,11 +13,11 @@ import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.ShardLoss;
+import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 
@@ -114,7 +114,7 @@ public final class Salvage {
     }
     Duration lastLeaseEnds =
         Duration.ofMillis(configView.group().configuration().getLeases().getSessionTtlMs())
-            .plusNanos(ClusterSessions.RETIREMENT_GRACE_NANOS);
+            .plusNanos(Timings.TIME_TO_LEAVE_NANOS);
     Duration left =
         Duration.ofNanos(
             Settings.outwaitNanos(lastLeaseEnds)

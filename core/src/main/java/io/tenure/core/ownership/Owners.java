@@ -10,6 +10,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.Head;
+import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.IfOwned;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Knows whether a record's owner still counts, asks it to let go, and evicts it for a taker. */
 public final class Owners {
-  private static final long TIME_TO_SAVE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long REMINDER_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A dispute outlives the longest wait, and is simply begun again if it is forgotten. */
@@ -158,7 +158,7 @@ public final class Owners {
       dispute.taking = true;
       dispute.takingSinceNanos = now;
     }
-    if (take && !dispute.revoking && now - dispute.takingSinceNanos >= TIME_TO_SAVE_NANOS) {
+    if (take && !dispute.revoking && now - dispute.takingSinceNanos >= Timings.TIME_TO_SAVE_NANOS) {
       ports.probe().count("grant_revoked");
       dispute.revoking = true;
       sessions

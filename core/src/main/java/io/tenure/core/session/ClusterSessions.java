@@ -21,6 +21,7 @@ import io.tenure.core.wire.SessionRenewal;
 import io.tenure.core.wire.SessionResult;
 import io.tenure.core.wire.SessionSnapshot;
 import io.tenure.core.wire.SessionWanted;
+import io.tenure.core.work.Timings;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
@@ -36,10 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sessions as every host serves them: a table that all apply, and leases that the leader keeps. */
 public final class ClusterSessions implements Sessions {
-  private static final long FORWARD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** How long owners in a retired cluster have to save and release. */
-  public static final long RETIREMENT_GRACE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Ports ports;
   private final Settings settings;
@@ -108,7 +105,7 @@ public final class ClusterSessions implements Sessions {
     }
     var dismissal = SessionDismissal.newBuilder().setSession(session).build();
     return messenger
-        .call(leader, dismissal, SessionResult.class, FORWARD_TIMEOUT_NANOS)
+        .call(leader, dismissal, SessionResult.class, Timings.RENEWAL_FORWARD_NANOS)
         .map(result -> result.getSession() == 0);
   }
 
@@ -171,7 +168,8 @@ public final class ClusterSessions implements Sessions {
     if (leader == null || leader.equals(ports.self().address())) {
       return renewHere(renewal);
     }
-    Async<Lease> answer = messenger.call(leader, renewal, Lease.class, FORWARD_TIMEOUT_NANOS);
+    Async<Lease> answer =
+        messenger.call(leader, renewal, Lease.class, Timings.RENEWAL_FORWARD_NANOS);
     forwarded.add(answer);
     answer.always(() -> forwarded.remove(answer));
     return answer;
@@ -334,7 +332,7 @@ public final class ClusterSessions implements Sessions {
     if (seat != null
         && seat.getRemovedVersion() != 0
         && (seat.getAbandonedVersion() != 0
-            || group.heldForNanos(seat.getRemovedVersion()) >= RETIREMENT_GRACE_NANOS)) {
+            || group.heldForNanos(seat.getRemovedVersion()) >= Timings.TIME_TO_LEAVE_NANOS)) {
       ports.probe().count("session_outlived_its_seat");
       throw new Refusal(
           ErrorCode.SESSION_EXPIRED,

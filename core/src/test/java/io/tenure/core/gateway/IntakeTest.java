@@ -81,6 +81,25 @@ class IntakeTest {
   }
 
   @Test
+  void aCallIsNotStartedTooLateForItsOwnDeadlineAndThatBeginsNoRush() {
+    Request hasty = RELEASE.toBuilder().setTimeoutMs(50).build();
+    offer(RELEASE, 600);
+    offer(hasty, 1);
+    offer(ACTIVATE, 1);
+    turns.finish(10);
+    assertThat(started).hasSize(601).doesNotContain(hasty);
+    assertThat(refusals).hasSize(1);
+
+    uncommitted = 10_000;
+    offer(hasty, 1);
+    offer(ACTIVATE, 1);
+    turns.finish(1);
+    assertThat(started).endsWith(hasty, ACTIVATE);
+    assertThatThrownBy(() -> intake.requireTime(hasty, Duration.ofMillis(40).toNanos()))
+        .isInstanceOf(Refusal.class);
+  }
+
+  @Test
   void aSlowReplicaTurnsActivationsAwayBeforeOwners() {
     intake.requireTime(ACTIVATE, Duration.ofMillis(200).toNanos());
     intake.requireTime(LARGE_WRITE, Duration.ofMillis(900).toNanos());

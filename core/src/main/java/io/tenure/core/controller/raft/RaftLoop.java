@@ -3,6 +3,7 @@ package io.tenure.core.controller.raft;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.tenure.core.port.Ports;
+import io.tenure.core.work.Timings;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,8 +21,6 @@ import java.util.function.LongSupplier;
 final class RaftLoop implements RaftNodeExecutor {
   /** The library's heartbeats are set in whole seconds, so its clock runs fast. */
   static final int SPEED = 4;
-
-  private static final long LEADER_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Ports ports;
   private final VoterLog log;
@@ -49,7 +48,7 @@ final class RaftLoop implements RaftNodeExecutor {
 
   /** Moves the library's clock on, without its timers. */
   void skipLeaderTimeout() {
-    clockNanos += LEADER_TIMEOUT_NANOS;
+    clockNanos += Timings.LEADER_TIMEOUT_NANOS;
   }
 
   /**
@@ -98,7 +97,7 @@ final class RaftLoop implements RaftNodeExecutor {
   /** The library's timeout is fixed, so grace slows its clock. Nothing safe depends on that. */
   private long readClock() {
     long now = ports.scheduler().nowNanos();
-    double rate = (double) LEADER_TIMEOUT_NANOS / (LEADER_TIMEOUT_NANOS + grace());
+    double rate = (double) Timings.LEADER_TIMEOUT_NANOS / (Timings.LEADER_TIMEOUT_NANOS + grace());
     clockNanos += (long) ((now - readAtNanos) * rate);
     readAtNanos = now;
     return clockNanos;

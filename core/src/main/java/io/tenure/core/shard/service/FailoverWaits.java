@@ -4,7 +4,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.ShardId;
-import java.time.Duration;
+import io.tenure.core.work.Timings;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -13,8 +13,6 @@ import java.util.Map;
  * while the hosts are busiest, and then be backing off when the shard opens.
  */
 final class FailoverWaits {
-  /** About as long as a failover takes. After a longer wait the caller should hear why. */
-  private static final long LONGEST_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Scheduler scheduler;
   private final Map<ShardId, Async<Done>> open = new HashMap<>();
@@ -30,7 +28,7 @@ final class FailoverWaits {
         _ -> {
           var over = new Async<Done>();
           scheduler.after(
-              LONGEST_NANOS,
+              Timings.FAILOVER_PATIENCE_NANOS,
               () -> {
                 open.remove(shard, over);
                 over.complete(Done.DONE);
