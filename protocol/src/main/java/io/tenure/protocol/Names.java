@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
@@ -19,7 +20,7 @@ import java.util.regex.Pattern;
  *
  * <p>The JVM remembers an answer for 30 seconds or for ever, which outlasts a session, and a
  * library may not change that for its whole process. But its cache tells capitals from small
- * letters and resolvers do not. So each look-up spells the name in a new mix of the two, and gets a
+ * letters and DNS does not. So each look-up spells the name in a new mix of the two, and gets a
  * fresh answer from the system's own resolver, with its hosts file and search domains.
  */
 public final class Names {
@@ -50,8 +51,17 @@ public final class Names {
     return known.computeIfAbsent(host, Name::new).addresses();
   }
 
+  /**
+   * Asks under a new spelling, and failing that under the given one, which the JVM may answer from
+   * its cache. Some resolvers mind the capitals, as Alpine's does in {@code /etc/hosts}.
+   */
+  static <T> List<T> afresh(String name, long lookUps, Function<String, List<T>> resolver) {
+    List<T> found = resolver.apply(spelling(name, lookUps));
+    return found.isEmpty() ? resolver.apply(name) : found;
+  }
+
   /** The name, with a capital for each bit that is set in the number. */
-  static String spelling(String name, long number) {
+  private static String spelling(String name, long number) {
     char[] letters = name.toLowerCase(Locale.ROOT).toCharArray();
     long bits = number;
     for (int i = 0; i < letters.length && bits != 0; i++) {
@@ -107,7 +117,9 @@ public final class Names {
         String file = System.getProperty("jdk.net.hosts.file");
         addresses =
             List.copyOf(
-                file == null ? ask(spelling(name, lookUps), name) : read(Path.of(file), name));
+                file == null
+                    ? afresh(name, lookUps, spelt -> ask(spelt, name))
+                    : read(Path.of(file), name));
         lookUps++;
         askedNanos = System.nanoTime();
       }

@@ -1,0 +1,23 @@
+package io.tenure.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class NamesTest {
+  @Test
+  void eachLookUpSpellsTheNameAnew() {
+    assertThat(LongStream.range(0, 4).mapToObj(n -> Names.afresh("a-1.b", n, List::of)))
+        .containsExactly(List.of("a-1.b"), List.of("A-1.b"), List.of("a-1.B"), List.of("A-1.B"));
+  }
+
+  @Test
+  void aResolverThatMindsCapitalsStillFindsTheName() {
+    for (long lookUps = 0; lookUps < 4; lookUps++) {
+      assertThat(Names.afresh("Db", lookUps, spelt -> spelt.equals("Db") ? List.of(7) : List.of()))
+          .containsExactly(7);
+    }
+  }
+}
