@@ -4,6 +4,7 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -85,11 +86,13 @@ public final class TermIssuer implements Succession.Hosts {
           }
         });
     health.onChange(this::hostsChanged);
-    controller.onLeadership(
-        () -> {
-          reviewed = Map.of();
-          hostsChanged();
-        });
+    controller.onLeadership(this::reviewAll);
+    controller.onUpgrade(this::reviewAll);
+  }
+
+  private void reviewAll() {
+    reviewed = Map.of();
+    hostsChanged();
   }
 
   /** A lost host is heard of several times, and a rack one host at a time, so it looks at few. */
@@ -176,6 +179,10 @@ public final class TermIssuer implements Succession.Hosts {
    * primary, that is a disk of the open term. With one that is still filling, it is its gaps.
    */
   private boolean isLost(ShardId shard, ShardState state, @Nullable String primary) {
+    // A host of 0.2 would copy the mark from an image, and keep it when the shard opens again.
+    if (!controller.clusterRuns(Release.V0_3)) {
+      return false;
+    }
     if (!state.hasOpen() || (primary != null && !Terms.lacksCompleteMember(state))) {
       return false;
     }
