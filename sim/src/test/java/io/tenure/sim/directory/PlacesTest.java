@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ConfigBallot;
 import io.tenure.core.wire.ConfigVote;
 import io.tenure.core.wire.Configuration;
@@ -14,6 +15,7 @@ import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,6 +45,24 @@ class PlacesTest {
     assertThat(rig.entries("g")).isZero();
     assertThat(Rig.names("abcdef").stream().mapToInt(rig::entries).sum())
         .isEqualTo(5 * NAMES.size());
+  }
+
+  @Test
+  void aSpareOfTheLastReleaseCannotProposeInASlotThatChangesInPlace() {
+    var rig = new Rig("abc", "de");
+    rig.drop(Rig.Call::isShipped);
+    rig.add("a", "d");
+    var proposals = new ArrayList<Rig.Call>();
+    rig.drop(call -> call.from().equals("e") && !proposals.add(call));
+    rig.run(1);
+    rig.homeOf("e", NAME, 1);
+
+    Rig.Call sent = proposals.getFirst();
+    ClusterRequest.Builder old = sent.request().toBuilder();
+    old.getDirectoryBuilder().clearOldestList();
+    assertThat(rig.send(sent.from(), sent.to(), sent.request()).getEntry().getFirstHome()).isOne();
+    assertThatThrownBy(() -> rig.send(sent.from(), sent.to(), old.build()))
+        .hasMessageContaining("the group has been upgraded");
   }
 
   @Test

@@ -10,10 +10,12 @@ import io.tenure.core.config.Group;
 import io.tenure.core.config.change.Chains;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.DirectorySlots;
+import io.tenure.core.port.Address;
 import io.tenure.core.port.Release;
 import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
@@ -91,6 +93,19 @@ final class Rig {
 
   int homeOf(String cluster, String name, int proposal) {
     return world.await(group.persist(() -> resolve(cluster, name, proposal)));
+  }
+
+  ClusterAnswer send(String from, String to, ClusterRequest request) {
+    var answer = new Async<ClusterAnswer>();
+    Machine<Node> host = host(from);
+    Address keeper = host(to).get().ports().self().address();
+    host.submit(
+        () ->
+            host.get()
+                .messenger()
+                .call(keeper, request, ClusterAnswer.class, Duration.ofSeconds(5).toNanos())
+                .forwardTo(answer));
+    return world.await(answer);
   }
 
   void add(String from, String clusters) {
