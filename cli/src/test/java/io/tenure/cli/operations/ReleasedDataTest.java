@@ -94,6 +94,9 @@ class ReleasedDataTest {
     try (var zip = FileSystems.newFileSystem(fixture, Map.of("create", true))) {
       for (String cluster : CLUSTERS) {
         String data = "hosts/" + cluster + "/h1/data";
+        // It only takes up room, with megabytes of noise that would not compress.
+        Path reserve = folder.resolve(data).resolve("RESERVE");
+        Files.write(reserve, new byte[Math.toIntExact(Files.size(reserve))]);
         copy(folder.resolve(data), zip.getPath(data));
       }
     }
