@@ -57,6 +57,9 @@ connections share (`host.net.Linger`). Like a shared sync, it waits only while w
 Segments include the tunnel's own. Nearly all of the gain is in the tunnel, so a real network will show less, and so will
 a host with more peers. The longest waits gain a little more, but could add 20 ms to a write. Holding answers gained nothing, and was dropped.
 
+Wrong guess: that waiting only while it pays would protect callers who wait for each answer. It protects one. Two to eight such writers on three hosts fell out of step, kept
+each other company, and took 8 to 12 ms a write in place of 4. So a host now lingers only while six connections or more have had patient frames within 25 ms. The table is from before that rule.
+
 A third of the core's time for sending went to TCP's bare acknowledgements. One cause was in the code: two hosts that dialled each other at once kept
 a connection for each direction, so that no data could ever carry one. They now settle on one. That was not measured by itself.
 

@@ -11,6 +11,9 @@ import java.util.List;
  * an interrupt and a wake-up, however little it holds. So a patient frame stays in its connection
  * until a hurried one takes it along, or until this loop's next deadline. All connections share
  * that deadline, so it wakes the loop once.
+ *
+ * <p>Only a host that is busy with many peers does this. With few, each turn's frames share packets
+ * anyway as the load rises, and callers that wait for each answer would only be slowed.
  */
 final class Linger {
   /** See journal/sharing-packets.md for shorter and longer waits. */
@@ -22,8 +25,16 @@ final class Linger {
   /** A packet that is saved is worth this many waits that save none. */
   private static final int WORTH = 3;
 
+  /** A host is busy if this many connections had patient frames within one period. */
+  static final int MANY_CONNECTIONS = 6;
+
+  static final long PERIOD_NANOS = Duration.ofMillis(25).toNanos();
+
   private final Scheduler scheduler;
   private List<Connection> held = new ArrayList<>();
+  private long period;
+  private int connectionsInPeriod;
+  private boolean busy;
 
   Linger(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -32,6 +43,21 @@ final class Linger {
   /** {@code flush} sends all that the connection has. */
   Connection connection(Runnable flush) {
     return new Connection(flush);
+  }
+
+  /** Counts a connection's patient frame, and says whether the period before this one was busy. */
+  private boolean isBusyWith(Connection connection) {
+    long now = Math.floorDiv(scheduler.nowNanos(), PERIOD_NANOS);
+    if (now != period) {
+      busy = now == period + 1 && connectionsInPeriod >= MANY_CONNECTIONS;
+      period = now;
+      connectionsInPeriod = 0;
+    }
+    if (connection.countedIn != period) {
+      connection.countedIn = period;
+      connectionsInPeriod++;
+    }
+    return busy;
   }
 
   private void expire() {
@@ -44,6 +70,7 @@ final class Linger {
   final class Connection {
     private final Runnable flush;
     private final Payoff payoff = new Payoff(WORTH);
+    private long countedIn;
     private boolean listed;
     private int heldBytes;
     private long firstNanos;
@@ -59,7 +86,7 @@ final class Linger {
         endWait(true);
         return false;
       }
-      if (heldBytes == 0 && !payoff.worthWaiting()) {
+      if (heldBytes == 0 && !(isBusyWith(this) && payoff.worthWaiting())) {
         return false;
       }
       latestNanos = scheduler.nowNanos();

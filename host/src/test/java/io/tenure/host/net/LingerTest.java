@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.core.port.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LingerTest implements Scheduler {
@@ -13,6 +14,21 @@ class LingerTest implements Scheduler {
   private final List<String> flushed = new ArrayList<>();
   private final Linger.Connection link = linger.connection(() -> flushed.add("link"));
   private long now;
+
+  @BeforeEach
+  void beBusy() {
+    now += Linger.PERIOD_NANOS;
+    useOthers(Linger.MANY_CONNECTIONS);
+    now += Linger.PERIOD_NANOS;
+  }
+
+  @Test
+  void aHostWithFewPeersHoldsNothing() {
+    learnThatWaitingPays(link);
+    useOthers(Linger.MANY_CONNECTIONS - 2);
+    now += Linger.PERIOD_NANOS;
+    assertThat(link.holds(true, 100)).isFalse();
+  }
 
   @Test
   void aPatientFrameLeavesWithAHurriedOneOrAtTheDeadline() {
@@ -50,6 +66,7 @@ class LingerTest implements Scheduler {
     learnThatWaitingPays(link);
     int waits = 0;
     for (int round = 0; round < 1000; round++) {
+      useOthers(Linger.MANY_CONNECTIONS);
       if (link.holds(true, 100)) {
         waits++;
         now += Linger.WAIT_NANOS / 20;
@@ -57,7 +74,13 @@ class LingerTest implements Scheduler {
         deadline();
       }
     }
-    assertThat(waits).isLessThan(60);
+    assertThat(waits).isBetween(25, 60);
+  }
+
+  private void useOthers(int connections) {
+    for (int each = 0; each < connections; each++) {
+      linger.connection(() -> {}).holds(true, 100);
+    }
   }
 
   private void learnThatWaitingPays(Linger.Connection connection) {
