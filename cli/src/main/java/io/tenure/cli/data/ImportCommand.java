@@ -63,10 +63,10 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
     }
     var homes = new Homes(host.client());
     check(homes);
-    Loader.Tally loaded = pass("loading", homes);
+    Loader.Tally loaded = pass(false, homes);
     // Sent again, each object is compared with what its home has, which also finds an id that the
     // file gives twice with different states.
-    Loader.Tally verified = pass("verifying", homes);
+    Loader.Tally verified = pass(true, homes);
     var report =
         new Loader.Tally(
             loaded.created(),
@@ -91,8 +91,9 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
         });
   }
 
-  private Loader.Tally pass(String doing, Homes homes) {
-    var loader = new Loader(homes, className, rate);
+  private Loader.Tally pass(boolean verify, Homes homes) {
+    String doing = verify ? "verifying" : "loading";
+    var loader = new Loader(homes, className, verify, rate);
     var progress = new Ticker(out::progress);
     try {
       BackupReader.read(

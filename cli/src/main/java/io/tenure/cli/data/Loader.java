@@ -55,12 +55,12 @@ final class Loader {
     }
   }
 
-  Loader(Homes homes, String className, long perSecond) {
+  Loader(Homes homes, String className, boolean verify, long perSecond) {
     this.homes = homes;
     workers =
         new Workers(
             Math.clamp((long) homes.hosts() * AT_ONCE_FOR_A_HOST, FEWEST_AT_ONCE, MOST_AT_ONCE));
-    this.path = "/v1/catalog/" + HostClient.encode(className);
+    this.path = "/v1/catalog/" + HostClient.encode(className) + (verify ? "?verify" : "");
     this.perSecond = perSecond;
   }
 

@@ -76,6 +76,24 @@ public final class Restorer {
   }
 
   /**
+   * Like {@link #restore}, for an object that is most likely at its home already. Asking there
+   * first saves the round among the directory's keepers.
+   */
+  public Async<RestoreOutcome> verify(
+      String className, @Nullable String home, String id, long version, ByteString state) {
+    Refusals.checkId(id);
+    int table = configView.objectClass(className).getTable();
+    int seat = home == null ? configView.ownSeat() : seatOf(home);
+    return rpc.askHolder(
+            ClusterRpc.request(table, seat, id).setPeek(Peek.newBuilder().setState(true)))
+        .then(
+            found ->
+                found.getHead().getKind() == Head.Kind.HELD && found.getBody().equals(state)
+                    ? Async.of(RestoreOutcome.RESTORE_IDENTICAL)
+                    : restore(className, home, id, version, state));
+  }
+
+  /**
    * The name's first home is stranded, but a record of it anywhere else shows that it is in use.
    */
   private Async<RestoreOutcome> keptIfItLeft(int table, String id, Refusal stranded) {

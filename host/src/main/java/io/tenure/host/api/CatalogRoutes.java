@@ -1,7 +1,9 @@
 package io.tenure.host.api;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
+import io.tenure.core.catalog.Restorer;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.PageRequest;
@@ -118,29 +120,29 @@ public final class CatalogRoutes implements RouteSet {
     if (batch.objects().size() > MAX_BATCH) {
       throw new Refusal(ErrorCode.TOO_LARGE, "a batch is at most " + MAX_BATCH + " objects");
     }
+    boolean verify = call.flag("verify");
     var slices =
         new Slices<Saved, Outcome>(
             node.work(),
             Work.BULK,
             object -> object.state().length(),
-            object -> load(node, call.path("class"), object));
+            object -> load(node.objects().restorer(), call.path("class"), verify, object));
     return slices
         .run(batch.objects(), WorkScheduler.NO_DEADLINE)
         .then(Async::all)
         .map(Outcomes::new);
   }
 
-  private static Async<Outcome> load(Node node, String className, Saved object) {
+  private static Async<Outcome> load(
+      Restorer restorer, String className, boolean verify, Saved object) {
+    long version = object.version() == null ? 1 : object.version();
     return Async.attempt(
-            () ->
-                node.objects()
-                    .restorer()
-                    .restore(
-                        className,
-                        object.home(),
-                        object.id(),
-                        object.version() == null ? 1 : object.version(),
-                        UnsafeByteOperations.unsafeWrap(object.bytes())))
+            () -> {
+              ByteString state = UnsafeByteOperations.unsafeWrap(object.bytes());
+              return verify
+                  ? restorer.verify(className, object.home(), object.id(), version, state)
+                  : restorer.restore(className, object.home(), object.id(), version, state);
+            })
         .handle(
             outcome -> Async.of(new Outcome(result(outcome), null, null)),
             refusal -> Async.of(new Outcome(Result.REFUSED, refusal.code(), refusal.reason())));
