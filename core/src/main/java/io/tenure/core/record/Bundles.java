@@ -73,7 +73,7 @@ final class Bundles {
       ClusterRequest bundle,
       Function<ClusterRequest, Async<ClusterAnswer>> handler) {
     // A follow-up's sender holds a key's lock, for which a client may be waiting.
-    Work kind = bundle.getPriority() == ClusterRequest.Priority.SWEEP ? Work.BULK : Work.URGENT;
+    Work kind = bundle.getPriority() == ClusterRequest.Priority.SWEEP ? Work.INHERIT : Work.URGENT;
     List<ClusterRequest> requests =
         new ArrayList<>(List.of(bundle.toBuilder().clearRiders().build()));
     requests.addAll(bundle.getRidersList());

@@ -96,7 +96,8 @@ final class Background {
         && stepBytes * NANOS_PER_BYTE < 2 * SLICE_NANOS;
   }
 
-  void charge(Work kind, long costNanos) {
+  void charge(Work kind, long nanos) {
+    long costNanos = nanos * kind.weight;
     long now = scheduler.nowNanos();
     Lane lane = laneOf(kind);
     // While clients are turned away there is nothing to spare, and only the floors are left.

@@ -15,7 +15,12 @@ public enum Work {
   URGENT(0.25),
   /** Keeping replicas in order: copying for repair, balance or a drain, and compaction. */
   REPAIR(0.04),
-  /** Moving records between clusters or into the group: handover, the directory, import. */
+  /**
+   * Taking in another cluster's records or directory entries. A step only appends them: most of the
+   * cost comes later, at three replicas. See journal/sending-records-unasked.md for other weights.
+   */
+  INHERIT(0.04, 4),
+  /** Sending records to another cluster, and moving objects into or out of the group. */
   BULK(0.04),
   /** What only needs doing some time: clearing up, checking for damage. */
   TIDY(0.005);
@@ -23,8 +28,16 @@ public enum Work {
   /** The share of the thread that a background class gets however busy the host is. */
   final double floor;
 
+  /** How many times its own cost a step of a background class is charged. */
+  final int weight;
+
   Work(double floor) {
+    this(floor, 1);
+  }
+
+  Work(double floor, int weight) {
     this.floor = floor;
+    this.weight = weight;
   }
 
   /** Background work runs in the gaps that clients leave. */

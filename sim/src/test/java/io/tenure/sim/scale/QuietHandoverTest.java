@@ -21,8 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A large cluster is retired, and small ones inherit its objects and keep the directory. */
 class QuietHandoverTest {
@@ -33,10 +31,17 @@ class QuietHandoverTest {
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
   private Release release = Release.CURRENT;
 
+  @Test
+  void whatASmallClustersHostReceivesDoesNotGrowWithTheRetiredCluster() {
+    int fromFew = mostReceived(12);
+    int fromMany = new QuietHandoverTest().mostReceived(48);
+
+    assertThat(fromFew).isLessThan(OBJECTS / 3);
+    assertThat(fromMany).isLessThan(Math.min(OBJECTS / 3, fromFew * 6 / 5));
+  }
+
   /** Messages of every kind count, heartbeats and the leader's own included. */
-  @ParameterizedTest
-  @ValueSource(ints = {12, 48})
-  void whatASmallClustersHostReceivesDoesNotGrowWithTheRetiredCluster(int retiredHosts) {
+  private int mostReceived(int retiredHosts) {
     populate(retiredHosts, 64, 64);
     Map<Machine<?>, Integer> received = new HashMap<>();
     world
@@ -50,8 +55,9 @@ class QuietHandoverTest {
     retire();
 
     assertThat(world.pollWithin(Duration.ofSeconds(5), this::handedOver)).isTrue();
-    assertThat(received.values()).allMatch(messages -> messages < OBJECTS / 3);
+    int most = received.values().stream().max(Integer::compare).orElseThrow();
     everyObjectIsThere();
+    return most;
   }
 
   @Test
@@ -115,7 +121,6 @@ class QuietHandoverTest {
 
     world.runFor(Duration.ofSeconds(2));
     assertThat(asked).hasSize(40);
-    assertThat(world.probe("handover_inherited")).isZero();
   }
 
   @Test

@@ -1,0 +1,77 @@
+# Sending records unasked
+
+## The problem
+
+A retirement was both slow and felt. Each record took an invitation, a recall and three commits, and
+[the pace](pacing-handover.md) rested so long that a few records took up to a minute. A player who then came to the heir
+cost eight commits in six clusters, and waited for two of them in a row.
+
+## Handing over
+
+| Option | Why, or why not |
+|---|---|
+| Ship a shard's frames in parcels, off the core's thread, under one mark for the range | Not built. It repeats the rules of handover in a second form, needs a new way into the store, and a new format that a rolling upgrade must wait for. The mark also makes a whole range distrusted if the heir is abandoned, not only what it read |
+| **The holder puts the heir's recall to itself, and sends the answer with the invitation** | Chosen. One round trip for two, and the heir holds no key's lock across it. The rules stand once, and an old host overlooks the answer and recalls |
+
+A record that was sent counts as read. So the first ones are only invitations, and after any failure the holder goes back to
+inviting. Without that, an heir that never answered would take every record with it when abandoned.
+
+Records still pass through the core's thread, one commit each at either end. CPU for each record was not measured again.
+
+The slow start and all rests are gone: the host's scheduler gives the slices, and a window bounds what is in flight. The
+window first counted steps, which let eight states of 1 MiB go at once from each host; it now counts bytes too.
+
+## How much a step is charged
+
+`bench/run --quick --only large-retirement`: 18 hosts on one 32-core virtual machine with one disk, 300,000 objects, 3,000
+activations a second. The heir takes 54,000 records. One run each, so small differences mean nothing. The ratios are the worst 5 s of local p99 over steady.
+
+| Build | Weight | Every list finished, s | Steady p99, ms | The heir | The others |
+|---|---|---|---|---|---|
+| `e645d46` | | 28.4 | 28 at the heir, 14 elsewhere | 2.4 | 2.4 |
+| With directory places too | 1 | 6.5 | 17, 16 | 5.9 | 1.5 |
+| | 4 | 8.3 | 8, 9 | 4.1 | 1.5 |
+| | 12 | 19.0 | 8, 8 | 5.0 | 1.5 |
+
+At weight 1 the heir's p99 stayed at 43 to 112 ms for six seconds. At 4 that plateau is gone, and 12 gains nothing more. What is
+left does not depend on the pace: the second of the change itself had a p99 of 41 to 55 ms in all three. These runs weighted the
+sender too; the product weights only the receiver, which sets the pace.
+
+## Arriving
+
+| | Before | Now |
+|---|---|---|
+| After handover | Two syncs in a row, 8 commits, 5 of them hints | One sync, and a receipt afterwards; no message |
+| The same for `survive: cluster` | Two round trips to a standby | One |
+| Before handover, `survive: cluster`, live or dark | Four round trips | Two |
+| Any move of a `survive: cluster` object | Two to standbys | One |
+
+The present figures are `ArrivalTest`'s and `TripsTest`'s; the earlier ones are counted from the code, but for the last. Three things give them.
+
+- The pointer and the grant go into one log, in the old order. Every prefix is a state that a slower move passes through too.
+- An inherited record that is being claimed is committed as a pointer straight away.
+- The grant does not wait for its own standby. The old seat carries the state until told otherwise, and it is told only once a
+  standby has the record. An heir that collects it again never grants at that generation, so no epoch repeats.
+
+Sending the pointer and the grant to their standbys together would save nothing more, and is wrong: the grant might outlive the
+cluster without the pointer, and the object would live twice. The state is still written again under its new key.
+
+## The audit that failed on two cores
+
+Seed 9405 of the `handover` part reads 950 objects back, and failed when a claim was refused as `OVERLOADED` after 30 s. The first guess
+was the intake, which sheds claims that have waited 250 ms. Marking the refusals showed otherwise: all 34 of one run came
+from the estimate of a slow replica's queue. On a starved host a small change takes 150 ms, all of it latency, and one state of 300 KB was priced at that pace, as 20 s.
+With that mended, one run on two shared cores had no such refusal, and passed although reading back took 32 s. Before, one of two runs failed.
+
+## Import and export
+
+The host that takes a line decides its name, so one host bounded an import. The command now spreads its batches over the home's hosts, and
+verifies at the home without asking the directory again. `bench/run --only import`, one run, 300,000 objects of 1 KiB, checked, loaded and verified:
+
+| Hosts | Objects a second | Host CPU for each, µs | Export of an empty class, s |
+|---|---|---|---|
+| 3 | 20,800 | 275 | 1.1 |
+| 9 | 25,100 | 646 | 1.1 |
+
+That is far from growing with the hosts. The run lasts 12 s and includes every host's compiling, which is a guess at why each object costs more on nine.
+Voting on a batch of names in one entry was not built.
