@@ -66,7 +66,13 @@ final class GameServer {
   private String obey(String[] words) {
     return switch (words[1]) {
       case "connected" -> "";
-      case "mint" -> keep(words[0], tenure.mint(words[2]));
+      case "mint" ->
+          keep(
+              words[0],
+              words.length > 3
+                  ? tenure.mint(words[2], Base64.getDecoder().decode(words[3]))
+                  : tenure.mint(words[2]));
+      case "prefetch" -> String.valueOf(tenure.prefetch(words[2], words[3]));
       case "activate" -> keep(words[0], tenure.activate(words[2], words[3], claim(words)));
       case "close" -> {
         tenure.close();
@@ -98,6 +104,7 @@ final class GameServer {
         return owned.isOwned() + "\t" + losses;
       }
       case "write" -> owned.write(Base64.getDecoder().decode(words[3]));
+      case "write-and-release" -> owned.writeAndRelease(Base64.getDecoder().decode(words[3]));
       case "read" -> read = owned.read();
       case "release" -> owned.release();
       case "delete" -> owned.delete();

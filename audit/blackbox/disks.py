@@ -1,6 +1,7 @@
 """Looks into the hosts' data folders, and damages them."""
 
 import random
+import re
 from contextlib import suppress
 from pathlib import Path
 
@@ -61,6 +62,18 @@ def corrupt(host: Host, dice: random.Random) -> str:
             opened.seek(offset)
             opened.write(bytes([byte ^ 0xFF]))
     return f"{len(offsets)} bytes of {file.name}"
+
+
+def flip(host: Host, state: str, dice: random.Random) -> bool:
+    """Flips one bit wherever the host has the state, or just before it. Whether it had it."""
+    needle, flipped = states.content(state), False
+    for file in _files(host):
+        data = bytearray(_read(file))
+        for found in re.finditer(re.escape(needle), bytes(data)):
+            data[found.start() + dice.randrange(-40, len(needle))] ^= 1 << dice.randrange(8)
+            file.write_bytes(data)
+            flipped = True
+    return flipped
 
 
 def used(host: Host) -> int:

@@ -15,6 +15,9 @@ from .session import Session, held
 
 Fault = Callable[[], None]
 
+SICKNESSES = ("--late 100ms", "--disk 150ms", "--stall 400ms", "--stall 45ms --every 50ms")
+STOPPING = 20 + 2  # Seconds that a host may take over SIGTERM, and a little for Java to exit.
+
 
 class Lane:
     def __init__(
@@ -56,7 +59,13 @@ class ClusterFaults(Lane):
     def faults(self) -> list[Fault]:
         targets = (self._leader, self._two, self._rack, lambda: self._hosts)
         stops = [self._aimed(act, aim) for act in (self._kill, self._pause) for aim in targets]
-        return [*stops, self._starve, *[self._wipe, self._roll_back, self._corrupt] * 2]
+        stops += [self._aimed(self._terminate, aim) for aim in (self._leader, self._two)]
+        ills = [
+            self._starve,
+            self._aimed(self._sicken, self._leader),
+            self._aimed(self._sicken, self._two),
+        ]
+        return [*stops, *ills, *[self._wipe, self._roll_back, self._corrupt] * 2]
 
     @staticmethod
     def _aimed(act: Callable[[list[Host]], None], aim: Callable[[], list[Host]]) -> Fault:
@@ -77,6 +86,17 @@ class ClusterFaults(Lane):
         self._stop(hosts)
         self._linger()
         together(self._start, hosts)
+
+    def _terminate(self, hosts: list[Host]) -> None:
+        terminate(self._lab, self._record, hosts)
+        self._linger()
+        together(self._start, hosts)
+
+    def _sicken(self, hosts: list[Host]) -> None:
+        for host in hosts:
+            sicken(self._lab, self._record, host, self._dice.choice(SICKNESSES))
+        self._linger()
+        together(lambda host: sicken(self._lab, self._record, host, ""), hosts)
 
     def _pause(self, hosts: list[Host]) -> None:
         self._record.note(f"pause {_names(hosts)}")
@@ -186,24 +206,9 @@ class NetworkFaults(Lane):
     def _cut(self, one: list[str], other: list[str]) -> None:
         sides = self._dice.sample([",".join(one), ",".join(other)], 2)
         words = ["cut", *sides, *self._dice.choice(([], ["--one-way"]))]
-        self._tell_hosts(*words)
+        _insist(self._lab, self._record, *words)
         self._linger()
-        self._tell_hosts("heal")
-
-    def _tell_hosts(self, *words: str) -> None:
-        """The command fails while another lane stops or starts a host, and is safe to repeat."""
-
-        def attempt() -> str:
-            try:
-                self._lab.command(*words)
-            except LabError as failure:
-                self._record.note(str(failure))
-                return str(failure)
-            return ""
-
-        if failure := until(attempt, now() + 20):
-            raise LabError(failure)
-        self._record.note(" ".join(words))
+        _insist(self._lab, self._record, "heal")
 
 
 class QuotaFault(Lane):
@@ -245,6 +250,40 @@ def restart(
     meanwhile()
     together(lab.start, hosts)
     record.note(f"started {_names(hosts)}")
+
+
+def terminate(lab: Lab, record: Record, hosts: list[Host]) -> None:
+    demand_alive(record, hosts)
+    record.note(f"SIGTERM to {_names(hosts)}")
+    start = now()
+    for host in hosts:
+        host.killed = True
+        host.signal(signal.SIGTERM)
+    late = until(lambda: _names([host for host in hosts if host.alive()]), start + STOPPING)
+    record.demands.append(Demand("STOPS_IN_TIME", f"from {start:.1f}, these still run", late))
+    record.note(f"{_names(hosts)} took {now() - start:.1f} s to stop")
+    lab.kill(hosts)
+
+
+def sicken(lab: Lab, record: Record, host: Host, sickness: str) -> None:
+    """With no sickness, it is well again. A host that has only just started may not answer yet."""
+    _insist(lab, record, "slow", str(host), *sickness.split())
+
+
+def _insist(lab: Lab, record: Record, *words: str) -> None:
+    """The command fails while another lane stops or starts a host, and is safe to repeat."""
+
+    def attempt() -> str:
+        try:
+            lab.command(*words)
+        except LabError as failure:
+            record.note(str(failure))
+            return str(failure)
+        return ""
+
+    if failure := until(attempt, now() + 20):
+        raise LabError(failure)
+    record.note(" ".join(words))
 
 
 def pause(record: Record, hosts: list[Host], seconds: float) -> None:

@@ -52,16 +52,26 @@ class JavaClient:
 
     def activate(self, key: str, mode: str = "fail", wait: int = 1, create: bool = True) -> Call:
         """A key without an id mints. The wait is in milliseconds."""
-        call = Call("activate", 0, 0, key=key, request=next(self._numbers))
+        call = Call("activate", 0, 0, key=key, request=next(self._numbers), create=create)
         if "/" not in key:
             return self._call(call, call.request, "mint", key)
         return self._call(call, call.request, "activate", *key.split("/", 1), mode, wait, create)
 
-    def write(self, grant: Call, version: int, size: int = 64) -> Call:
+    def mint(self, kind: str, state: str) -> Call:
+        call = Call("activate", 0, 0, key=kind, request=next(self._numbers), first_state=state)
+        return self._call(call, call.request, "mint", kind, states.encode(state))
+
+    def prefetch(self, key: str) -> None:
+        self._ask(next(self._numbers), "prefetch", *key.split("/", 1))
+
+    def write(self, grant: Call, version: int, size: int = 64, release: bool = False) -> Call:
         """The client picks the version by itself. This is the one that it should pick."""
-        call = replace(grant, op="write", version=version, state=states.fresh(size))
+        call = replace(
+            grant, op="write", version=version, state=states.fresh(size), releases=release
+        )
         encoded = states.encode(call.state)
-        return self._call(call, next(self._numbers), "write", grant.request, encoded)
+        verb = "write-and-release" if release else "write"
+        return self._call(call, next(self._numbers), verb, grant.request, encoded)
 
     def do(self, op: str, grant: Call) -> Call:
         """Reads, releases or deletes."""

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 
+from . import states
 from .crew import Crew
 from .java_client import JavaClient
 from .record import Call, Tenancy, now
@@ -21,19 +22,28 @@ def compete(client: JavaClient, dice: random.Random, stopping: threading.Event) 
     kind = dice.choice(CLASSES)
     key = kind if dice.random() < 0.1 else f"{kind}/{dice.choice(NAMES)}"
     mode, wait = dice.choices([("fail", 1), ("wait", 2000), ("take", 15_000)], [6, 3, 1])[0]
-    grant = client.activate(key, mode, wait, create=dice.random() < 0.6)
+    if dice.random() < 0.3:
+        client.prefetch(f"{kind}/{dice.choice(NAMES)}")
+    if key == kind and dice.random() < 0.5:
+        grant = client.mint(kind, states.fresh(dice.choice(SIZES)))
+    else:
+        grant = client.activate(key, mode, wait, create=dice.random() < 0.6)
     if not grant.ok:
         return
     version = grant.version
     for _ in range(dice.randint(0, 3)):
-        version += client.write(grant, version + 1, dice.choice(SIZES)).ok
+        # An unknown write takes its version: the client repeats it before it sends another.
+        version += client.write(grant, version + 1, dice.choice(SIZES)).possible
         client.glance(grant)
         if dice.random() < 0.3:
             client.do("read", grant)
     end = now() + (OUTSTAY if dice.random() < 0.03 else 0)
     while client.glance(grant).owned and now() < end and not stopping.wait(0.02):
         pass
-    client.do("delete" if dice.random() < 0.1 else "release", grant)
+    if dice.random() < 0.3:
+        client.write(grant, version + 1, release=True)
+    else:
+        client.do("delete" if dice.random() < 0.1 else "release", grant)
     client.glance(grant)
     if dice.random() < 0.2:
         client.write(grant, version + 1)

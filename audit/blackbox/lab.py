@@ -122,6 +122,12 @@ class Lab:
         name = self.get(hosts[0], "/v1/cluster").body.get("leader")
         return [host for host in hosts if host.name == name] or hosts[:1]
 
+    def replicas(self, cluster: str, key: str) -> dict[str, str]:
+        """The hosts that have a place in an object's shard, each with its role."""
+        placement = self.get(self.of(cluster)[0], f"/v1/objects/{key}?placement").body
+        rows = placement.get("placement", [])
+        return {row["host"]: row["replica"] for row in rows if row["replica"] != "none"}
+
     def of(self, cluster: str) -> list[Host]:
         return [host for host in self.hosts if host.cluster == cluster]
 

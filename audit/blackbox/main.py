@@ -12,11 +12,14 @@ from pathlib import Path
 
 from . import side_by_side
 from .drills.abandon import Abandon
+from .drills.calls import Calls
 from .drills.data import Data
 from .drills.drain import Drain
 from .drills.full_disk import FullDisk
+from .drills.give_up import GiveUp
 from .drills.handover import Handover
 from .drills.java import Java
+from .drills.last_write import LastWrite
 from .drills.log import Log
 from .drills.overload import Overload
 from .drills.recover import Recover
@@ -24,6 +27,8 @@ from .drills.repair import Repair
 from .drills.retirement import Retirement
 from .drills.roaming import Roaming
 from .drills.shortage import Shortage
+from .drills.sick import Sick
+from .drills.spread import Spread
 from .drills.stranger import Stranger
 from .judge import verdict
 from .lab import Lab, LabError
@@ -39,6 +44,8 @@ PARTS: dict[str, type[Stage]] = {
     "java": Java,
     "data": Data,
     "overload": Overload,
+    "sick": Sick,
+    "give-up": GiveUp,
     "drain": Drain,
     "roaming": Roaming,
     "handover": Handover,
@@ -48,6 +55,9 @@ PARTS: dict[str, type[Stage]] = {
     "stranger": Stranger,
     "abandon": Abandon,
     "recover": Recover,
+    "calls": Calls,
+    "last-write": LastWrite,
+    "spread": Spread,
 }
 
 

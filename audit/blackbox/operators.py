@@ -45,8 +45,13 @@ class Operators:
     def abandon(self, at: str, cluster: str) -> Answer:
         return self._change(at, f"abandon {cluster}", "/v1/config/abandon", {"cluster": cluster})
 
+    def give_up(self, cluster: str) -> Answer:
+        body = {"cluster": cluster}
+        return self._change(cluster, f"give up shards of {cluster}", "/v1/config/give-up", body)
+
     def change_classes(self, at: str, classes: Json) -> Answer:
-        return self._change(at, "classes", "/v1/classes", {"classes": classes})
+        """Forced, since it may lower `replicas`."""
+        return self._change(at, "classes", "/v1/classes", {"classes": classes, "force": True})
 
     def meddle(self, dice: random.Random, classes_too: bool = True) -> None:
         """Tries one change, at any cluster, and leaves at least two joined."""

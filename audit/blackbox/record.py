@@ -33,6 +33,10 @@ class Call:
     request: int = 0
     needs_standing: bool = False
     accept_loss: bool = False
+    create: bool = False
+    created: bool = False
+    first_state: str = ""  # That a mint was sent with.
+    releases: bool = False  # Whether a write also lets go.
     owner: str = ""
     ttl: float = 0
     standing: float = 0
@@ -51,9 +55,14 @@ class Call:
         """Whether it may have taken effect."""
         return self.outcome in (OK, UNKNOWN)
 
+    @property
+    def lets_go(self) -> bool:
+        return self.releases or self.op in ("release", "delete")
+
     def __str__(self) -> str:
+        op = self.op + "+release" * self.releases
         return (
-            f"[{self.start:.3f}..{self.end:.3f} {self.session} at {self.host}: {self.op} {self.key}"
+            f"[{self.start:.3f}..{self.end:.3f} {self.session} at {self.host}: {op} {self.key}"
             f" epoch {self.epoch} v{self.version} {self.state!r} -> {self.outcome} {self.message}]"
         )
 
@@ -109,11 +118,16 @@ class SlowDisk:
 
 @dataclass(frozen=True)
 class Abandonment:
-    """From asking for the `config abandon` that was accepted, to its answer."""
+    """From asking for the `config abandon` or `config give-up` that was accepted, to its answer."""
 
     cluster: str
     start: float
     end: float
+    keys: tuple[str, ...] | None = None  # Those of the shards given up, if not all of the cluster.
+
+    def covers(self, grant: Call) -> bool:
+        here = grant.host.split("/")[0] == self.cluster and grant.end < self.start
+        return here and (self.keys is None or grant.key in self.keys)
 
 
 @dataclass(frozen=True)

@@ -35,6 +35,7 @@ class Roamer:
         stopping: threading.Event,
     ) -> None:
         self._new_session = partial(Session, lab, record, cluster, f"roamer-{cluster}")
+        self._clusters = lab.clusters
         self._dice = dice
         self._market = market
         self._stopping = stopping

@@ -41,6 +41,10 @@ class Session:
     def live(self) -> bool:
         return bool(self._id) and not self._silent.is_set()
 
+    @property
+    def id(self) -> str:
+        return self._id
+
     def open(self) -> Call:
         call, answer = self._send(Call("open", 0, 0), "/v1/sessions", {"label": self.label})
         if call.ok:
@@ -59,20 +63,36 @@ class Session:
     def activate(self, key: str, request: int = 0, **options: object) -> Call:
         """A key without an id mints. A request number makes it a repeat."""
         call = Call("activate", 0, 0, key=key, request=request or next(self._requests))
-        call = replace(call, accept_loss=bool(options.get("acceptLoss")))
+        call = replace(
+            call, accept_loss=bool(options.get("acceptLoss")), create=bool(options.get("create"))
+        )
         self.keys.add(key)
         wait = options.get("waitMs", 0)
         assert isinstance(wait, int)
         body = {"request": call.request, **options}
         return self._on_object(call, "/activate" if "/" in key else "", body, wait / 1000)
 
-    def write(self, holding: Holding, version: int, state: str) -> Call:
-        call = Call("write", 0, 0, key=holding.key, epoch=holding.epoch)
+    def mint(self, kind: str, state: str) -> Call:
+        call = Call("activate", 0, 0, key=kind, request=next(self._requests), first_state=state)
+        self.keys.add(kind)
+        return self._on_object(call, "", {"request": call.request, "state": states.encode(state)})
+
+    def reserve(self, kind: str) -> Call:
+        call = Call("reserve", 0, 0, key=kind, request=next(self._requests))
+        return self._on_object(call, "/reserve", {"request": call.request})
+
+    def prefetch(self, key: str, create: bool = False) -> Call:
+        call = Call("prefetch", 0, 0, key=key, create=create)
+        return self._on_object(call, "/prefetch", {"create": create})
+
+    def write(self, holding: Holding, version: int, state: str, release: bool = False) -> Call:
+        call = Call("write", 0, 0, key=holding.key, epoch=holding.epoch, releases=release)
         body = {"epoch": str(holding.epoch), "version": version, "state": states.encode(state)}
+        body |= {"release": True} if release else {}
         return self._on_object(replace(call, version=version, state=state), "/write", body)
 
-    def save(self, holding: Holding, size: int = 64) -> Call:
-        call = self.write(holding, holding.version + 1, states.fresh(size))
+    def save(self, holding: Holding, size: int = 64, release: bool = False) -> Call:
+        call = self.write(holding, holding.version + 1, states.fresh(size), release)
         if call.ok:
             holding.version = call.version
         return call
@@ -134,6 +154,7 @@ def _answered(call: Call, answer: Answer) -> Call:
         version=body.get("version", call.version),
         state=states.decode(body["state"]) if "state" in body else call.state,
         needs_standing=body.get("needsStanding", False),
+        created=body.get("created", False),
         owner=body.get("ownerLabel", ""),
         ttl=body.get("ttlMs", 0) / 1000,
         standing=body.get("standingMs", 0) / 1000,

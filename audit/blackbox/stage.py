@@ -16,6 +16,7 @@ from .record import Demand, Record, Steady, now
 from .resident import Resident
 from .roamer import Market, Roamer
 from .service import HANDOVER, RECOVERY, Service
+from .traveller import Traveller
 
 ROAMERS = 4  # In each cluster.
 
@@ -24,6 +25,7 @@ class Stage:
     topology: ClassVar[Json]
     promises: ClassVar[dict[str, list[str]]]  # The rules that it must try. Any rule may fail it.
     cores = 4  # That it gets to itself, when parts run side by side.
+    travellers = 2  # In each cluster, besides the roamers.
     searches = False  # Whether residents look for their writes on the disks.
 
     def __init__(self, lab: Lab, record: Record, seed: int, seconds: float) -> None:
@@ -58,6 +60,11 @@ class Stage:
                 Roamer(self.lab, self.record, c, self.dice(f"{c} {n}"), market, crew.stopping)
                 for c in self.lab.clusters
                 for n in range(ROAMERS)
+            ]
+            roamers += [
+                Traveller(self.lab, self.record, c, self.dice(f"{c} t{n}"), market, crew.stopping)
+                for c in self.lab.clusters
+                for n in range(self.travellers)
             ]
             servers: list[Roamer | Resident] = [*roamers, *self.residents.values()]
             for server in servers:

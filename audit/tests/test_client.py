@@ -28,10 +28,11 @@ class JavaClientTest(JudgeTest):
             seen([], glance(1, True, "TAKEN"), glance(3, True, "TAKEN")),
             seen([call("release", 1, "a", 1)], glance(3, True)),
             seen([call("delete", 1, "a", 1, outcome="UNAVAILABLE")], glance(3, True)),
-            seen([write(1, "a", 1, 1, "x", outcome="UNKNOWN")], glance(3, True)),
+            seen([write(1, "a", 1, 1, "x", outcome="UNKNOWN", releases=True)], glance(3, True)),
         ):
             self.breaks(record, "IS_OWNED_ENDS_FOR_GOOD")
-        self.passes(seen([write(1, "a", 1, 1, "x", outcome="RULES_UNMET")], glance(3, True)))
+        for outcome in ("RULES_UNMET", "UNKNOWN"):
+            self.passes(seen([write(1, "a", 1, 1, "x", outcome=outcome)], glance(3, True)))
 
     def test_a_loss_is_told_twice(self) -> None:
         self.breaks(seen([], glance(1, False, "TAKEN,SESSION_ENDED")), "LOSS_IS_TOLD_ONCE")

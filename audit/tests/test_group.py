@@ -29,7 +29,7 @@ class ConfigurationTest(JudgeTest):
     def test_a_host_reverts(self) -> None:
         record = Record(sightings=[seen("h1", 0, 2), seen("h1", 5, 1, active=False)])
         self.breaks(record, "NO_HOST_REVERTS")
-        self.passes(replace(record, tamperings=[Tampering("h1", 1, 2)]))
+        self.breaks(replace(record, tamperings=[Tampering("h1", 1, 2)]), "NO_HOST_REVERTS")
 
     def test_a_change_passes_an_active_host(self) -> None:
         behind = Record(sightings=[seen("h1", 0, 3), seen("h2", 1, 1)])

@@ -17,6 +17,7 @@ SPELL = 15  # Seconds: longer than a session's lease.
 
 class Shortage(Stage):
     topology = group.plain({STARVED: 5} | dict.fromkeys(OTHERS, 3))
+    travellers = 0
     promises: ClassVar = {
         "A shortage of CPU": [
             "STARVED_IS_NOT_DEAD",

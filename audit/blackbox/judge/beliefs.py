@@ -1,6 +1,6 @@
 """What docs/java-client.md promises of `isOwned`, `onLost` and a call's exceptions."""
 
-from ..record import UNKNOWN, Call, Record
+from ..record import Record
 from .tally import Tally, grouped
 
 
@@ -8,7 +8,7 @@ def judge(record: Record, tally: Tally) -> None:
     objects = grouped(record.calls, lambda call: call.key)
     for (key, epoch), glances in grouped(record.glances, lambda g: (g.key, g.epoch)).items():
         successors = [c for c in objects[key] if c.op == "activate" and c.ok and c.epoch > epoch]
-        endings = [call.end for call in objects[key] if call.epoch == epoch and _ends(call)]
+        endings = [call.end for call in objects[key] if call.epoch == epoch and call.lets_go]
         endings += [glance.end for glance in glances if not glance.owned or glance.losses]
         last = max((g for g in glances if g.owned), key=lambda g: g.start, default=None)
         if last and successors:
@@ -28,7 +28,3 @@ def judge(record: Record, tally: Tally) -> None:
     clients = {glance.session for glance in record.glances}
     for call in (call for call in record.calls if call.session in clients):
         tally.check("ONLY_TENURE_EXCEPTIONS", call.outcome != "EXCEPTION", call)
-
-
-def _ends(call: Call) -> bool:
-    return call.op in ("release", "delete") or (call.op == "write" and call.outcome == UNKNOWN)

@@ -29,13 +29,10 @@ def judge(record: Record, tally: Tally) -> None:
 
 def _judge_hosts(record: Record, tally: Tally) -> None:
     sightings = sorted(record.sightings, key=lambda sighting: sighting.end)
-    for host, seen in grouped(sightings, lambda sighting: sighting.host).items():
-        tamperings = [tampering for tampering in record.tamperings if tampering.host == host]
+    for seen in grouped(sightings, lambda sighting: sighting.host).values():
         for old, new in pairwise(seen):
-            # A host cannot know what its disk forgot. It is still held to the rule below.
-            if not any(old.start < t.end and t.start < new.end for t in tamperings):
-                forward = new.configuration.version >= old.configuration.version
-                tally.check("NO_HOST_REVERTS", forward, old, new)
+            forward = new.configuration.version >= old.configuration.version
+            tally.check("NO_HOST_REVERTS", forward, old, new)
     appeared = {s.configuration.version: s for s in reversed(sightings)}
     for sighting in sightings:
         if sighting.active:

@@ -39,4 +39,4 @@ def lease_end(grant: Call, session: list[Call]) -> float:
 
 
 def _let_go(reign: list[Call]) -> float:
-    return min((c.start for c in reign if c.op in ("release", "delete")), default=math.inf)
+    return min((c.start for c in reign if c.lets_go), default=math.inf)

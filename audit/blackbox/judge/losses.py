@@ -1,4 +1,4 @@
-"""`config abandon` is the only way to lose data, and says so."""
+"""`config abandon` and `config give-up` are the only ways to lose data, and they say so."""
 
 from ..record import Call, Record
 from .tally import Tally, grouped
@@ -17,7 +17,7 @@ def judge(record: Record, tally: Tally) -> None:
             (grant.key, grant.epoch)
             for same in grants.values()
             for grant in same
-            if _cluster(grant) == abandonment.cluster and grant.end < abandonment.start
+            if abandonment.covers(grant)
         }
         for call in calls:
             if (call.key, call.epoch) in old and call.op in ("write", "read"):
@@ -28,10 +28,6 @@ def judge(record: Record, tally: Tally) -> None:
 def forfeited(record: Record, grant: Call, later: Call) -> bool:
     """Whether the only copies of what was granted had been given up by the later call's end."""
     return grant.key.startswith("inventory/") and any(
-        _cluster(grant) == abandonment.cluster and grant.end < abandonment.start < later.end
+        abandonment.covers(grant) and abandonment.start < later.end
         for abandonment in record.abandonments
     )
-
-
-def _cluster(call: Call) -> str:
-    return call.host.split("/")[0]

@@ -61,6 +61,9 @@ class Reign:
             tally.check("ONE_STATE_PER_VERSION", same.state == call.state, same, call)
             if not known or call.version > known[-1].version:
                 known.append(call)
+        for joint in (write for write in self.writes if write.releases):
+            reads = [c for c in self.done if c.op == "read" and _shown(c) == _shown(joint)]
+            tally.check("BOTH_OR_NEITHER", not reads, joint, *reads[:1])
 
     def legacies(self) -> set[tuple[int, str]]:
         """What the object may have held when this epoch ended, if it was not deleted."""
@@ -72,6 +75,13 @@ def _judge_beginning(first: Call, calls: list[Call], tally: Tally) -> None:
     imports = [c for c in calls if c.op == "import" and c.possible and c.start < first.end]
     loaded = any(call.ok and call.end < first.start for call in imports)
     origins = [*map(_shown, imports), *([] if loaded else [EMPTY])]
+    if first.first_state:
+        tally.check("MINTED_WITH_ITS_STATE", _shown(first) == (1, first.first_state), first)
+        return
+    if not imports and any(c.op == "prefetch" and c.create and c.start < first.end for c in calls):
+        creators = [c for c in calls if c.op == "activate" and c.create and c.start < first.end]
+        told = creators and (first.created or creators != [first])
+        tally.check("PREFETCH_CREATES_NOTHING", told, "first grant", first)
     tally.check("ONLY_WRITES_APPEAR", _shown(first) in origins, "first grant", first, *imports)
 
 
@@ -91,9 +101,7 @@ def _judge_real_time(calls: list[Call], grants: list[Call], tally: Tally) -> Non
     """Holds each call to what had been answered before it was sent."""
     deletes = [call for call in calls if call.op == "delete" and call.possible]
     claims = grouped((c for c in calls if c.op == "activate" and c.possible), lambda c: c.session)
-    endings = grouped(
-        (c for c in calls if c.op in ("release", "delete") and c.ok), lambda c: c.epoch
-    )
+    endings = grouped((c for c in calls if c.lets_go and c.ok), lambda c: c.epoch)
     answered = iter(grants)
     upcoming = next(answered, None)
     latest: Call | None = None
@@ -111,12 +119,17 @@ def _judge_real_time(calls: list[Call], grants: list[Call], tally: Tally) -> Non
             repeat = (call.session, call.request) == (latest.session, latest.request)
             if repeat and not _contested(latest, call, calls):
                 tally.check("REPEAT_IS_THE_SAME_GRANT", call.epoch == latest.epoch, latest, call)
+                ended = [e for e in endings[call.epoch] if e.end < call.start]
+                tally.check("ENDED_GRANT_STAYS_ENDED", not ended, *ended[:1], call)
             else:
                 tally.check("EPOCHS_RISE", call.epoch > latest.epoch, latest, call)
         if call.op in ("write", "read", "delete"):
             passed = [latest] if call.epoch < latest.epoch else []
             ended = [e for e in endings[call.epoch] if e.end < call.start] + passed
-            if ended and not _repeats_a_delete(call, deletes, ended[0]):
+            if ended and not (
+                _repeats_a_delete(call, deletes, ended[0])
+                or (_repeats(call, ended[0]) and not passed)
+            ):
                 tally.check("STALE_EPOCH_REJECTED", not call.ok, ended[0], call)
         if not call.ok:
             gone = any(d.epoch >= latest.epoch and d.start < call.end for d in deletes)
@@ -136,6 +149,11 @@ def _repeats_a_delete(call: Call, deletes: list[Call], ending: Call) -> bool:
     """A delete that was made in time may be answered the same for ever."""
     in_time = (d for d in deletes if d.epoch == call.epoch and d.start < ending.end)
     return call.op == "delete" and any(in_time)
+
+
+def _repeats(call: Call, ending: Call) -> bool:
+    """A write that let go may be answered the same, until the object is granted again."""
+    return call.releases and ending.releases and _shown(call) == _shown(ending)
 
 
 def _shown(call: Call) -> tuple[int, str]:

@@ -51,6 +51,9 @@ PROMISES = {
     "The API is as documented": [
         "REPEAT_IS_THE_SAME_GRANT",
         "REFUSAL_GRANTS_NOTHING",
+        "BOTH_OR_NEITHER",
+        "MINTED_WITH_ITS_STATE",
+        "PREFETCH_CREATES_NOTHING",
         "ERRORS_AS_DOCUMENTED",
     ],
 }

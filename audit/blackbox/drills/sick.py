@@ -1,0 +1,73 @@
+"""Hosts fall sick one at a time, and then each is stopped with SIGTERM and started again."""
+
+import time
+from functools import partial
+from typing import ClassVar
+
+from .. import group, stock
+from ..faults import SICKNESSES, sicken, terminate
+from ..java_client import JavaClient
+from ..java_servers import keeping
+from ..lab import Host
+from ..record import now
+from ..service import RECOVERY
+from ..stage import Stage
+
+HOME, OTHER = "use", "can"
+VERDICT = 10  # Seconds from falling sick to being set aside.
+RETURN = 48 + 10  # The longest probation, and some more.
+
+
+class Sick(Stage):
+    topology = group.plain({HOME: 6, OTHER: 3})
+    promises: ClassVar = {
+        "A sick host costs no owner anything": ["SICK_IS_SET_ASIDE", "WELL_IS_TAKEN_BACK"],
+        "Nor does SIGTERM": ["STOPS_IN_TIME", "RESTART_PROCEEDS"],
+        "Throughout": ["OWNERS_KEEP_THEIR_OBJECTS", "NO_EVICTION", "WORK_GOES_ON", "FULL_SERVICE"],
+    }
+
+    def play(self) -> None:
+        dice, hosts = self.dice("sick"), self.lab.of(HOME)
+        with (
+            self.load(),
+            JavaClient(self.lab, self.record, HOME, "java-owner") as owner,
+            keeping(self, owner, stock.names("kept", 40)),
+        ):
+            with self.steady("sickness", (HOME, OTHER)):
+                for n, sickness in enumerate(dice.sample(SICKNESSES, len(SICKNESSES))):
+                    self._nurse(
+                        self.lab.leader(HOME)[0] if n == 1 else dice.choice(hosts), sickness
+                    )
+            with self.steady("SIGTERM", (HOME, OTHER)):
+                for host in dice.sample(hosts, len(hosts)):
+                    self._restart(host)
+        self.service.full_service(now())
+
+    def _nurse(self, host: Host, sickness: str) -> None:
+        """It first gets back the shards that an earlier sickness cost it."""
+        time.sleep(5)
+        sicken(self.lab, self.record, host, sickness)
+        what = f"{host} {sickness}"
+
+        def unnoticed() -> str:
+            return "" if self._verdict(host) else "it is not listed"
+
+        self.service.demand("SICK_IS_SET_ASIDE", what, unnoticed, now() + VERDICT)
+        self.record.note(self._verdict(host))
+        time.sleep(3)
+        sicken(self.lab, self.record, host, "")
+        self.service.demand(
+            "WELL_IS_TAKEN_BACK", what, partial(self._verdict, host), now() + RETURN
+        )
+
+    def _verdict(self, host: Host) -> str:
+        witness = next(other for other in self.lab.of(HOME) if other is not host)
+        listed = self.lab.get(witness, "/v1/repair").body.get("sick", [])
+        return " ".join(str(row) for row in listed if host.name in row.values())
+
+    def _restart(self, host: Host) -> None:
+        demand = partial(self.service.demand, "RESTART_PROCEEDS")
+        demand(f"{host} may stop", partial(self.service.unsafe_to_stop, host), now() + RECOVERY)
+        terminate(self.lab, self.record, [host])
+        self.lab.start(host)
+        demand(f"{host} is back", partial(self.service.inactive, host), now() + RECOVERY)
