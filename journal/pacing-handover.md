@@ -1,5 +1,7 @@
 # Pacing handover
 
+The rests and the slow start here were [later replaced](sending-records-unasked.md). That entry also explains the audit at the end of this one.
+
 ## The problem
 
 Bulk handover should stay behind clients. At 3,000 real hosts it did not: a retirement took the other

@@ -62,6 +62,8 @@ Seed 9405 of the `handover` part reads 950 objects back, and failed when a claim
 was the intake, which sheds claims that have waited 250 ms. Marking the refusals showed otherwise: all 34 of one run came
 from the estimate of a slow replica's queue. On a starved host a small change takes 150 ms, all of it latency, and one state of 300 KB was priced at that pace, as 20 s.
 With that mended, one run on two shared cores had no such refusal, and passed although reading back took 32 s. Before, one of two runs failed.
+Another seed, on a machine with four times as much work as cores, was still refused seven claims. So the intake too now sheds for
+lateness only behind more than 32 calls. That it was the intake there is inferred, not shown.
 
 ## Import and export
 

@@ -41,6 +41,12 @@ final class Foreground {
    */
   private static final Limits RUSH = new Limits(Duration.ofMillis(25).toNanos(), 2_000, 0);
 
+  /**
+   * So few calls are no queue. If claims among them are late, the process was kept from running,
+   * and turning them away would cost about as much as starting them.
+   */
+  private static final int FEW = SLICE / 4;
+
   /** A rush lasts until no limit has been passed for this long. */
   private static final long RUSH_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -118,14 +124,17 @@ final class Foreground {
   private void nextSlice() {
     long now = scheduler.nowNanos();
     shedLate(Work.OWNER, now);
-    shedLate(Work.CLAIM, now);
+    boolean crowded = isCrowded();
+    if (crowded) {
+      shedLate(Work.CLAIM, now);
+    }
     shedLate(Work.PREFETCH, now);
     sliceLeft = SLICE;
     while (sliceLeft > 0 && hasWaiting()) {
       Work kind = next(now);
       Job<?> job = queueOf(kind).remove();
       // One with little patience may have stood behind another with more.
-      if (job.isLate(now)) {
+      if (job.isLate(now) && (crowded || !mayStartLate(kind, job, now))) {
         job.result().refuse(shed(kind));
       } else {
         spend(job.bytes());
@@ -159,7 +168,7 @@ final class Foreground {
   }
 
   private boolean isPast(Limits limits, long now) {
-    return longestWaitNanos(claims, now) > limits.waitNanos()
+    return (isCrowded() && longestWaitNanos(claims, now) > limits.waitNanos())
         || uncommitted.getAsInt() >= limits.uncommitted();
   }
 
@@ -169,6 +178,17 @@ final class Foreground {
 
   private Queue<Job<?>> queueOf(Work kind) {
     return kind == Work.OWNER ? owners : kind == Work.CLAIM ? claims : prefetches;
+  }
+
+  private boolean isCrowded() {
+    return owners.size() + claims.size() > FEW;
+  }
+
+  /** Not if its caller's own deadline has cut its patience short. */
+  private static boolean mayStartLate(Work kind, Job<?> job, long now) {
+    return kind == Work.CLAIM
+        && job.patienceNanos() >= Timings.CLAIM_PATIENCE_NANOS
+        && job.waitNanos(now) <= Timings.OWNER_PATIENCE_NANOS;
   }
 
   private boolean hasWaiting() {

@@ -73,6 +73,18 @@ class IntakeTest {
   }
 
   @Test
+  void aFewActivationsAreNotShedForAPauseOfTheProcess() {
+    offer(RELEASE, 128);
+    offer(ACTIVATE, 3);
+    turns.millis += 400;
+    offer(ACTIVATE, 1);
+    turns.finish(1);
+
+    assertThat(refusals).isEmpty();
+    assertThat(started).hasSize(132);
+  }
+
+  @Test
   void anOwnerIsRefusedLongBeforeItsClientWouldGiveUp() {
     offer(RELEASE, 10_000);
     turns.finish(100);
