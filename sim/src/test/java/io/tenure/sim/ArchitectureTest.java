@@ -35,7 +35,7 @@ class ArchitectureTest {
           List.of("ownership", "directory"),
           List.of("move"),
           List.of("handover"),
-          List.of("catalog"),
+          List.of("catalog", "backup"),
           List.of("gateway"));
 
   private static final Set<String> UNSEEDED =

@@ -3,7 +3,9 @@ package io.tenure.cli.status;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
+import io.tenure.cli.data.ClassSize;
 import io.tenure.host.status.Status;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,8 +22,18 @@ public final class StatusCommand implements Subcommand, Runnable {
   @Option(names = "--all", description = "List every host and class, the healthy ones too.")
   boolean all;
 
+  @Option(
+      names = "--objects",
+      description = "Count each class's objects and bytes instead. This reads them all.")
+  boolean objects;
+
   @Override
   public void run() {
+    if (objects) {
+      List<ClassSize> sizes = ClassSize.ofAll(host.client(), output::progress);
+      output.print(sizes, () -> ClassSize.table(sizes));
+      return;
+    }
     Status status = host.client().get("/v1/status", Status.class);
     output.print(status, () -> StatusText.of(status, all));
   }

@@ -18,6 +18,10 @@ record Terminal(LabHost host) {
     return expect(1, command);
   }
 
+  String badInput(String command) {
+    return expect(2, command);
+  }
+
   private String expect(int status, String command, String... more) {
     String[] args =
         Stream.of(command.split(" ", -1), more, new String[] {"--host", host.http()})

@@ -1,11 +1,13 @@
 package io.tenure.core.gateway;
 
 import io.tenure.core.Settings;
+import io.tenure.core.backup.BackupService;
+import io.tenure.core.backup.ClosableSessions;
 import io.tenure.core.catalog.Inspector;
 import io.tenure.core.catalog.Pages;
 import io.tenure.core.catalog.Placements;
 import io.tenure.core.catalog.Restorer;
-import io.tenure.core.config.Group;
+import io.tenure.core.config.GroupMember;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.directory.Acceptor;
@@ -45,7 +47,7 @@ import io.tenure.core.record.ServedShards;
 import io.tenure.core.record.Standby;
 import io.tenure.core.record.StateRepair;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.session.Sessions;
+import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.work.Work;
@@ -59,6 +61,7 @@ public final class ObjectService {
   private final Inspector inspector;
   private final Pages pages;
   private final Restorer restorer;
+  private final BackupService backupService;
   private final HandoverTally tally;
   private final BulkHandover bulkHandover;
   private final Housekeeper housekeeper;
@@ -70,8 +73,8 @@ public final class ObjectService {
       WorkScheduler work,
       Controller controller,
       Roster roster,
-      Group group,
-      Sessions sessions,
+      GroupMember group,
+      ClusterSessions sessions,
       Shards shards,
       ShardMap map,
       Layout layout) {
@@ -89,8 +92,9 @@ public final class ObjectService {
     var owners = new Owners(ports, configView, sessions);
     var announcements = new Announcements(ports.scheduler());
     var waiters = new Waiters(ports.scheduler());
-    var grants = new Grants(configView, sessions, records, owners, work.memory());
-    var ownerCalls = new OwnerCalls(configView, sessions, records, waiters, work.memory());
+    var callers = new ClosableSessions(sessions, group);
+    var grants = new Grants(configView, callers, records, owners, work.memory());
+    var ownerCalls = new OwnerCalls(configView, callers, records, waiters, work.memory());
 
     directory = new Directory(ports, configView, rpc);
     new Acceptor(configView).serve(rpc);
@@ -140,17 +144,29 @@ public final class ObjectService {
     pages = new Pages(ports, configView, servedShards, rpc);
     restorer = new Restorer(configView, rpc, records, directory, survey);
 
+    backupService =
+        new BackupService(
+            ports,
+            messenger,
+            work,
+            controller,
+            group,
+            sessions,
+            shards,
+            servedShards,
+            survey,
+            activations);
     dispatcher =
         new Dispatcher(
             messenger,
             configView,
             servedShards,
-            sessions,
+            callers,
             controller,
             new RouteWatchers(
                 ports.scheduler(), new RouteTable(controller, roster, group, shards, map)),
             new ObjectCalls(
-                sessions,
+                callers,
                 owners,
                 grants,
                 new Mints(records, grants),
@@ -176,6 +192,10 @@ public final class ObjectService {
 
   public Inspector inspector() {
     return inspector;
+  }
+
+  public BackupService backupService() {
+    return backupService;
   }
 
   public Pages pages() {

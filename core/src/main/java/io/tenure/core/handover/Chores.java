@@ -111,7 +111,7 @@ public final class Chores {
 
   /** A directory slot may have come back to this cluster meanwhile. */
   private Async<Done> removeIfStillGarbage(ServedShard served, Key key) {
-    return isGarbage(served, key) ? served.primary().remove(key.bytes()) : Async.DONE;
+    return isGarbage(served, key) ? served.remove(key.bytes()) : Async.DONE;
   }
 
   private boolean isGarbage(ServedShard served, Key key) {

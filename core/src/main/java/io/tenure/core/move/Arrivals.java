@@ -121,6 +121,7 @@ public final class Arrivals {
 
   /** Installs an object with no owner, unless the record already has it. */
   Async<Done> install(SeatRecord record, Parcel parcel) {
+    configView.requireNoRestore();
     if (Salvage.mayBeLost(record)) {
       throw Refusals.unavailable("an abandoned cluster may have had a later state");
     }

@@ -206,6 +206,7 @@ public final class Departures {
     if (isRetired(fetch.getForSeat())) {
       throw Refusals.unavailable("the claimant's cluster has been retired");
     }
+    configView.requireNoRestore();
     grants.rememberLast(record);
     Head head = record.head();
     Head.Builder moved = pointerFor(head, record.seat(), record.id(), fetch);

@@ -164,8 +164,7 @@ public final class ClusterRpc {
     if (!configView.isOurs(request.getToSeat())) {
       throw misdirected();
     }
-    long hash = request.hasPage() ? request.getPage().getHash() : Ids.hash(request.getId());
-    ShardId shard = servedShards.shardOf(request.getTable(), hash);
+    ShardId shard = servedShards.shardOf(request.getTable(), hash(request));
     ServedShard served = servedShards.at(shard);
     if (served != null) {
       return isBackground(request)
@@ -180,6 +179,13 @@ public final class ClusterRpc {
             shard, request.getForwarded(), onward, ClusterAnswer.class, timeoutMs)
         : servedShards.forward(
             shard, request.getForwarded(), onward, ClusterAnswer.class, timeoutMs);
+  }
+
+  private static long hash(ClusterRequest request) {
+    if (request.hasPage()) {
+      return request.getPage().getHash();
+    }
+    return request.hasHash() ? request.getHash() : Ids.hash(request.getId());
   }
 
   private Async<ClusterAnswer> handle(ServedShard served, ClusterRequest request) {

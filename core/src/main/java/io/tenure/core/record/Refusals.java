@@ -74,6 +74,11 @@ public final class Refusals {
     return unavailable("the object is on its way between clusters");
   }
 
+  public static Refusal restoring() {
+    return new Refusal(
+        ErrorCode.UNAVAILABLE, "the group is closed while a backup is being restored", 500);
+  }
+
   public static Refusal superseded() {
     return unavailable("the configuration changed meanwhile");
   }

@@ -107,7 +107,7 @@ public final class SeatRecord {
    * Commits a grant or a release, which standbys need not know: their heir raises the generation.
    */
   public Async<Done> changeAtHome(Head next) {
-    return served.primary().amend(keyBytes, next.toByteString()).map(done -> committed(next));
+    return served.amend(keyBytes, next).map(done -> committed(next));
   }
 
   /** Commits a new head and state. */
@@ -123,7 +123,7 @@ public final class SeatRecord {
     }
     Head next = number(draft);
     ByteString body = next.getUnconfirmed() ? body() : ByteString.EMPTY;
-    return replicate(served.primary().amend(keyBytes, next.toByteString()), next, body);
+    return replicate(served.amend(keyBytes, next), next, body);
   }
 
   /**
@@ -160,6 +160,8 @@ public final class SeatRecord {
    */
   public Async<Done> purge() {
     int index = list().getIndex();
+    // The end of the turn must not amend a record that is gone.
+    confirmationUnsaved = false;
     return Async.all(askStandbys(copy(head, ByteString.EMPTY), index))
         .then(told -> Async.all(askStandbys(request().setPurge(served.nextStamp()), index)))
         .then(
@@ -167,7 +169,7 @@ public final class SeatRecord {
                 served.raise(
                     ServedShard.seatMark(seat()),
                     mark -> mark.setFinishedBelow(Math.max(mark.getFinishedBelow(), index))))
-        .then(marked -> served.primary().remove(keyBytes));
+        .then(marked -> served.remove(keyBytes));
   }
 
   /** The start of a cluster request about this record, as urgent as the turn is. */

@@ -36,6 +36,17 @@ public final class ServedShard {
   private final long leastVersion;
   private long stamps;
   private long pinned;
+  private @Nullable Witness witness;
+
+  /** Sees objects' records before they change, while a backup is taken. */
+  public interface Witness {
+    /**
+     * Completes when the change's outcome may be told, and is never refused.
+     *
+     * @param amended the new head, if the change is to that alone
+     */
+    Async<Done> beforeChange(ByteString key, @Nullable Head amended);
+  }
 
   ServedShard(PrimaryHandle primary, Scheduler scheduler, long givenUpIn) {
     this.primary = primary;
@@ -116,9 +127,48 @@ public final class ServedShard {
 
   /** Commits an object's record. Only one that holds a state needs the class's rules to be met. */
   Async<Done> commit(ByteString key, Head head, ByteString body) {
-    return head.getKind() == Head.Kind.HELD || !body.isEmpty()
-        ? primary().save(key, head.toByteString(), body)
-        : primary().note(key, head.toByteString());
+    Async<Done> pause = beforeChange(key, null);
+    return toldAfter(
+        pause,
+        head.getKind() == Head.Kind.HELD || !body.isEmpty()
+            ? primary().save(key, head.toByteString(), body)
+            : primary().note(key, head.toByteString()));
+  }
+
+  /** Commits a new head for an object's record. */
+  Async<Done> amend(ByteString key, Head head) {
+    Async<Done> pause = beforeChange(key, head);
+    return toldAfter(pause, primary().amend(key, head.toByteString()));
+  }
+
+  public Async<Done> remove(ByteString key) {
+    Async<Done> pause = beforeChange(key, null);
+    return toldAfter(pause, primary().remove(key));
+  }
+
+  public void witness(@Nullable Witness next) {
+    witness = next;
+  }
+
+  /** Like {@link #pin}, but always commits, and so completes after every change begun before. */
+  public Async<Done> flush(long version) {
+    ByteString key = SHARD_MARK.bytes();
+    return withKeyLock(
+        key,
+        () -> {
+          ShardMark.Builder mark = mark(SHARD_MARK).toBuilder();
+          mark.setVersion(Math.max(mark.getVersion(), version));
+          return primary().mark(key, mark.build().toByteString());
+        });
+  }
+
+  private Async<Done> beforeChange(ByteString key, @Nullable Head amended) {
+    return witness == null ? Async.DONE : witness.beforeChange(key, amended);
+  }
+
+  /** A change that was refused at once changed nothing, and its caller may rely on hearing so. */
+  private static Async<Done> toldAfter(Async<Done> pause, Async<Done> change) {
+    return pause.isDone() || change.isDone() ? change : pause.then(over -> change);
   }
 
   public ShardMark mark(Key key) {

@@ -17,7 +17,7 @@ import java.util.List;
 /** Giving up a retired cluster, and with it the objects that it never handed over. */
 final class Abandonment {
   /** An epoch has nine bits for the era. */
-  private static final int LAST_ERA = 511;
+  static final int LAST_ERA = 511;
 
   private Abandonment() {}
 

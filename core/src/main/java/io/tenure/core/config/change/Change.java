@@ -48,6 +48,12 @@ public sealed interface Change {
     }
   }
 
+  /** Closes the group to game servers, and begins an era above both its own and {@code era}. */
+  record BeginRestore(String backup, int era) implements Change {}
+
+  /** Made twice: the first ends the rewriting of objects, and the second opens the group. */
+  record EndRestore() implements Change {}
+
   /** Gives up what a retired cluster never handed over. */
   record Abandon(String cluster) implements Change {
     @Override

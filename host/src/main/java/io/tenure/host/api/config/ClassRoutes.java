@@ -56,7 +56,7 @@ public final class ClassRoutes implements RouteSet {
     router.post("/v1/classes", Role.OPERATOR, Apply.class, (call, body) -> apply(node, call, body));
   }
 
-  private static Listing listing(Configuration configuration) {
+  public static Listing listing(Configuration configuration) {
     var classes = new TreeMap<String, ClassEntry>();
     configuration
         .getClassesList()

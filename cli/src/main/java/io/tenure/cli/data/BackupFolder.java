@@ -1,0 +1,217 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
+import io.tenure.host.api.BackupRoutes;
+import io.tenure.host.api.config.ClassEntry;
+import io.tenure.host.json.Json;
+import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tools.jackson.core.JacksonException;
+
+/**
+ * A backup on disk: a file of JSON Lines for each class and cluster, a manifest, and the checksums
+ * of them all. The checksums are written last, so a folder without them is incomplete.
+ */
+final class BackupFolder {
+  static final int FORMAT = 1;
+  private static final String MANIFEST = "backup.json";
+  private static final String SUMS = "SHA256SUMS";
+
+  private final Path folder;
+  private final Map<String, String> sums = new TreeMap<>();
+
+  /**
+   * What a backup has.
+   *
+   * @param version of the configuration at the cut
+   */
+  record Manifest(
+      int format,
+      String taken,
+      long version,
+      int era,
+      List<String> clusters,
+      Map<String, ClassEntry> classes,
+      int pausedMs,
+      List<ClassSize> parts) {
+    long objects() {
+      return parts.stream().mapToLong(ClassSize::objects).sum();
+    }
+  }
+
+  private record Format(int format) {}
+
+  BackupFolder(Path folder) {
+    this.folder = folder;
+  }
+
+  /** Takes a part's objects, from several threads. */
+  final class Writer implements Closeable {
+    private final String className;
+    private final String cluster;
+    private final MessageDigest digest = sha256();
+    private final FileOutputStream file;
+    private long objects;
+    private long bytes;
+
+    Writer(String className, String cluster) throws IOException {
+      this.className = className;
+      this.cluster = cluster;
+      file = new FileOutputStream(folder.resolve(name(className, cluster)).toFile());
+    }
+
+    void append(List<BackupRoutes.Line> lines) {
+      var text = new ByteArrayOutputStream();
+      for (BackupRoutes.Line line : lines) {
+        text.writeBytes(Json.write(line));
+        text.write('\n');
+      }
+      byte[] block = text.toByteArray();
+      synchronized (this) {
+        try {
+          file.write(block);
+        } catch (IOException failure) {
+          throw new UncheckedIOException(failure);
+        }
+        digest.update(block);
+        objects += lines.size();
+        bytes += lines.stream().mapToLong(line -> line.state().length).sum();
+      }
+    }
+
+    synchronized ClassSize finish() throws IOException {
+      file.getFD().sync();
+      sums.put(name(className, cluster), HexFormat.of().formatHex(digest.digest()));
+      return new ClassSize(className, cluster, objects, bytes);
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
+  }
+
+  /** Makes the backup whole, once every part is finished. */
+  void seal(Manifest manifest) throws IOException {
+    byte[] json = Json.TOLERANT.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest);
+    sums.put(MANIFEST, sum(json));
+    writeSynced(MANIFEST, json);
+    var lines = new StringBuilder();
+    sums.forEach((name, sum) -> lines.append(sum).append("  ").append(name).append('\n'));
+    writeSynced(SUMS, lines.toString().getBytes(StandardCharsets.UTF_8));
+    try (FileChannel entries = FileChannel.open(folder)) {
+      entries.force(true);
+    }
+  }
+
+  /** Reads the manifest, and checks it against its checksum. */
+  Manifest open() {
+    try {
+      if (!Files.exists(folder.resolve(SUMS))) {
+        throw CommandFailure.badInput(
+            folder + " is not a whole backup: it has no " + SUMS + ", which is written last");
+      }
+      for (String line : Files.readAllLines(folder.resolve(SUMS))) {
+        String[] fields = line.split(" [ *]", 2);
+        if (fields.length == 2) {
+          sums.put(fields[1], fields[0]);
+        }
+      }
+      byte[] json = Files.readAllBytes(folder.resolve(MANIFEST));
+      requireSum(MANIFEST, sum(json));
+      int format = Json.bind(Json.TOLERANT, json, Format.class).format();
+      if (format != FORMAT) {
+        throw CommandFailure.badInput(
+            "%s has backup format %d, and this release reads %d".formatted(folder, format, FORMAT));
+      }
+      return Json.bind(Json.TOLERANT, json, Manifest.class);
+    } catch (IOException | JacksonException unreadable) {
+      throw damaged(MANIFEST + " or " + SUMS, unreadable.toString());
+    }
+  }
+
+  /** Tells this backup from any other. */
+  String id() {
+    return sum(sums.toString().getBytes(StandardCharsets.UTF_8)).substring(0, 16);
+  }
+
+  /** Hands out a part's objects, and fails at the end unless they were the ones that were saved. */
+  void read(ClassSize part, Consumer<BackupRoutes.Line> each) {
+    String name = name(part.className(), part.cluster());
+    MessageDigest digest = sha256();
+    long objects = 0;
+    try (var file = new DigestInputStream(Files.newInputStream(folder.resolve(name)), digest);
+        var lines = new BufferedReader(new InputStreamReader(file, StandardCharsets.UTF_8))) {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        objects++;
+        each.accept(
+            Json.bind(
+                Json.TOLERANT, line.getBytes(StandardCharsets.UTF_8), BackupRoutes.Line.class));
+      }
+    } catch (NoSuchFileException missing) {
+      throw damaged(name, "it is missing");
+    } catch (IOException unreadable) {
+      throw damaged(name, unreadable.toString());
+    } catch (JacksonException malformed) {
+      throw damaged(name, "line " + objects + ": " + Json.explain(malformed));
+    }
+    requireSum(name, HexFormat.of().formatHex(digest.digest()));
+    if (objects != part.objects()) {
+      throw damaged(name, "it has " + objects + " objects, not " + part.objects());
+    }
+  }
+
+  private void requireSum(String name, String found) {
+    if (!found.equals(sums.get(name))) {
+      throw damaged(name, "it does not match its checksum in " + SUMS);
+    }
+  }
+
+  private CommandFailure damaged(String name, String why) {
+    return CommandFailure.badInput(
+        "the backup %s is damaged, in %s: %s".formatted(folder, name, why));
+  }
+
+  private void writeSynced(String name, byte[] bytes) throws IOException {
+    try (var file = new FileOutputStream(folder.resolve(name).toFile())) {
+      file.write(bytes);
+      file.getFD().sync();
+    }
+  }
+
+  /** Neither part can hold a comma or a slash once it is encoded. */
+  private static String name(String className, String cluster) {
+    return HostClient.encode(className) + "," + HostClient.encode(cluster) + ".jsonl";
+  }
+
+  private static String sum(byte[] bytes) {
+    return HexFormat.of().formatHex(sha256().digest(bytes));
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException required) {
+      throw new IllegalStateException(required);
+    }
+  }
+}

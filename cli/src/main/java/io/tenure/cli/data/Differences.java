@@ -1,0 +1,63 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.HostClient;
+import io.tenure.cli.Output;
+import io.tenure.core.catalog.ObjectInfo;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** What a restore would do to one class, by comparing a backup with the live objects. */
+record Differences(String className, long unchanged, long changed, long broughtBack, long deleted) {
+  /** Only checksums are kept, and of one class at a time, so that a large backup fits in memory. */
+  static Differences of(
+      HostClient host, BackupFolder folder, List<ClassSize> parts, String className, boolean live) {
+    var saved = new Long2LongOpenHashMap();
+    for (ClassSize part : parts) {
+      if (part.className().equals(className)) {
+        folder.read(part, line -> saved.put(sum(line.id()), sum(line.state())));
+      }
+    }
+    var unchanged = new LongAdder();
+    var changed = new LongAdder();
+    var deleted = new LongAdder();
+    if (live) {
+      Consumer<ObjectInfo> compare =
+          object -> {
+            long id = sum(object.id());
+            long state = sum(Base64.getDecoder().decode(Objects.requireNonNull(object.state())));
+            (!saved.containsKey(id) ? deleted : saved.get(id) == state ? unchanged : changed)
+                .increment();
+          };
+      var census = new Census(host, className, true, compare);
+      census.run(false, _ -> {});
+      census.requireWhole();
+    }
+    long gone = saved.size() - unchanged.sum() - changed.sum();
+    return new Differences(className, unchanged.sum(), changed.sum(), gone, deleted.sum());
+  }
+
+  static String table(List<Differences> all) {
+    var rows = new ArrayList<List<?>>();
+    rows.add(List.of("CLASS", "UNCHANGED", "CHANGED", "BROUGHT BACK", "DELETED"));
+    for (Differences each : all) {
+      rows.add(
+          List.of(each.className, each.unchanged, each.changed, each.broughtBack, each.deleted));
+    }
+    return Output.table(rows);
+  }
+
+  private static long sum(String id) {
+    return sum(id.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static long sum(byte[] bytes) {
+    return UUID.nameUUIDFromBytes(bytes).getLeastSignificantBits();
+  }
+}

@@ -1,0 +1,49 @@
+package io.tenure.core.backup;
+
+import io.tenure.core.config.GroupMember;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.move.Activations;
+import io.tenure.core.move.Survey;
+import io.tenure.core.port.Ports;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.ServedShards;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.session.ClusterSessions;
+import io.tenure.core.shard.Shards;
+import io.tenure.core.work.WorkScheduler;
+
+/** The parts of this package, wired together. */
+public final class BackupService {
+  private final Backups backups;
+  private final Restores restores;
+
+  public BackupService(
+      Ports ports,
+      Messenger messenger,
+      WorkScheduler work,
+      Controller controller,
+      GroupMember group,
+      ClusterSessions sessions,
+      Shards shards,
+      ServedShards servedShards,
+      Survey survey,
+      Activations parts) {
+    ConfigView configView = parts.configView();
+    ClusterRpc rpc = parts.rpc();
+    var cuts = new Cuts(ports, work, configView, servedShards, rpc, sessions::count);
+    var musters = new Musters(ports, messenger, controller, configView, shards, cuts);
+    var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);
+    new Clearer(configView, rpc, parts.records(), parts.arrivals(), rewriter);
+    backups = new Backups(ports, configView, rpc, musters);
+    restores = new Restores(work, group, configView, rpc, musters, rewriter);
+  }
+
+  public Backups backups() {
+    return backups;
+  }
+
+  public Restores restores() {
+    return restores;
+  }
+}

@@ -1,0 +1,144 @@
+package io.tenure.core.backup;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.move.Arrivals;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Head;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A restore's second half: sweeps a shard for what was not rewritten, and so is not to exist. */
+final class Clearer {
+  private static final int KEYS_PER_STEP = 512;
+
+  private final ConfigView configView;
+  private final SeatRecords records;
+  private final Arrivals arrivals;
+  private final Rewriter rewriter;
+  private final Map<ServedShard, Sweep> sweeps = new HashMap<>();
+
+  private static final class Sweep {
+    final long restore;
+    final PrimaryHandle.Scan scan;
+
+    /** Met, and kept until they have all been dealt with. */
+    List<ByteString> keys = List.of();
+
+    Async<Boolean> step = Async.of(true);
+
+    Sweep(long restore, PrimaryHandle.Scan scan) {
+      this.restore = restore;
+      this.scan = scan;
+    }
+  }
+
+  Clearer(
+      ConfigView configView,
+      ClusterRpc rpc,
+      SeatRecords records,
+      Arrivals arrivals,
+      Rewriter rewriter) {
+    this.configView = configView;
+    this.records = records;
+    this.arrivals = arrivals;
+    this.rewriter = rewriter;
+    configView.group().onChange(this::forgetEarlierSweeps);
+    rpc.serve(
+        ClusterRequest.KindCase.CLEAR_REST,
+        (served, request) ->
+            rewriter
+                .enter(served, request.getClearRest())
+                .then(entered -> advance(served, request.getClearRest()))
+                .map(more -> ClusterAnswer.newBuilder().setMore(more).build()));
+  }
+
+  private void forgetEarlierSweeps() {
+    sweeps.values().removeIf(sweep -> sweep.restore != configView.version());
+  }
+
+  /** True if the shard has more. A new primary begins again. */
+  private Async<Boolean> advance(ServedShard served, long restore) {
+    rewriter.requireLoading(restore);
+    forgetEarlierSweeps();
+    Sweep sweep = sweeps.computeIfAbsent(served, _ -> new Sweep(restore, served.primary().scan()));
+    if (sweep.step.isDone()) {
+      sweep.step = Async.attempt(() -> step(served, sweep));
+    }
+    return sweep.step;
+  }
+
+  private Async<Boolean> step(ServedShard served, Sweep sweep) {
+    if (sweep.keys.isEmpty()) {
+      sweep.keys = sweep.scan.next(KEYS_PER_STEP);
+    }
+    if (sweep.keys.isEmpty()) {
+      return served.confirm().map(confirmed -> false);
+    }
+    var cleared = new ArrayList<Async<Done>>();
+    sweep.keys.forEach(key -> cleared.add(Async.attempt(() -> clear(served, key, sweep.restore))));
+    return Async.all(cleared)
+        .map(
+            all -> {
+              sweep.keys = List.of();
+              return true;
+            });
+  }
+
+  private Async<Done> clear(ServedShard served, ByteString bytes, long restore) {
+    Key key = Key.parse(bytes);
+    if (key.kind() != Key.Kind.HOME
+        || key.list()
+            != ConfigView.current(configView.chain(served.table(), key.subject()))
+                .getHolderSince()) {
+      return Async.DONE;
+    }
+    return records
+        .inBackground(
+            served,
+            key.subject(),
+            key.id(),
+            null,
+            record -> clear(record, restore).map(done -> record.head()))
+        .then(
+            head ->
+                head.getCarrying() == Head.Kind.HELD
+                    ? rewriter.deleteCarried(restore, served.table(), key.id(), head)
+                    : Async.DONE);
+  }
+
+  private Async<Done> clear(SeatRecord record, long restore) {
+    rewriter.requireLoading(restore);
+    Head head = record.head();
+    if (head.getKind() == Head.Kind.NONE || rewriter.isRewritten(head)) {
+      return Async.DONE;
+    }
+    int first = rewriter.firstHomeIfMinted(record.id());
+    if (first == 0) {
+      return head.getKind() == Head.Kind.HELD ? rewriter.delete(record) : Async.DONE;
+    }
+    if (arrivals.isExpected(record.served(), record.id())) {
+      throw Refusals.onItsWay();
+    }
+    // Where records may have been lost, only a tombstone tells a deleted object from a lost one.
+    if (first == record.seat() && record.afterLoss()) {
+      return rewriter.delete(record);
+    }
+    // No tombstone may stay: it would hide the object, if that was restored at another seat.
+    var tombstone =
+        Head.newBuilder().setKind(Head.Kind.DELETED).setGeneration(head.getGeneration());
+    return record.change(tombstone, ByteString.EMPTY).then(deleted -> record.purge());
+  }
+}

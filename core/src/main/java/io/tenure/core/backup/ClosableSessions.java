@@ -1,0 +1,69 @@
+package io.tenure.core.backup;
+
+import io.tenure.core.config.Group;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.session.Sessions;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Lease;
+import io.tenure.protocol.wire.Tenancy;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sessions as game servers' calls meet them. During a restore none opens, renews or acts, so
+ * each owner is told at its next call, and the restore goes on once all have run out.
+ */
+public record ClosableSessions(Sessions sessions, Group group) implements Sessions {
+  @Override
+  public Async<Lease> open(String label, String principal) {
+    return isClosed() ? Async.refused(Refusals.restoring()) : sessions.open(label, principal);
+  }
+
+  @Override
+  public Async<Lease> renew(long session, String principal) {
+    return isClosed()
+        ? Async.refused(new Refusal(ErrorCode.SESSION_EXPIRED, "a restore has ended all sessions"))
+        : sessions.renew(session, principal);
+  }
+
+  @Override
+  public @Nullable Session live(long session) {
+    return isClosed() ? null : sessions.live(session);
+  }
+
+  @Override
+  public Async<Done> close(long session, String principal) {
+    return sessions.close(session, principal);
+  }
+
+  @Override
+  public Async<Done> catchUp(long session) {
+    return sessions.catchUp(session);
+  }
+
+  @Override
+  public void onDeath(Runnable listener) {
+    sessions.onDeath(listener);
+  }
+
+  @Override
+  public void tellWanted(Tenancy tenancy) {
+    sessions.tellWanted(tenancy);
+  }
+
+  @Override
+  public void tellDoubted(Tenancy tenancy) {
+    sessions.tellDoubted(tenancy);
+  }
+
+  @Override
+  public Async<Done> revoke(Tenancy tenancy) {
+    return sessions.revoke(tenancy);
+  }
+
+  private boolean isClosed() {
+    return group.configuration().hasRestore();
+  }
+}

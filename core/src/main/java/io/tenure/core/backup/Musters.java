@@ -1,0 +1,173 @@
+package io.tenure.core.backup;
+
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Shards;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.Muster;
+import io.tenure.core.wire.MusterAnswer;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.Seat;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Takes a step to every primary of every class in every joined cluster, in two hops: to a contact
+ * in each cluster, and from there once to each host. It succeeds only if no shard was left out.
+ */
+final class Musters {
+  private static final long HOST_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final long CLUSTER_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Address self;
+  private final Messenger messenger;
+  private final Controller controller;
+  private final ConfigView configView;
+  private final Shards shards;
+  private final Cuts cuts;
+
+  /** A cluster that has answered, with the contact to use again while the connection is warm. */
+  record Present(Seat seat, Address contact, MusterAnswer answer) {
+    Source source() {
+      return new Source(seat.getId(), seat.getCluster(), answer.getShardCount());
+    }
+  }
+
+  Musters(
+      Ports ports,
+      Messenger messenger,
+      Controller controller,
+      ConfigView configView,
+      Shards shards,
+      Cuts cuts) {
+    self = ports.self().address();
+    this.messenger = messenger;
+    this.controller = controller;
+    this.configView = configView;
+    this.shards = shards;
+    this.cuts = cuts;
+    messenger.serve(Muster.class, Messenger.Scope.GROUP, (from, muster) -> receive(muster));
+  }
+
+  /** Refuses unless the joined clusters' own records are all that there is of the objects. */
+  void requireAtRest() {
+    configView.requireJoined();
+    if (!configView.group().groupRuns(Release.V0_3)) {
+      throw new Refusal(
+          ErrorCode.CHANGE_PENDING, "waiting for every host to run release 0.3 or later");
+    }
+    for (ObjectClass type : configView.group().configuration().getClassesList()) {
+      for (ListChain chain : configView.chains(type.getTable())) {
+        for (KeeperList list : configView.unfinished(chain)) {
+          if (!list.getAbandoned()) {
+            throw new Refusal(
+                ErrorCode.CHANGE_PENDING,
+                "waiting for the %s objects of cluster %s to be handed over; see `tenure status`"
+                    .formatted(
+                        type.getName(), configView.seat(ConfigView.holder(list)).getCluster()));
+          }
+        }
+      }
+    }
+  }
+
+  /** Asks the clusters that were joined in the step's version. */
+  Async<List<Present>> askAll(Muster muster) {
+    return Async.all(
+        Seats.joinedIn(configView.group().configuration(), muster.getVersion()).stream()
+            .map(seat -> Async.attempt(() -> ask(seat, contact(seat), muster)))
+            .toList());
+  }
+
+  Async<Present> ask(Seat seat, Address contact, Muster muster) {
+    return call(contact, muster.toBuilder().setSeat(seat.getId()).build(), CLUSTER_NANOS)
+        .handle(
+            answer -> Async.of(new Present(seat, contact, answer)),
+            refusal -> {
+              boolean silent = refusal.code() == ErrorCode.UNKNOWN;
+              if (silent && !contact.equals(self)) {
+                configView.group().contacted(seat, contact, false);
+              }
+              throw new Refusal(
+                  silent ? ErrorCode.UNAVAILABLE : refusal.code(),
+                  "cluster " + seat.getCluster() + ": " + refusal.reason());
+            });
+  }
+
+  private Address contact(Seat seat) {
+    Address contact = configView.isOurs(seat.getId()) ? self : configView.group().contact(seat);
+    if (contact == null) {
+      throw Refusals.unavailable("cluster " + seat.getCluster() + " cannot be reached");
+    }
+    return contact;
+  }
+
+  private Async<MusterAnswer> call(Address to, Muster muster, long timeoutNanos) {
+    return to.equals(self)
+        ? Async.attempt(() -> receive(muster))
+        : messenger.call(to, muster, MusterAnswer.class, timeoutNanos);
+  }
+
+  private Async<MusterAnswer> receive(Muster muster) {
+    return Refusals.harmless(
+        configView
+            .group()
+            .catchUp(muster.getVersion())
+            .then(
+                caughtUp -> {
+                  if (!configView.isOurs(muster.getSeat())) {
+                    throw Refusals.unavailable("the request reached a host of another cluster");
+                  }
+                  return muster.getPassedOn() ? cuts.take(muster) : passOn(muster);
+                }));
+  }
+
+  private Async<MusterAnswer> passOn(Muster muster) {
+    var byHost = new LinkedHashMap<Address, Muster.Builder>();
+    Function<Address, Muster.Builder> blank = _ -> muster.toBuilder().setPassedOn(true);
+    // The leader is the first to know of a new session, class or cluster.
+    Address leader = controller.leader();
+    if (leader != null) {
+      byHost.computeIfAbsent(leader, blank);
+    }
+    boolean whole = muster.getStep() != Muster.Step.KEEP && muster.getStep() != Muster.Step.END;
+    for (ObjectClass type : configView.group().configuration().getClassesList()) {
+      for (int index = 0; index < controller.shardCount(); index++) {
+        var shard = new ShardId(type.getTable(), index);
+        Address primary = shards.primaryAddress(shard);
+        if (primary != null) {
+          byHost.computeIfAbsent(primary, blank).addShards(shard.packed());
+        } else if (whole) {
+          throw Refusals.unavailable(shards.whyUnavailable(shard));
+        }
+      }
+    }
+    var calls = new ArrayList<Async<MusterAnswer>>();
+    byHost.forEach((host, step) -> calls.add(call(host, step.build(), HOST_NANOS)));
+    return Async.all(calls).map(this::sum);
+  }
+
+  private MusterAnswer sum(List<MusterAnswer> answers) {
+    var sum = MusterAnswer.newBuilder().setShardCount(controller.shardCount());
+    for (MusterAnswer answer : answers) {
+      sum.setSessions(Math.max(sum.getSessions(), answer.getSessions()))
+          .setPausedMs(Math.max(sum.getPausedMs(), answer.getPausedMs()))
+          .addAllMarks(answer.getMarksList());
+    }
+    return sum.build();
+  }
+}

@@ -1,0 +1,191 @@
+package io.tenure.core.backup;
+
+import io.tenure.core.config.ChangeRequest;
+import io.tenure.core.config.GroupMember;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Muster;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.Restore;
+import io.tenure.core.wire.SavedObject;
+import io.tenure.core.wire.Seat;
+import io.tenure.core.work.Slices;
+import io.tenure.core.work.Work;
+import io.tenure.core.work.WorkScheduler;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The steps of a restore, from any host: {@link #begin}, {@link #plan}, {@link #put} for every
+ * object, then {@link #clear} for every shard, and {@link #finish}. Each is safe to repeat. The
+ * configuration keeps the group closed from the first to the last, whoever fails meanwhile.
+ */
+public final class Restores {
+  private final WorkScheduler work;
+  private final GroupMember group;
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
+  private final Musters musters;
+  private final Rewriter rewriter;
+
+  /**
+   * What is left to do.
+   *
+   * @param restore the configuration version that began it
+   * @param loaded whether that is only to finish
+   */
+  public record Plan(long restore, boolean loaded, List<String> classes, List<Source> sources) {}
+
+  Restores(
+      WorkScheduler work,
+      GroupMember group,
+      ConfigView configView,
+      ClusterRpc rpc,
+      Musters musters,
+      Rewriter rewriter) {
+    this.work = work;
+    this.group = group;
+    this.configView = configView;
+    this.rpc = rpc;
+    this.musters = musters;
+    this.rewriter = rewriter;
+  }
+
+  /** For each cluster that has ever joined: the seat that has its objects now. */
+  public Map<String, Seat> homes() {
+    Configuration configuration = group.configuration();
+    List<Seat> holders = Seats.holders(configuration);
+    var homes = new TreeMap<String, Seat>();
+    configuration
+        .getSeatsList()
+        .forEach(seat -> homes.put(seat.getCluster(), holders.get(seat.getId() - 1)));
+    return homes;
+  }
+
+  /**
+   * Closes the group, once every shard has answered, unless this very restore can go on.
+   *
+   * @param backup stands for all that will be put, and where
+   * @param era the backup's own, which the group's will exceed
+   */
+  public Async<Done> begin(String backup, int era, String author) {
+    Configuration present = group.configuration();
+    Restore restore = present.getRestore();
+    if (present.hasRestore()
+        && restore.getBackup().equals(backup)
+        && (restore.getLoaded() || restore.getSince() == present.getVersion())) {
+      return Async.DONE;
+    }
+    musters.requireAtRest();
+    return count()
+        .then(all -> change(new Change.BeginRestore(backup, era), present.getVersion(), author));
+  }
+
+  /** Refused as {@code CHANGE_PENDING} until every owner must have stopped. */
+  public Async<Plan> plan(String backup) {
+    Configuration present = group.configuration();
+    Restore restore = present.getRestore();
+    if (!present.hasRestore() || !restore.getBackup().equals(backup)) {
+      throw new Refusal(ErrorCode.CHANGE_PENDING, "waiting for this host to learn of the restore");
+    }
+    if (restore.getLoaded()) {
+      return Async.of(new Plan(restore.getSince(), true, List.of(), List.of()));
+    }
+    rewriter.requireLoading(restore.getSince());
+    musters.requireAtRest();
+    if (!group.settled()) {
+      throw new Refusal(ErrorCode.CHANGE_PENDING, "waiting for every host to close");
+    }
+    List<String> classes = present.getClassesList().stream().map(ObjectClass::getName).toList();
+    return count()
+        .map(
+            all -> {
+              int sessions = all.stream().mapToInt(each -> each.answer().getSessions()).sum();
+              if (sessions > 0) {
+                throw new Refusal(
+                    ErrorCode.CHANGE_PENDING,
+                    "waiting for the leases of " + sessions + " sessions to run out");
+              }
+              List<Source> sources = all.stream().map(Musters.Present::source).toList();
+              return new Plan(restore.getSince(), false, classes, sources);
+            });
+  }
+
+  /** Restores objects that were saved in the cluster {@code home}. */
+  public Async<Done> put(long restore, String className, String home, List<SavedObject> objects) {
+    return group
+        .catchUp(restore)
+        .then(
+            caughtUp -> {
+              rewriter.requireLoading(restore);
+              int table = configView.objectClass(className).getTable();
+              Seat seat = homes().get(home);
+              if (seat == null) {
+                throw new Refusal(ErrorCode.NOT_JOINED, "cluster " + home + " has never joined");
+              }
+              return new Slices<SavedObject, Done>(
+                      work,
+                      Work.BULK,
+                      object -> object.getState().size(),
+                      object -> rewriter.put(restore, table, seat.getId(), object))
+                  .run(objects, WorkScheduler.NO_DEADLINE);
+            })
+        .then(Async::all)
+        .map(all -> Done.DONE);
+  }
+
+  /** Only once everything has been put: deletes some of the rest. True if the shard has more. */
+  public Async<Boolean> clear(long restore, Source source, String className, int shard) {
+    return group
+        .catchUp(restore)
+        .then(
+            caughtUp ->
+                rpc.ask(
+                    source.seat(),
+                    ClusterRequest.newBuilder()
+                        .setTable(configView.objectClass(className).getTable())
+                        .setHash(Source.hashIn(shard, source.shards()))
+                        .setClearRest(restore)))
+        .map(ClusterAnswer::getMore);
+  }
+
+  /**
+   * Opens the group. That takes two changes, as the second is made only when the first has reached
+   * every active host, and so none that serves a game server would still take a late request.
+   */
+  public Async<Done> finish(long restore, String author) {
+    Configuration present = group.configuration();
+    if (!present.hasRestore() && present.getVersion() > restore) {
+      return Async.DONE;
+    }
+    if (present.getRestore().getSince() == restore && present.getRestore().getLoaded()) {
+      return change(new Change.EndRestore(), present.getVersion(), author);
+    }
+    rewriter.requireLoading(restore);
+    return change(new Change.EndRestore(), restore, author)
+        .then(loaded -> group.catchUp(restore + 1))
+        .then(caughtUp -> finish(restore, author));
+  }
+
+  private Async<List<Musters.Present>> count() {
+    return musters.askAll(
+        Muster.newBuilder().setStep(Muster.Step.COUNT).setVersion(configView.version()).build());
+  }
+
+  private Async<Done> change(Change change, long after, String author) {
+    return group
+        .operator()
+        .change(new ChangeRequest(change, after, "", author, false))
+        .map(outcome -> Done.DONE);
+  }
+}

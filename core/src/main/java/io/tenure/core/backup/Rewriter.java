@@ -1,0 +1,239 @@
+package io.tenure.core.backup;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.directory.Directory;
+import io.tenure.core.move.Survey;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Epochs;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.Peek;
+import io.tenure.core.wire.Rewrite;
+import io.tenure.core.wire.SavedObject;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
+
+/**
+ * Gives one object the state that a restore wants, or deletes it. Every rewritten record has the
+ * first generation of the restore's era, which outranks all epochs before it and shows a repeat
+ * that there is nothing left to do. Nothing is granted, created or moved meanwhile.
+ *
+ * <p>A name is rewritten where it is now, so all pointers to it stay true. A minted id may be half
+ * forgotten, so it starts afresh, and the {@link Clearer} removes its other records.
+ */
+final class Rewriter {
+  /** A version that cannot be compared with all earlier ones starts at the era times 2^32. */
+  private static final int ERA_SHIFT = 32;
+
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
+  private final SeatRecords records;
+  private final Directory directory;
+  private final Survey survey;
+
+  Rewriter(
+      ConfigView configView,
+      ClusterRpc rpc,
+      SeatRecords records,
+      Directory directory,
+      Survey survey) {
+    this.configView = configView;
+    this.rpc = rpc;
+    this.records = records;
+    this.directory = directory;
+    this.survey = survey;
+    rpc.serve(ClusterRequest.KindCase.REWRITE, this::receive);
+  }
+
+  /** Refuses unless that restore may still change objects. */
+  void requireLoading(long restore) {
+    Configuration configuration = configView.group().configuration();
+    if (configuration.getVersion() != restore || configuration.getRestore().getSince() != restore) {
+      throw new Refusal(
+          ErrorCode.CONFLICT, "the configuration changed during the restore; run it again");
+    }
+    // The group opens only when no host is active under this version, so no late request gets in.
+    if (!configView.group().active()) {
+      throw Refusals.unavailable("this host is out of touch with its controller or the group");
+    }
+  }
+
+  /** Makes sure that no later primary of the shard grants or moves an object either. */
+  Async<Done> enter(ServedShard served, long restore) {
+    requireLoading(restore);
+    return served.pin(restore);
+  }
+
+  boolean isRewritten(Head head) {
+    return head.getGeneration() >= generation();
+  }
+
+  /** Safe to repeat. A name that does not exist is created at {@code home}. */
+  Async<Done> put(long restore, int table, int home, SavedObject object) {
+    String id = object.getId();
+    Refusals.checkId(id);
+    Refusals.checkState(object.getState().size());
+    Rewrite rewrite = Rewrite.newBuilder().setRestore(restore).setObject(object).build();
+    int first = firstHomeIfMinted(id);
+    if (first == 0) {
+      return directory
+          .resolve(Directory.name(table, id), home)
+          .then(entry -> follow(table, entry.getFirstHome(), id, rewrite));
+    }
+    Rewrite pointer = rewrite.toBuilder().setPointTo(home).build();
+    return ask(table, home, id, rewrite)
+        .then(made -> first == home ? Async.of(made) : ask(table, first, id, pointer))
+        .map(made -> Done.DONE);
+  }
+
+  /** Deletes the name that a pointer is carrying, unless it has been rewritten. */
+  Async<Done> deleteCarried(long restore, int table, String id, Head pointer) {
+    Rewrite rewrite = Rewrite.newBuilder().setRestore(restore).build();
+    return follow(table, pointer.getMovedTo(), id, ledBy(pointer, rewrite));
+  }
+
+  Async<Done> delete(SeatRecord record) {
+    return record.change(head(Head.Kind.DELETED), ByteString.EMPTY);
+  }
+
+  /** Zero for a name. */
+  int firstHomeIfMinted(String id) {
+    return configView.minted(id).map(minted -> Ids.seatOf(minted.session())).orElse(0);
+  }
+
+  private Async<Done> follow(int table, int seat, String id, Rewrite rewrite) {
+    if (!configView.losses().mayHaveTaken(table, seat, id)) {
+      return rewriteAt(table, seat, id, rewrite);
+    }
+    // The pointer onward may be among what was lost.
+    return survey
+        .ask(table, id, Peek.getDefaultInstance())
+        .then(
+            sightings -> {
+              for (Survey.Sighting sighting : sightings.all()) {
+                if (sighting.refusal() != null) {
+                  throw Refusals.unavailable(sighting.refusal().reason());
+                }
+              }
+              Survey.Sighting latest = sightings.latest().orElse(null);
+              if (latest == null || latest.head().getGeneration() < rewrite.getPromised()) {
+                return rewriteAt(table, seat, id, rewrite);
+              }
+              Head head = latest.head();
+              int at = head.getKind() == Head.Kind.MOVED ? head.getMovedTo() : latest.seat();
+              return rewriteAt(table, at, id, ledBy(head, rewrite));
+            });
+  }
+
+  private Async<Done> rewriteAt(int table, int seat, String id, Rewrite rewrite) {
+    return ask(table, seat, id, rewrite)
+        .then(
+            answer ->
+                answer.hasHead()
+                    ? follow(
+                        table, answer.getHead().getMovedTo(), id, ledBy(answer.getHead(), rewrite))
+                    : Async.DONE);
+  }
+
+  private static Rewrite ledBy(Head pointer, Rewrite rewrite) {
+    var next = rewrite.toBuilder().setPromised(pointer.getGeneration()).clearCarriedVersion();
+    if (pointer.getCarrying() == Head.Kind.HELD) {
+      next.setCarriedVersion(pointer.getVersion());
+    }
+    return next.build();
+  }
+
+  private Async<ClusterAnswer> ask(int table, int seat, String id, Rewrite rewrite) {
+    return rpc.askHolder(
+        ClusterRpc.request(table, seat, id)
+            .setPriority(ClusterRequest.Priority.SWEEP)
+            .setRewrite(rewrite));
+  }
+
+  /** The answer has a head only if that is a pointer to follow. */
+  private Async<ClusterAnswer> receive(ServedShard served, ClusterRequest request) {
+    Rewrite rewrite = request.getRewrite();
+    return enter(served, rewrite.getRestore())
+        .then(
+            entered ->
+                records.inBackground(
+                    served,
+                    request.getSubject(),
+                    request.getId(),
+                    null,
+                    record -> rewrite(record, rewrite)));
+  }
+
+  private Async<ClusterAnswer> rewrite(SeatRecord record, Rewrite rewrite) {
+    requireLoading(rewrite.getRestore());
+    Head head = record.head();
+    int first = firstHomeIfMinted(record.id());
+    if (isRewritten(head)) {
+      // The first try may have reached too few replicas to count.
+      return record.change(head.toBuilder(), record.body()).map(done -> ClusterRpc.DONE);
+    }
+    if (first == 0
+        && head.getKind() == Head.Kind.MOVED
+        && head.getGeneration() >= rewrite.getPromised()) {
+      return Async.of(ClusterAnswer.newBuilder().setHead(head).build());
+    }
+    Async<Done> changed =
+        switch (rewrite.getTargetCase()) {
+          case OBJECT -> {
+            Head.Builder held = head(Head.Kind.HELD).setVersion(version(record, rewrite));
+            if (first != 0 && first != record.seat()) {
+              held.addTrail(first);
+            }
+            yield record.change(held, rewrite.getObject().getState());
+          }
+          case POINT_TO ->
+              record.change(
+                  head(Head.Kind.MOVED).setMovedTo(rewrite.getPointTo()), ByteString.EMPTY);
+          case TARGET_NOT_SET -> delete(record);
+        };
+    return changed.map(done -> ClusterRpc.DONE);
+  }
+
+  /** Above every version that the object has had in this group. */
+  private long version(SeatRecord record, Rewrite rewrite) {
+    Head head = record.head();
+    long saved = rewrite.getObject().getVersion();
+    long next = Math.max(saved, Math.max(head.getVersion(), rewrite.getCarriedVersion())) + 1;
+    if (firstHomeIfMinted(record.id()) == 0) {
+      boolean arrived = head.getGeneration() >= rewrite.getPromised();
+      if (arrived && head.getKind() == Head.Kind.HELD) {
+        return next;
+      }
+      if (!record.afterLoss() && !arrived && rewrite.hasCarriedVersion()) {
+        return next;
+      }
+      if (!record.afterLoss() && arrived && head.getKind() == Head.Kind.NONE) {
+        return saved;
+      }
+    }
+    return Math.max(next, (long) era() << ERA_SHIFT);
+  }
+
+  private Head.Builder head(Head.Kind kind) {
+    return Head.newBuilder().setKind(kind).setGeneration(generation());
+  }
+
+  /** One above the era's own, which marks what was lost. */
+  private long generation() {
+    return Epochs.generationOfEra(era()) + 1;
+  }
+
+  private int era() {
+    return configView.group().configuration().getEra();
+  }
+}

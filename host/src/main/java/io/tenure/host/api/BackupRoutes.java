@@ -1,0 +1,177 @@
+package io.tenure.host.api;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.core.Node;
+import io.tenure.core.backup.Backups;
+import io.tenure.core.backup.Restores;
+import io.tenure.core.backup.Source;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.CutPage;
+import io.tenure.core.wire.SavedObject;
+import io.tenure.host.api.config.ClassEntry;
+import io.tenure.host.api.config.ClassRoutes;
+import io.tenure.host.http.Bulky;
+import io.tenure.host.http.Role;
+import io.tenure.host.http.RouteSet;
+import io.tenure.host.http.Router;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of {@code tenure backup} and {@code tenure restore}. */
+public final class BackupRoutes implements RouteSet {
+  public static final int MAX_BATCH = 1_000;
+
+  /** One object, as it is sent and as a line of a backup's file. */
+  @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
+  public record Line(String id, long version, byte[] state) {}
+
+  /** A cut, with the configuration that it was made under. */
+  public record Taken(
+      long cut,
+      int pausedMs,
+      long version,
+      int era,
+      List<Source> sources,
+      Map<String, ClassEntry> classes) {}
+
+  /** Names a cut. */
+  public record CutRef(long cut, long version) {}
+
+  /** Asks for a shard's page, counting from 1. */
+  public record PageRef(long cut, Source source, String className, int shard, int number) {}
+
+  /** Objects as they were at the cut. */
+  public record Page(List<Line> objects, boolean last) implements Bulky {
+    @Override
+    public int bytes() {
+      return objects.stream().mapToInt(each -> each.id().length() + each.state().length).sum();
+    }
+  }
+
+  /**
+   * How the group stands toward a restore.
+   *
+   * @param backup the one that is being restored, if any
+   * @param homes for each cluster that has ever joined, the one that has its objects now
+   */
+  public record Standing(@Nullable String backup, Map<String, String> homes) {}
+
+  /** Names a backup. */
+  public record Begin(String backup, int era) {}
+
+  /** Objects that were saved in one cluster. */
+  public record Put(long restore, String className, String home, List<Line> objects) {}
+
+  /** Asks for a step of a shard's sweep. */
+  public record Clear(long restore, Source source, String className, int shard) {}
+
+  /** Whether the shard needs another step. */
+  public record Cleared(boolean more) {}
+
+  /** Names a restore. */
+  public record Finish(long restore) {}
+
+  @Override
+  public void addTo(Router router, Node node) {
+    Backups backups = node.objects().backupService().backups();
+    router.post("/v1/backup", Role.OPERATOR, _ -> backups.cut().map(BackupRoutes::taken));
+    router.post(
+        "/v1/backup/page",
+        Role.OPERATOR,
+        PageRef.class,
+        (_, body) ->
+            backups
+                .page(body.cut(), body.source(), body.className(), body.shard(), body.number())
+                .map(BackupRoutes::page));
+    router.post(
+        "/v1/backup/keep",
+        Role.OPERATOR,
+        CutRef.class,
+        (_, body) -> backups.keep(body.cut(), body.version()));
+    router.post(
+        "/v1/backup/end",
+        Role.OPERATOR,
+        CutRef.class,
+        (_, body) -> backups.end(body.cut(), body.version()));
+
+    Restores restores = node.objects().backupService().restores();
+    router.get(
+        "/v1/restore",
+        Role.OPERATOR,
+        _ -> node.group().operator().current().map(held -> standing(held, restores)));
+    router.post(
+        "/v1/restore",
+        Role.OPERATOR,
+        Begin.class,
+        (call, body) -> restores.begin(body.backup(), body.era(), call.principal()));
+    router.get(
+        "/v1/restore/plan/{backup}", Role.OPERATOR, call -> restores.plan(call.path("backup")));
+    router.post("/v1/restore/objects", Role.OPERATOR, Put.class, (_, body) -> put(restores, body));
+    router.post(
+        "/v1/restore/clear",
+        Role.OPERATOR,
+        Clear.class,
+        (_, body) ->
+            restores
+                .clear(body.restore(), body.source(), body.className(), body.shard())
+                .map(Cleared::new));
+    router.post(
+        "/v1/restore/finish",
+        Role.OPERATOR,
+        Finish.class,
+        (call, body) -> restores.finish(body.restore(), call.principal()));
+  }
+
+  private static Taken taken(Backups.Taken cut) {
+    Configuration under = cut.configuration();
+    return new Taken(
+        cut.id(),
+        cut.pausedMs(),
+        under.getVersion(),
+        under.getEra(),
+        cut.sources(),
+        ClassRoutes.listing(under).classes());
+  }
+
+  private static Page page(CutPage page) {
+    return new Page(
+        page.getObjectsList().stream()
+            .map(each -> new Line(each.getId(), each.getVersion(), each.getState().toByteArray()))
+            .toList(),
+        page.getLast());
+  }
+
+  private static Standing standing(Configuration held, Restores restores) {
+    var homes = new TreeMap<String, String>();
+    restores.homes().forEach((cluster, seat) -> homes.put(cluster, seat.getCluster()));
+    return new Standing(held.hasRestore() ? held.getRestore().getBackup() : null, homes);
+  }
+
+  private static Async<Done> put(Restores restores, Put body) {
+    if (body.objects().size() > MAX_BATCH) {
+      throw new Refusal(ErrorCode.TOO_LARGE, "a batch is at most " + MAX_BATCH + " objects");
+    }
+    var objects = new ArrayList<SavedObject>();
+    for (Line line : body.objects()) {
+      Refusals.checkId(line.id());
+      if (line.version() < 0 || line.version() > 1L << 62) {
+        throw new Refusal(ErrorCode.INVALID, "a version is between 0 and 2^62");
+      }
+      objects.add(
+          SavedObject.newBuilder()
+              .setId(line.id())
+              .setVersion(line.version())
+              .setState(UnsafeByteOperations.unsafeWrap(line.state()))
+              .build());
+    }
+    return restores.put(body.restore(), body.className(), body.home(), objects);
+  }
+}

@@ -1,0 +1,291 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.backup.Backups;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.Muster;
+import io.tenure.core.wire.SavedObject;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Backups of a group that trades, and restores of them. {@code -Dbackup.seeds} runs more. */
+class BackupTest {
+  private static final List<String> CLUSTERS = List.of("use", "deu", "jpn");
+
+  private final Stage stage = new Stage(CLUSTERS, "aus");
+  private final Keeper keeper = new Keeper(stage, "use");
+
+  static LongStream seeds() {
+    long first = Long.getLong("backup.seed", 1);
+    return LongStream.range(first, first + Long.getLong("backup.seeds", 4));
+  }
+
+  @Test
+  void everyCutOfABusyGroupIsCausalAndHasEveryItem() {
+    stage.group.hosts("jpn").forEach(host -> host.sendLate(Duration.ofMillis(60)));
+    var couriers = new Couriers(stage, CLUSTERS, 1);
+    for (int round = 0; round < 25; round++) {
+      long began = stage.world.nowNanos();
+      Backups.Taken cut = keeper.cut();
+      Keeper.Backup backup = keeper.read(cut);
+      assertThat(cut.pausedMs()).isBetween(100, 500);
+      Couriers.assertAllItems(backup.objects());
+      couriers.assertCausal(backup.objects(), began);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void backupsAmidFaultsAndChangesAreWholeOrFailAndRestoreExactly(long seed) {
+    var random = new Random(seed);
+    var couriers = new Couriers(stage, CLUSTERS, seed);
+    var backups = new ArrayList<Keeper.Backup>();
+    keeper.meanwhile = () -> sometimesBreakSomething(random, 25);
+    for (int round = 0; round < 4 || backups.isEmpty(); round++) {
+      assertThat(round).as("tries at a backup").isLessThan(20);
+      stage.world.runFor(Duration.ofMillis(random.nextInt(3_000)));
+      long began = stage.world.nowNanos();
+      try {
+        Backups.Taken cut = keeper.cut();
+        if (random.nextInt(3) == 0) {
+          addOrRetire();
+        }
+        Keeper.Backup backup = keeper.read(cut);
+        Couriers.assertAllItems(backup.objects());
+        couriers.assertCausal(backup.objects(), began);
+        backups.add(backup);
+      } catch (Refusal failed) {
+        assertThat(failed.code()).as(failed.reason()).isEqualTo(ErrorCode.CONFLICT);
+      }
+    }
+    // Sometimes long enough for the backup's escrows to be half or wholly forgotten.
+    stage.run(random.nextInt(70));
+    Keeper.Backup chosen = backups.get(random.nextInt(backups.size()));
+    keeper.meanwhile = () -> {};
+    long restore = keeper.close(chosen);
+    couriers.stop();
+    keeper.meanwhile = () -> sometimesBreakSomething(random, 15);
+    chosen.objects().keySet().stream().limit(5).forEach(name -> keeper.put(restore, chosen, name));
+    if (random.nextBoolean()) {
+      addOrRetire();
+    }
+    // The couriers' last calls give up while the group is closed.
+    stage.run(120);
+    keeper.restore(chosen);
+    keeper.meanwhile = () -> {};
+    stage.run(20 + random.nextInt(60));
+
+    assertRestored(chosen, couriers, random);
+    assertThat(states(keeper.backup())).isEqualTo(states(chosen));
+  }
+
+  @Test
+  void aBackupRestoresIntoAnotherGroupWithItsHomesAndVersions() {
+    var couriers = new Couriers(stage, CLUSTERS, 1);
+    stage.run(3);
+    Keeper.Backup backup = keeper.backup();
+    var elsewhere = new Stage(List.of("aus", "use", "deu", "jpn"));
+    var other = new Keeper(elsewhere, "aus");
+
+    other.restore(backup);
+
+    Keeper.Backup again = other.backup();
+    assertThat(states(again)).isEqualTo(states(backup));
+    assertThat(again.homes()).isEqualTo(backup.homes());
+    backup
+        .objects()
+        .forEach(
+            (name, saved) -> {
+              Holding holding = elsewhere.hold("deu", name.className(), name.id());
+              assertThat(holding.contents().getState()).isEqualTo(saved.getState());
+              assertThat(holding.contents().getVersion())
+                  .isGreaterThanOrEqualTo(saved.getVersion());
+              assertThat(holding.epoch()).isGreaterThan(couriers.epochs.getOrDefault(name, 0L));
+            });
+  }
+
+  @Test
+  void noGameServerIsServedUntilTheRestoreIsWhole() {
+    stage.put("deu", "inventory", "ann", "sword");
+    stage.put("deu", "inventory", "bob", "shield");
+    Keeper.Backup backup = keeper.backup();
+    stage.put("deu", "inventory", "ann", "wiped");
+    Hold owner = stage.holdDeaf("deu", "inventory", "bob");
+
+    long restore = keeper.close(backup);
+    keeper.put(restore, backup, new Couriers.Name("inventory", "ann"));
+    stage.group.hosts("deu").forEach(Machine::restart);
+    stage.run(30);
+
+    assertThat(stage.refusal(stage.client("deu").activate("inventory", "ann", Claim.FAIL)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    keeper.restore(backup);
+    assertThat(stage.raw("deu", Stage.write(owner, 2, "late")).getFailure().getCode())
+        .isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(stage.get("deu", "inventory", "ann")).isEqualTo("sword");
+    assertThat(stage.get("jpn", "inventory", "bob")).isEqualTo("shield");
+  }
+
+  @Test
+  void anObjectCaughtBetweenClustersIsSavedOnceAndRestoredOrDeleted() {
+    stage.put("deu", "inventory", "ann", "sword");
+    SimNetwork.Fault lost = loseArrivals();
+    strand("ann");
+    Keeper.Backup backup = keeper.backup();
+    assertThat(states(backup).values()).containsExactly("sword");
+    stage.put("deu", "inventory", "since", "bow");
+    strand("since");
+
+    keeper.restore(backup);
+    lost.heal();
+    stage.run(90);
+
+    assertThat(states(keeper.backup())).isEqualTo(states(backup));
+    assertThat(stage.get("use", "inventory", "ann")).isEqualTo("sword");
+    assertThat(stage.refusal(stage.client("jpn").activate("inventory", "since", Claim.FAIL)))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void aRestoreBringsBackWhatWasLostWithAClusterAndFindsWhatHadLeftIt() {
+    stage.put("jpn", "inventory", "lost", "sword");
+    stage.put("jpn", "inventory", "left", "shield");
+    Keeper.Backup backup = keeper.backup();
+    stage.put("deu", "inventory", "left", "wiped");
+    stage.darken("jpn");
+    stage.retire("use", "jpn", "use");
+    stage.abandon("use", "jpn");
+
+    keeper.restore(backup);
+
+    assertThat(stage.get("deu", "inventory", "lost")).isEqualTo("sword");
+    assertThat(stage.get("use", "inventory", "left")).isEqualTo("shield");
+    assertThat(states(keeper.backup())).isEqualTo(states(backup));
+  }
+
+  @Test
+  void aDarkClusterIsNamed() {
+    stage.darken("jpn");
+    assertThatThrownBy(keeper::cut).hasMessageContaining("cluster jpn");
+  }
+
+  @Test
+  void aCutThatOutlastsItsPauseFailsAndTheGameGoesOn() {
+    Holding holding = stage.hold("use", "inventory", "ann");
+    SimNetwork.Fault late =
+        stage
+            .world
+            .network()
+            .hold(
+                flight ->
+                    flight.body() instanceof Muster muster
+                        && muster.getStep() == Muster.Step.MARK
+                        && flight.to().cluster().equals("jpn"));
+    stage.world.after(Duration.ofMillis(700), late::heal);
+    assertThatThrownBy(keeper::cut).hasMessageContaining("half second");
+    assertThat(stage.await(stage.client("use").write(holding, "sword")).getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void aBackupFailsIfAPrimaryForgetsTheCut() {
+    Backups.Taken cut = keeper.cut();
+    stage.group.hosts("deu").forEach(Machine::restart);
+    assertThatThrownBy(() -> keeper.read(cut)).hasMessageContaining("changed its primary");
+  }
+
+  private SimNetwork.Fault loseArrivals() {
+    return stage
+        .world
+        .network()
+        .drop(
+            flight ->
+                flight.body() instanceof ClusterAnswer answer
+                    && answer.getHead().getCarrying() == Head.Kind.HELD
+                    && flight.to().cluster().equals("jpn"));
+  }
+
+  private void strand(String id) {
+    stage.refusal(stage.client("jpn").activate("inventory", id, Claim.FAIL));
+  }
+
+  private void assertRestored(Keeper.Backup backup, Couriers couriers, Random random) {
+    couriers.epochs.forEach(
+        (name, epoch) -> {
+          SimClient client = stage.client(CLUSTERS.get(random.nextInt(CLUSTERS.size())));
+          Async<Holding> claim = client.activate(name.className(), name.id(), Claim.FAIL);
+          SavedObject saved = backup.objects().get(name);
+          if (saved == null) {
+            assertThatThrownBy(() -> stage.await(claim))
+                .as("%s", name)
+                .hasMessage("there is no such object");
+            return;
+          }
+          Holding holding = stage.await(claim);
+          assertThat(holding.contents().getState()).as("%s", name).isEqualTo(saved.getState());
+          assertThat(holding.epoch()).isGreaterThan(epoch);
+          assertThat(holding.contents().getVersion()).isGreaterThan(couriers.versions.get(name));
+          stage.await(client.release(holding));
+        });
+  }
+
+  private void addOrRetire() {
+    List<String> joined = Seats.names(Seats.joined(stage.group.configurations().latest()));
+    stage.group.change(
+        "use",
+        joined.contains("aus")
+            ? new Change.Retire(List.of("aus"), true, null)
+            : new Change.Add(List.of("aus")));
+    if (!joined.contains("aus")) {
+      // A visit moves the player there, so that retiring has something to hand over.
+      stage.run(5);
+      SimClient visitor = stage.client("aus");
+      visitor.activate("inventory", "player0", Claim.WAIT).then(visitor::release);
+    }
+  }
+
+  private void sometimesBreakSomething(Random random, int oneIn) {
+    if (random.nextInt(oneIn) != 0) {
+      return;
+    }
+    List<Machine<Node>> hosts = stage.group.hosts();
+    Machine<Node> host = hosts.get(random.nextInt(hosts.size()));
+    if (random.nextBoolean()) {
+      host.restart();
+    } else {
+      SimNetwork.Fault cut =
+          stage.group.isolate(
+              random.nextBoolean() ? List.of(host) : stage.group.site(host.cluster()));
+      stage.world.after(Duration.ofMillis(random.nextInt(4_000)), cut::heal);
+    }
+    stage.world.runFor(Duration.ofMillis(random.nextInt(300)));
+  }
+
+  private static Map<Couriers.Name, String> states(Keeper.Backup backup) {
+    var states = new HashMap<Couriers.Name, String>();
+    backup.objects().forEach((name, saved) -> states.put(name, saved.getState().toStringUtf8()));
+    return states;
+  }
+}
