@@ -141,17 +141,10 @@ final class Bundles {
             refusal -> riders.forEach(rider -> rider.result().refuse(refusal)));
   }
 
-  /**
-   * The first cluster request is always answered, if only as a plain one; any other may have to go
-   * alone.
-   */
+  /** The first cluster request is always answered; any other may have to go alone. */
   private void handOut(List<Rider> riders, ClusterAnswer answer) {
     List<ClusterOutcome> outcomes = answer.getOutcomesList();
-    if (outcomes.isEmpty()) {
-      outcomes = List.of(ClusterOutcome.newBuilder().setAnswer(answer).build());
-    } else {
-      shardsBySeat.put(riders.getFirst().request().getToSeat(), answer.getShards());
-    }
+    shardsBySeat.put(riders.getFirst().request().getToSeat(), answer.getShards());
     for (int i = 0; i < riders.size(); i++) {
       Rider rider = riders.get(i);
       var outcome = i < outcomes.size() ? outcomes.get(i) : ClusterOutcome.getDefaultInstance();
