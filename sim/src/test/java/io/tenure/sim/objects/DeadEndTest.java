@@ -51,8 +51,8 @@ class DeadEndTest {
     stage.world.runFor(Duration.ofMillis(200));
 
     assertThat(requests.stream().filter(ClusterRequest::hasPeek).count())
-        .as("one for each claim or repeat")
-        .isBetween(1L, 600 + stage.world.probe("survey_put_off"));
+        .as("one for each claim, and for two repeats at most")
+        .isBetween(1L, 3L * ids.size());
     claims.forEach(claim -> assertThat(stage.refusal(claim)).isEqualTo(ErrorCode.STRANDED));
     assertThat(stage.world.probe("survey_put_off")).isPositive();
     assertThat(stage.world.probe("search_surveyed_seats")).isEqualTo(600);
