@@ -131,12 +131,10 @@ final class Faults {
     SimDisk disk = host.disk();
     return switch (kind) {
       case KILL -> {
-        if (dice.oneIn(3)) {
-          yield terminate(host);
-        }
         host.kill();
         yield host::start;
       }
+      case STOP -> terminate(host);
       case POWER_LOSS ->
           powerOff(group.hosts(cluster).stream().filter(other -> sameRack(host, other)).toList());
       case CLUSTER_POWER_LOSS -> powerOff(group.hosts(cluster));

@@ -3,6 +3,7 @@ package io.tenure.sim.run;
 /** What may go wrong in a run. Each seed allows only some, so that no kind drowns out the rest. */
 public enum Trouble {
   KILL,
+  STOP,
   POWER_LOSS,
   CLUSTER_POWER_LOSS,
   PAUSE,
