@@ -20,6 +20,9 @@ source. No real power cut or failing disk was tried.
 | A peer advertises the address that was dialled | Not when `--join` has another name for it. The link was filed under one and removed under the other, so that peer was never reached again | A link is filed under the address dialled (`TcpNetworkTest`) |
 | The stack has room for all of an `Async`'s listeners | They were nested, and every call that waits for a shard's new primary listens to the same one. Enough of them would have stopped the host | They run in a row (`AsyncTest`) |
 | A string arrives as it was sent | Protobuf sends half of a surrogate pair as `?`, and so does `getBytes`. A Java caller that cut a name short in an emoji was granted the object of the name with `?` there, state and all. HTTP paths were already decoded strictly | The Java client and the import refuse such an id. Both cases of `IdTextTest` failed before. A host cannot tell, so clients of 0.1.0 keep the fault |
+| No resolver minds a name's capitals, so a new spelling gets past the JVM's cache | musl's does in `/etc/hosts`. With 1.2.3 and no network, `getaddrinfo` found `localhost` and not `Localhost`; glibc found both. On Alpine a game server or host would have found such a name once, and then hardly ever | If the new spelling finds nothing, the given one is asked (`NamesTest`). There such a name is only as fresh as the JVM's cache. No JVM was run on musl |
+| An older host can ignore a new field of a state machine | It keeps the field from an image, and copies it through `toBuilder`, but never clears it. A shard's `lost` could outlive the loss on some hosts, and `give-up` empties the shards that have it. Found by reading | No shard is marked until the whole cluster is upgraded (`LostShardsTest`) |
+| Once the joined clusters are upgraded, no older host proposes a name | A spare or retired cluster can import. A host of 0.2.0 reads an earlier list under its own index, which a slot that changes in place no longer uses, so it could miss a name that was decided. Found by reading | `oldest_list` is now sent even when it is zero, and keepers refuse a ballot without it (`PlacesTest`) |
 
 The first also blinded the tests: a check that failed inside a follower's ledger could be swallowed.
 
@@ -33,6 +36,7 @@ The first also blinded the tests: a check that failed inside a follower's ledger
 | A linearizable query proves leadership after it was asked | Each round has a new number, answers of other terms are dropped, and a round needs a commit in the present term |
 | The clock decides only timeouts | Only `LEADER_LEASE` queries trust it, and we make none. So running it fast or skipping it is safe |
 | Installing a snapshot drops a conflicting tail | In the same task as the last chunk, so before our next write |
+| An invitation to stand that comes late, or twice, is harmless | The heir acts only in the same term, from its own leader and with the very same last entry. Its vote requests skip the wait for that leader's silence, and nothing else. A learner ignores it |
 | A store's exception is fatal | It is reported as `FATAL_FAILURE`, which stops the host |
 
 Our clock runs four times as fast, slows with grace and can skip a second. The library reads it in eleven
@@ -81,6 +85,8 @@ first step grows with the log's age; we did not time that.
 | Sizes are bounded | Not by protobuf, whose limit is 2 GiB, but by our frames. A length is checked against what is left before anything is allocated |
 | Nesting is bounded | At 100, unknown groups included, with the usual exception. Only an errand's riders nest, by one level |
 | An older host keeps a field that it does not know | Yes, through `toBuilder` and on to the disk. No enum or `oneof` of 0.1.0 that a ledger applies has gained a case |
+| Making a field `optional` changes nothing for an older reader | Only that a zero is written too |
+| An older host passes over a message or a kind of request that it does not know | An unknown type id is dropped unread, so a call of that type times out; `HttpInquiry` and `AvoidContact` allow for that. An unknown kind of cluster request is refused as `UNAVAILABLE` |
 | An unknown enum value is harmless | It reads as `UNRECOGNIZED`, which a setter throws on. A request's one enum is checked, and a failure is passed on whole, never rebuilt from its code |
 
 ## TLS
@@ -93,6 +99,13 @@ first step grows with the log's age; we did not time that.
 | With reading off, it reads nothing | It reads on until it has one whole record |
 | A flush is never dropped | It is skipped while a handshake task runs elsewhere. We write only after the handshake |
 | Closing does not wait for the peer | With a flush timeout of 1 ms it waits that long at most. Frames already read may be handled meanwhile, which is harmless |
+
+## Stopping
+
+| We assume | Finding |
+|---|---|
+| The host's threads go on while the hook for `SIGTERM` hands its work over | Java runs hooks beside the other threads, and ends with 143, which the unit file counts as success |
+| A host that meets a bug does not wait for that hook | It ends by `Runtime.halt`, which runs none. `System.exit` on the core's thread would have stood for 20 s |
 
 ## Sockets
 

@@ -20,3 +20,27 @@ For the same reason a new state machine is left out of the controller's images u
 **The price.** There is no rollback after a cluster's last host is upgraded, and a dead host holds its cluster
 back until it is declared lost. `config add`, run at a host of an old cluster that is being added, makes no check;
 the group's floor then shows as lower again.
+
+## What was run against 0.2.0 (`e645d46`)
+
+All on real processes on one busy machine, so the times say little.
+
+| Trial | Result |
+|---|---|
+| Its data after a crash, and 0.1.0's | Open whole (`ReleasedDataTest`). Each `RESERVE` in the new archive is zeros, as its noise made that 12 MB |
+| Its Java and Python clients, under the conformance suite on new hosts | Each passes the 13 cases that it was released with, and fails the 6 that ask for what is new |
+| Its commands at new hosts | `status`, `config`, `class`, `object`, `repair`, `drain`, `undrain`, `safe-to-stop`, `cluster recover`, `import`, `export` and `load` work. They pass over the new JSON keys |
+| Three of four hosts upgraded, loaded, and rolled back | No call refused; 6,000 imported objects export unchanged |
+| Nine hosts killed in the middle of a handover, and all but the retired cluster's started upgraded | The handover ends; the same 6,000 are unchanged |
+| `bin/test-upgrade` | 47,939 activations and 98,000 writes. The only failures were the retirements': 2 claims `NOT_JOINED`, and 91 owners evicted |
+
+**A wrong guess.** A retirement between the releases sat 52 s on its last list, which looked like a fault of the mix.
+It is the minute's grace of owners that the load never releases: it ended after 61 s with an old heir too.
+
+**Not mended.** A retired cluster that stays on 0.2.0 does not see folded chains. Its `object show` said `NOT_FOUND`
+of an object whose first home was folded. Holding the folding back for such a cluster would hold it back for ever
+once that was switched off, so the manual says to upgrade it.
+
+The one thing that served only hosts of 0.1.0 was taking a plain answer to a bundle. It is gone, so such a host can
+no longer take part in a handover beside a new one. Two faults that reading found are in
+[library-assumptions.md](library-assumptions.md).
