@@ -46,6 +46,7 @@ models are not in this repository.
 | [shared-syncs](shared-syncs.md) | Writes and releases wait up to 2 ms to share a sync; grants never wait |
 | [sharing-packets](sharing-packets.md) | What no player waits for lingers to share a packet; shards stay scattered |
 | [light-grants](light-grants.md) | Grants and releases carry only the record's head |
+| [judging-hosts](judging-hosts.md) | Peers compare each other, and a sick host leaves only the shards that have a substitute |
 | [blaming-a-host](blaming-a-host.md) | The leader tries an accused host itself before replacing it |
 | [forgetting-tombstones](forgetting-tombstones.md) | A shard forgets tombstones below a horizon |
 | [values-by-meaning](values-by-meaning.md) | Rules and tags compare a canonical form, and keep the text that was written |

@@ -1,5 +1,7 @@
 # Whom to blame for a late batch
 
+[One judge](judging-hosts.md) has since taken over, with shorter waits. The leader still tries an accused host itself.
+
 ## The problem
 
 Waiting for a lease to run out would stop writes for over 5 s, so hosts complain after 500 ms. But a

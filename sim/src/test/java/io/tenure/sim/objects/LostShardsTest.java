@@ -121,6 +121,13 @@ class LostShardsTest {
     found(INVENTORY, "a", "b", "c");
     String id = idIn(victim, "p");
     put("a", "inventory", id, "old");
+    // No directory hint leads to a minted id.
+    Holding minted;
+    do {
+      minted = world.await(client("a").mint("inventory"));
+      world.await(client("a").release(minted));
+    } while (!shardOf(INVENTORY, minted.id()).equals(victim));
+    put("b", "inventory", minted.id(), "roamed");
     var hints =
         drop(
             request ->
@@ -134,6 +141,7 @@ class LostShardsTest {
     world.runFor(PATIENCE);
     // Only the survey of the seats is left to find it.
     dropScouts();
+    assertThat(get("a", "inventory", minted.id())).isEqualTo("roamed");
     Claim afresh = Claim.FAIL.orCreate().acceptingLoss();
     assertThat(Stage.text(world.await(client("a").activate("inventory", id, afresh))))
         .isEqualTo("new");

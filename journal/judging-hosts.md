@@ -1,0 +1,58 @@
+# Judging a host by what its peers see
+
+## The problem
+
+A host was replaced only once a batch was 500 ms late. On 40 machines, one host that sent 20 ms late, had a slow disk or stood
+still for 0.2 s in each second made the p99 7 to 14 times worse, and was never moved. One with a very slow disk was moved and
+readmitted four times in 20 s, because its probe asked an idle store to sync, which takes no time.
+
+## Choices
+
+These were settled by reasoning.
+
+| Question | Chosen | Against |
+|---|---|---|
+| What is the evidence? | The answers to replication's own batches | Probes between all hosts cost an idle cluster wake-ups and syncs. A host's word on itself misses a slow network |
+| What is late? | Late beside the same witness's other peers | A fixed limit is wrong on one kind of machine or another, and fires everywhere under load. Comparing also silences a sick witness, to which all look alike |
+| What is counted? | One timed batch at a time, by rank | With every batch counted, one pause is a dozen late answers at a high load |
+| What does a verdict do? | It only makes the host dear to the planner | Calling it unusable refuses writes where there is no substitute, so the judge could not afford to be quick |
+| Who knows? | The controller's log | Kept on the leader alone, it would be forgotten just when a sick leader hands over |
+| Do heartbeats go? | No: they alone find a dead host in an idle cluster, and they admit hosts | |
+
+It replaced the link's count of late ticks, the test of a host's own disk before complaining, the count of accused hosts,
+the disputes and the blame.
+
+## Figures
+
+`bench/run --quick --only sick-`: 15 hosts on one 32-core machine, 2,000 activations a second, one run each, with logging added.
+This was the first version, before the changes of the next section, and before routes were pushed to clients. Times are in ms from the fault.
+
+| Fault | Verdict | Placed | Terms issued | All open | p99 from 2 s on, times steady | Worst 5 s, times steady |
+|---|---|---|---|---|---|---|
+| Sends 20 ms late | 390 | 409 | 421 | 491 | 0.7 | 3.4 |
+| The same, the leader | 310 | 356 | 678 | 751 | 0.5 | 4.7 |
+| Stands still 0.2 s in each second | 190 | 216 | 231 | 289 | 0.6 | 2.9 |
+| Killed, from its connections' breaking | 7 | 37 | 52 | 133 | 0.7 | 1.1 |
+| A rack goes silent | 185 | 220 | 249 | 344 | 0.7 | |
+| The leader's rack does; elected at 209 | 261 | 331 | 357 | 428 | 0.9 | |
+
+Ratios are below one because the calm period came first, when the hosts were still compiling. One of 15 hosts touches a fifth of the calls,
+so a worst 5 s of twice steady would need it gone in 250 ms. At 40 hosts the same share of a window allows 650 ms.
+
+## What was wrong at first
+
+- **It was far too eager on noisy machines.** On 40 virtual machines with a calm p99 of 25 ms, hosts were set aside at 1.0 to 1.9 times
+  the limit, and were well again at once. Each new leader was set aside within 0.8 s for the work of taking office, and handed over: seven elections
+  in 20 s. The simulator, where computing is free, could not show this. A charge must now last for 2 s divided by the fourth power of its severity,
+  a new leader has three times the allowance and keeps its office for 10 s, and a relapse costs four times the probation.
+- **The usual time was taken from all peers.** When every disk slowed at once, peers that were seldom asked still showed 2 ms. Only the half that were timed last count now.
+- **Timing only grants** left a cluster that was overloaded by writes with no usual time at all, and four healthy hosts were set aside. Each kind of batch now has its own.
+- **The Raft library's transfer of leadership** waits a whole heartbeat if any entry is uncommitted, which is the 260 ms in the second row. It also stopped the host in one seed of
+  400, when the heir ceased to be a voter meanwhile. The leader now sends the invitation itself.
+- **A probe's total wait for the disk** made a starved host's disk look slow. It now reports the second longest of four syncs.
+- **Voters that stand 20 ms apart**, not 40, made one seeded election take 505 ms. Only the first one's wait was cut, to 15 ms.
+
+## What it cannot do
+
+A judge needs about 0.3 s of evidence, so it hides nothing shorter, and with a new sick host every 1.25 s among 40 over 1% of calls meet one that is not yet judged.
+[Stand-ins](stand-ins.md) hide those, at a price that was not paid.
