@@ -44,7 +44,10 @@ so a worst 5 s of twice steady would need it gone in 250 ms. At 40 hosts the sam
 - **It was far too eager on noisy machines.** On 40 virtual machines with a calm p99 of 25 ms, hosts were set aside at 1.0 to 1.9 times
   the limit, and were well again at once. Each new leader was set aside within 0.8 s for the work of taking office, and handed over: seven elections
   in 20 s. The simulator, where computing is free, could not show this. A charge must now last for 2 s divided by the fourth power of its severity,
-  a new leader has three times the allowance and keeps its office for 10 s, and a relapse costs four times the probation.
+  a new leader has four times the allowance and keeps its office for 10 s, and a relapse costs four times the probation.
+- **A second such run, before that change, showed what the false alarms have in common.** It had 45 of them and 20 elections in five minutes. On two cores the leader always stands out, mostly by 1.0 to 1.5 times
+  the limit, and a few machines sit at 1.0 to 1.2 for good. A host that really sent 20 ms late looked no worse, and took 3 s to go. So nothing under 1.2 convicts, a mildly slow leader keeps its office, and four
+  late answers in a row weigh more than four scattered ones.
 - **The usual time was taken from all peers.** When every disk slowed at once, peers that were seldom asked still showed 2 ms. Only the half that were timed last count now.
 - **Timing only grants** left a cluster that was overloaded by writes with no usual time at all, and four healthy hosts were set aside. Each kind of batch now has its own.
 - **The Raft library's transfer of leadership** waits a whole heartbeat if any entry is uncommitted, which is the 260 ms in the second row. It also stopped the host in one seed of

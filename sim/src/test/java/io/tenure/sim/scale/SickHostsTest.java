@@ -132,15 +132,17 @@ class SickHostsTest {
   void aMildSlownessMustLastToMoveAnything() {
     start(12, 4);
     for (Machine<Node> host : group.hosts()) {
-      host.sendLate(Duration.ofMillis(8));
-      world.after(Duration.ofMillis(700), () -> host.sendLate(Duration.ZERO));
+      host.sendLate(Duration.ofMillis(7));
+      world.after(Duration.ofMillis(500), () -> host.sendLate(Duration.ZERO));
       play(1);
     }
     assertThat(world.probe("shard_host_set_aside")).isZero();
 
-    follower().sendLate(Duration.ofMillis(8));
+    Machine<Node> leader = leader();
+    leader.sendLate(Duration.ofMillis(9));
     play(3);
-    assertThat(verdicts()).containsOnlyKeys(follower().name());
+    assertThat(verdicts()).containsOnlyKeys(leader.name());
+    assertThat(leader()).as("the office itself can make a host so slow").isEqualTo(leader);
   }
 
   @Test

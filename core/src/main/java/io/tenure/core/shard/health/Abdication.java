@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * Has a leader that was set aside hand its office to a healthy voter. Leases and every change of
- * terms go through the leader, and from a sick one all other hosts look sick too.
+ * terms go through the leader, and from a sick one all other hosts look sick too. A mildly slow
+ * leader stays, since that may be the office itself, and would pass to its successor.
  */
 final class Abdication {
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
@@ -41,7 +42,7 @@ final class Abdication {
 
   private void consider() {
     Verdict own = verdicts.of(ports.self().name());
-    if (waiting || !controller.leading() || own == null) {
+    if (waiting || !controller.leading() || own == null || own.getMild()) {
       return;
     }
     List<String> heirs = roster.voters().stream().filter(quarantine::well).toList();

@@ -129,12 +129,20 @@ public final class Lookout {
     if (latest <= Lateness.slowNanos(0)) {
       return false;
     }
-    long often = Math.min(latest, stopwatch.oftenNanos());
-    if (often <= Lateness.slowNanos(0)
-        || !standsOut(timer, often, Lateness.slowNanos(usual.of(patient)))) {
+    long often = stopwatch.oftenNanos();
+    long steadily = stopwatch.steadilyNanos();
+    long evidence = Math.max(Math.min(latest, often), steadily);
+    if (evidence <= Lateness.slowNanos(0)) {
       return false;
     }
-    into.addSlow(timer.peer).setSlowNanos(stopwatch.oftenNanos()).setUsualNanos(usual.of(patient));
+    long limit = Lateness.slowNanos(usual.of(patient));
+    if (!standsOut(timer, evidence, limit)) {
+      return false;
+    }
+    into.addSlow(timer.peer)
+        .setSlowNanos(often)
+        .setUsualNanos(usual.of(patient))
+        .setSeverity((float) Math.max(often, steadily) / (float) limit);
     return true;
   }
 

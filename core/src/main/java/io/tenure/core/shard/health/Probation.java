@@ -242,6 +242,6 @@ final class Probation {
   }
 
   private static Verdict as(Verdict verdict, Verdict.Kind kind, String reason) {
-    return verdict.toBuilder().setKind(kind).setReason(reason).build();
+    return verdict.toBuilder().setKind(kind).setReason(reason).clearMild().build();
   }
 }

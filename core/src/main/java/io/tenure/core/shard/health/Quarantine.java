@@ -108,13 +108,23 @@ final class Quarantine implements HostHealth {
 
   /** Has the host's shards moved wherever it has a substitute. */
   void setAside(Peer process, Verdict.Kind kind, String reason) {
+    setAside(process, Verdict.newBuilder().setKind(kind).setReason(reason));
+  }
+
+  void setAside(Peer process, Verdict.Builder finding) {
     String name = process.name();
+    Verdict.Kind kind = finding.getKind();
+    String reason = finding.getReason();
     if (isCurrent(process)
         && (kind == Verdict.Kind.STOPPING
             || (well(name) && (hasRoom(kind) || makeRoom.getAsBoolean())))) {
       LOG.warn("Moving shards off {}: {}", process, reason);
       ports.probe().count("shard_host_set_aside");
-      verdicts.put(verdict(process, kind, reason).setExcluded(!usable(name)).build());
+      verdicts.put(
+          verdict(process, kind, reason)
+              .setMild(finding.getMild())
+              .setExcluded(!usable(name))
+              .build());
     }
   }
 

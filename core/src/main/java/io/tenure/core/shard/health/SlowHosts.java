@@ -23,7 +23,13 @@ import java.util.Set;
  * milder the case, the longer it must last.
  */
 final class SlowHosts {
-  /** For a host that is just at the limit. One at twice the limit takes a sixteenth of this. */
+  /** Under this many times the limit, a host is hardly slower than the others' own p99. */
+  private static final double LEAST_SEVERITY = 1.2;
+
+  /** A leader's own work seldom comes to this. */
+  private static final double SEVERE = 2.5;
+
+  /** Divided by the fourth power of the severity, how long a charge must last. */
   private static final long MILDEST_NANOS = SECONDS.toNanos(2);
 
   /** Counted as served already, since the first complaint itself rests on four late answers. */
@@ -32,21 +38,14 @@ final class SlowHosts {
   /** The leader has work of its own, and most of all just after it was elected. */
   private static final double LEADERS_ALLOWANCE = 1.25;
 
-  private static final double NEW_LEADERS_ALLOWANCE = 3;
+  private static final double NEW_LEADERS_ALLOWANCE = 4;
   private static final long RECOUNT_NANOS = SECONDS.toNanos(1);
-
-  /** What one witness last said. */
-  private record Charge(long tookNanos, long usualNanos) {
-    double severity() {
-      return (double) tookNanos / Lateness.slowNanos(usualNanos);
-    }
-  }
 
   final Testimony testimony = new Testimony();
   private final Ports ports;
   private final Quarantine quarantine;
   private final ShardMap map;
-  private final Map<String, Map<String, Charge>> charges = new HashMap<>();
+  private final Map<String, Map<String, PeerComplaint>> charges = new HashMap<>();
   private final Map<String, Set<String>> primariesOf = new HashMap<>();
   private long countedNanos;
 
@@ -59,9 +58,7 @@ final class SlowHosts {
 
   void hear(String witness, String accused, PeerComplaint complaint) {
     testimony.add(witness, accused, ports.scheduler().nowNanos());
-    charges
-        .computeIfAbsent(accused, _ -> new HashMap<>())
-        .put(witness, new Charge(complaint.getSlowNanos(), complaint.getUsualNanos()));
+    charges.computeIfAbsent(accused, _ -> new HashMap<>()).put(witness, complaint);
   }
 
   void weigh() {
@@ -77,20 +74,26 @@ final class SlowHosts {
     if (process == null || witnesses.size() < 2 || witnesses.size() < quorum(host)) {
       return;
     }
-    Charge middle =
+    PeerComplaint middle =
         witnesses.stream()
             .map(charges.getOrDefault(host, Map.of())::get)
-            .sorted(Comparator.comparingDouble(Charge::severity))
+            .sorted(Comparator.comparingDouble(PeerComplaint::getSeverity))
             .toList()
             .get((witnesses.size() - 1) / 2);
-    double severity = middle.severity() / allowance(host);
+    double severity = middle.getSeverity() / allowance(host);
     double neededNanos = MILDEST_NANOS / (severity * severity * severity * severity);
-    if (testimony.keptUpNanos(host, quorum(host) / 2) >= neededNanos - BEFORE_COMPLAINT_NANOS) {
+    if (severity >= LEAST_SEVERITY
+        && testimony.keptUpNanos(host, quorum(host) / 2) >= neededNanos - BEFORE_COMPLAINT_NANOS) {
       quarantine.setAside(
           process,
-          Verdict.Kind.SLOW,
-          "it often takes over %s to answer, where others take %s at most"
-              .formatted(Lateness.text(middle.tookNanos()), Lateness.text(middle.usualNanos())));
+          Verdict.newBuilder()
+              .setKind(Verdict.Kind.SLOW)
+              .setMild(middle.getSeverity() < SEVERE)
+              .setReason(
+                  "it often takes over %s to answer, where others take %s at most"
+                      .formatted(
+                          Lateness.text(middle.getSlowNanos()),
+                          Lateness.text(middle.getUsualNanos()))));
     }
   }
 

@@ -57,6 +57,14 @@ final class Stopwatch {
     return Math.max(timings.longest(4), timings.longest(3) / 2);
   }
 
+  /**
+   * The same evidence, from four late answers in a row. Noise makes some answers very late, but
+   * hardly ever all of them, so these need pass only the usual time and not twice it.
+   */
+  long steadilyNanos() {
+    return 2 * timings.shortestOfLast(4) - Lateness.slowNanos(0);
+  }
+
   long startedNanos() {
     return startedNanos;
   }
