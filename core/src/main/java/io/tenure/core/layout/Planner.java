@@ -1,5 +1,6 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.wire.Verdict;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
@@ -73,6 +74,7 @@ final class Planner {
   private final Set<Integer> mendingWaits = new HashSet<>();
   private final Ramp ramp = new Ramp();
   private final Coalesced rampStep;
+  private final Coalesced stoppingStep;
   private List<Object> diskVerdicts = List.of();
   private Scheduler.@Nullable Timer glance;
   // Counts changes of leader. A plan from before one may have been overtaken.
@@ -104,6 +106,7 @@ final class Planner {
     this.surveyor = surveyor;
     this.health = health;
     rampStep = new Coalesced(ports.scheduler(), Ramp.STEP_NANOS, this::planSoon);
+    stoppingStep = new Coalesced(ports.scheduler(), Ramp.STOPPING_STEP_NANOS, this::planSoon);
   }
 
   /** Starts listening for whatever may call for a new plan. */
@@ -244,11 +247,22 @@ final class Planner {
             .map(Roster.Host::peer)
             .filter(host -> !lostAtNanos.containsKey(host.name()))
             .toList();
-    Ramp.Ages ages = ramp.ages(well, ports.scheduler().nowNanos());
+    List<Peer> stopping =
+        roster.hosts().stream().map(Roster.Host::peer).filter(this::stopping).toList();
+    Ramp.Ages ages = ramp.ages(well, stopping, ports.scheduler().nowNanos());
+    if (!ages.stoppingNanos().isEmpty()) {
+      stoppingStep.request();
+    }
     if (!ages.nanos().isEmpty()) {
       rampStep.request();
     }
     return ages;
+  }
+
+  private boolean stopping(Peer host) {
+    return health.usable(host.name())
+        && health.verdict(host.name()) instanceof Verdict verdict
+        && verdict.getKind() == Verdict.Kind.STOPPING;
   }
 
   /** One table's terms open while the next is planned. But each turn reads the whole map. */

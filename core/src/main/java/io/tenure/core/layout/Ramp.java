@@ -13,11 +13,17 @@ import java.util.Map;
  * many times slower until Java has compiled it, and only work makes that happen. So it warms up on
  * a hundredth of its share, which no percentile shows: first as a backup, then as a primary.
  *
- * <p>A shard that has no other host to go to does not wait for this.
+ * <p>A host that is stopping loses its work a little at a time too. Calls wait while their shard
+ * changes its term, and a few shards do that much sooner than hundreds together.
+ *
+ * <p>A shard that has lost a host, or has no other to go to, does not wait for either.
  */
 final class Ramp {
-  /** How often to plan while some host is warming up. */
+  /** How often to plan while some host is warming up, and while one is stopping. */
   static final long STEP_NANOS = MILLISECONDS.toNanos(500);
+
+  static final long STOPPING_STEP_NANOS = MILLISECONDS.toNanos(50);
+  private static final long STOPPING_NANOS = MILLISECONDS.toNanos(1_500);
 
   private static final long REPLICAS_NANOS = SECONDS.toNanos(10);
   private static final long PRIMARIES_NANOS = SECONDS.toNanos(20);
@@ -25,9 +31,21 @@ final class Ramp {
   // So that a table with few shards makes progress too.
   private static final long ONE_MORE_NANOS = SECONDS.toNanos(2);
 
-  /** For how long each host that is warming up has been well. */
-  record Ages(Map<String, Long> nanos) {
-    static final Ages ALL_WARM = new Ages(Map.of());
+  /**
+   * How far the hosts on a ramp have got.
+   *
+   * @param nanos for how long each host that is warming up has been well
+   * @param stoppingNanos for how long each has been stopping, of those that may still keep some work
+   */
+  record Ages(Map<String, Long> nanos, Map<String, Long> stoppingNanos) {
+    static final Ages ALL_WARM = new Ages(Map.of(), Map.of());
+
+    /** Whether it is stopping, and keeps for now the shard that is so far through its table. */
+    boolean stillKeeps(String host, double fraction) {
+      double elapsed = (double) stoppingNanos.getOrDefault(host, STOPPING_NANOS) / STOPPING_NANOS;
+      // Slowly at first, since the other hosts may not have compiled this path yet.
+      return fraction >= elapsed * elapsed;
+    }
 
     boolean warming(String host) {
       return nanos.containsKey(host);
@@ -57,6 +75,7 @@ final class Ramp {
   }
 
   private Map<Peer, Long> wellSinceNanos = Map.of();
+  private Map<Peer, Long> stoppingSinceNanos = Map.of();
   private boolean known;
 
   /** A new leader takes the hosts that it finds to be warm. */
@@ -64,7 +83,7 @@ final class Ramp {
     known = false;
   }
 
-  Ages ages(List<Peer> well, long nowNanos) {
+  Ages ages(List<Peer> well, List<Peer> stopping, long nowNanos) {
     var since = new HashMap<Peer, Long>();
     var ages = new HashMap<String, Long>();
     for (Peer host : well) {
@@ -76,6 +95,20 @@ final class Ramp {
     }
     wellSinceNanos = since;
     known = true;
-    return new Ages(ages);
+    return new Ages(ages, stoppingAges(stopping, nowNanos));
+  }
+
+  private Map<String, Long> stoppingAges(List<Peer> stopping, long nowNanos) {
+    var since = new HashMap<Peer, Long>();
+    var ages = new HashMap<String, Long>();
+    for (Peer host : stopping) {
+      long began = stoppingSinceNanos.getOrDefault(host, nowNanos);
+      since.put(host, began);
+      if (nowNanos - began < STOPPING_NANOS) {
+        ages.put(host.name(), nowNanos - began);
+      }
+    }
+    stoppingSinceNanos = since;
+    return ages;
   }
 }

@@ -99,7 +99,7 @@ final class TablePlan {
     int at = from;
     for (; at < shards.size() && placer.effort() < effortLimit; at++) {
       ShardState shard = shards.get(at);
-      if (content(shard)) {
+      if (content(shard) || waitsItsTurn(shard)) {
         review(shard);
       } else if (!beyondReach(shard)) {
         Draft draft = draft(shard);
@@ -159,6 +159,15 @@ final class TablePlan {
         && now.getUnmet().isEmpty()
         && (now.getAwaitedCount() == 0 || now.getAwaitedList().stream().noneMatch(terrain::well))
         && placer.content(Progress.copies(shard, now.getHostsList()));
+  }
+
+  /** Whether it is on a host that is stopping, others leave that first, and nothing else is amiss. */
+  private boolean waitsItsTurn(ShardState shard) {
+    double fraction = (double) shard.getPlacement().getIndex() / shards.size();
+    Predicate<String> kept = host -> ages.stillKeeps(host, fraction);
+    return placed(shard).size() == policy.replicas()
+        && placed(shard).stream().anyMatch(kept)
+        && placed(shard).stream().allMatch(kept.or(terrain::well));
   }
 
   /** The hosts stay, but what is said of others may not. */

@@ -49,10 +49,13 @@ class RestartTest {
   }
 
   @Test
-  void itTakesItsWorkBackALittleAtATime() {
+  void itGivesItsWorkUpAndTakesItBackALittleAtATime() {
     Rig rig = Rig.of(8, 4, 512, BY_RACK).settle();
     Machine<Node> host = pick(rig, false);
-    handOver(rig, host);
+    Async<Done> over = host.get().shards().handOver();
+    rig.world.runFor(ofMillis(800));
+    assertThat(rig.loads().get(host.name())).isBetween(100, 180);
+    rig.world.await(over);
     host.restart();
 
     rig.world.runFor(ofSeconds(3));

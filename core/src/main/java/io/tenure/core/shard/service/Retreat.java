@@ -24,7 +24,7 @@ final class Retreat {
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(100);
 
   /** With no progress for this long there is no leader, or no host to take what is left. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1_500);
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(2);
 
   /** Well within the time that systemd and Kubernetes allow before they kill. */
   private static final long LONGEST_NANOS = SECONDS.toNanos(15);
