@@ -1,0 +1,41 @@
+# A host gives its work up, and takes it back, a little at a time
+
+## The problem
+
+`SIGTERM` was a crash, so every stop cost a failover. The start was worse: a new process got all its replicas at once and its
+primaries just after, while Java was still interpreting it. Clients learnt of each move only by sending a call astray, and of a
+silent host only by their own timeouts.
+
+## What was built
+
+| Part | How | Instead of |
+|---|---|---|
+| Stopping | The host declares itself set aside, and ends when it is in no shard and leads nothing (`Retreat`) | A drain, which copies every replica twice for a stop of ten seconds |
+| Pacing the stop | Its shards leave over 1.5 s, slowly at first (`Ramp`) | All at once, as for a sick host |
+| Starting | A hundredth of its share, doubling every 1.5 s: replicas within 10 s, primaries within 20 s | Waiting until it is warm, which an idle Java process never gets |
+| Routes | Three hosts push each new table, and open calls move at once (`RouteWatchers`) | A long poll, which the client would have to ping; or changes only, which need a common base among hosts |
+
+The price of the ramp is up to 10 s more with two complete copies. A shard that loses another host meanwhile takes the returned one at once.
+
+## Figures
+
+`bench/run --quick --only sick-restart`: 15 hosts on one quiet 32-core machine, 2,000 activations a second, alternating runs. Both
+builds have the handover, the ramp and pushed routes; those three were not timed apart.
+
+| Shards leave | Worst 5 s over steady p99 | p99 in the second of the signal, ms | Longest call, ms |
+|---|---|---|---|
+| All at once | 0.84, 1.26, 1.58 | 27, 20, 17 | 80, 62, 78 |
+| Over 1.5 s | 1.16, 1.31, 1.34 | 9, 13, 11 | 56, 60, 101 |
+
+Steady was 6.5 to 7.9 ms, but 13.8 in the first run, whose machine was short of CPU. No call was refused. Pacing halves the worst second of
+the stop; in the worst 5 s its gain is within the noise.
+
+## A wrong guess
+
+Pushed routes seemed enough. In the first simulated test, 6 of the 8 moved calls reached their new primary before the controller's news
+did, and it passed them back to the silent host. So a call now names the position of its routes, and a host that is behind waits for that.
+
+## Mending before balance
+
+Moves share one budget for each host, and classes took it in turn, so a bent rule waited behind every class that only wanted balance. Now
+no class balances while another has had to put mending off. `RulesTest` demands that at most one budget's worth of other moves goes first.
