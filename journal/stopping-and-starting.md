@@ -35,6 +35,14 @@ the stop; in the worst 5 s its gain is within the noise.
 Pushed routes seemed enough. In the first simulated test, 6 of the 8 moved calls reached their new primary before the controller's news
 did, and it passed them back to the silent host. So a call now names the position of its routes, and a host that is behind waits for that.
 
+On 40 two-core machines, a start cost one call 676 ms. The new process had been given its first shard 30 ms after it was admitted, so it now
+gets none for 1.5 s. That cause was read from the logs, and the figures above are from before the change.
+
+## Sharing load by speed
+
+With equal shares the slowest hosts set the pace. [An experiment](../experiments/shares-by-speed/README.md) gives fewer primaries to hosts whose work waits
+while others' does not. It passes its simulated tests, but was never timed on real processes, so it is not in the product.
+
 ## Mending before balance
 
 Moves share one budget for each host, and classes took it in turn, so a bent rule waited behind every class that only wanted balance. Now

@@ -1,6 +1,5 @@
 package io.tenure.core.layout;
 
-import io.tenure.core.wire.Verdict;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
@@ -22,6 +21,7 @@ import io.tenure.core.wire.LayoutCommand;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.SurveyedHost;
+import io.tenure.core.wire.Verdict;
 import io.tenure.placement.Rule;
 import io.tenure.placement.Site;
 import java.util.ArrayList;
@@ -260,9 +260,10 @@ final class Planner {
   }
 
   private boolean stopping(Peer host) {
-    return health.usable(host.name())
-        && health.verdict(host.name()) instanceof Verdict verdict
-        && verdict.getKind() == Verdict.Kind.STOPPING;
+    Verdict verdict = health.verdict(host.name());
+    return verdict != null
+        && verdict.getKind() == Verdict.Kind.STOPPING
+        && health.usable(host.name());
   }
 
   /** One table's terms open while the next is planned. But each turn reads the whole map. */

@@ -25,6 +25,8 @@ final class Ramp {
   static final long STOPPING_STEP_NANOS = MILLISECONDS.toNanos(50);
   private static final long STOPPING_NANOS = MILLISECONDS.toNanos(1_500);
 
+  // Just after its start a process is still loading the map and its classes, and answers very late.
+  private static final long IDLE_NANOS = MILLISECONDS.toNanos(1_500);
   private static final long REPLICAS_NANOS = SECONDS.toNanos(10);
   private static final long PRIMARIES_NANOS = SECONDS.toNanos(20);
   private static final double DOUBLING_NANOS = MILLISECONDS.toNanos(1_500);
@@ -35,7 +37,8 @@ final class Ramp {
    * How far the hosts on a ramp have got.
    *
    * @param nanos for how long each host that is warming up has been well
-   * @param stoppingNanos for how long each has been stopping, of those that may still keep some work
+   * @param stoppingNanos for how long each has been stopping, of those that may still keep some
+   *     work
    */
   record Ages(Map<String, Long> nanos, Map<String, Long> stoppingNanos) {
     static final Ages ALL_WARM = new Ages(Map.of(), Map.of());
@@ -67,6 +70,9 @@ final class Ramp {
 
     private int allowed(String host, double average, long fullNanos) {
       long age = nanos.getOrDefault(host, fullNanos);
+      if (age < IDLE_NANOS) {
+        return 0;
+      }
       double share = StrictMath.pow(2, (age - fullNanos) / DOUBLING_NANOS);
       return age >= fullNanos
           ? Integer.MAX_VALUE

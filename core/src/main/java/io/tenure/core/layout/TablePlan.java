@@ -161,7 +161,9 @@ final class TablePlan {
         && placer.content(Progress.copies(shard, now.getHostsList()));
   }
 
-  /** Whether it is on a host that is stopping, others leave that first, and nothing else is amiss. */
+  /**
+   * Whether it is on a host that is stopping, others leave that first, and nothing else is amiss.
+   */
   private boolean waitsItsTurn(ShardState shard) {
     double fraction = (double) shard.getPlacement().getIndex() / shards.size();
     Predicate<String> kept = host -> ages.stillKeeps(host, fraction);
