@@ -59,3 +59,6 @@ so a worst 5 s of twice steady would need it gone in 250 ms. At 40 hosts the sam
 
 A judge needs about 0.3 s of evidence, so it hides nothing shorter, and with a new sick host every 1.25 s among 40 over 1% of calls meet one that is not yet judged.
 [Stand-ins](stand-ins.md) hide those, at a price that was not paid.
+
+After a verdict the leader's thread is what is left to cut. When a rack of 8 in 40 two-core machines went silent, all eight were judged in the same millisecond and the first table was planned
+33 ms later, but each further table followed only after 120 ms, behind the terms of the one before. Planning all tables in one turn was not tried.
