@@ -72,8 +72,21 @@ The price is repair. A lost host's shards all have the same few partners, so the
 follow. With three orders, losing one host of eight moved 122 replicas where 96 were lost, and a lost rack left 27 on a host where 24 or 25 are even.
 Time to recover matters more than a tunnel's CPU, so shards stay scattered.
 
+## As shipped
+
+Commit 4c08ac1, with 15 hosts on one machine of 32 cores and no tunnel; three runs, each with new data. CPU is the hosts' own, less their compilers, and
+segments include the game servers'. The same runs of release 0.2.0 were lost to a fault in the script, so these show a cost and no gain.
+
+| For each host | CPU, µs | Sleeps | TCP segments | Local p50, ms | p99 of the median second |
+|---|---|---|---|---|---|
+| 133 a second | 2,023 to 2,185 | 35 to 36 | 26 | 1.4 to 1.5 | 3.6 to 5.3 |
+| The same, with write-and-release | 1,734 to 2,212 | 33 to 36 | 22 | 1.3 to 1.9 | 4.8 to 6.0 |
+| 600 a second | 902 to 975 | 5 to 11 | 11 to 15 | 3.4 to 12.5 | 12 to 35 |
+
+Writes pay for it: their median was 6.2 to 6.7 ms at the light load, over four times an activation's.
+
 ## What is left
 
-The goals were half of the CPU, and three times the rate at a p99 of 20 ms. These changes reach neither. About 30 sleeps remain, against a floor of 21, and
+The goals were half of the CPU, and three times the rate at a p99 of 20 ms. These changes reach neither. Some 30 to 35 sleeps remain, against a floor of 21, and
 each costs 60 to 70 µs of the host's process here. The next step would be to stop patient frames from waking their receiver at all, which needs a
 connection of their own that is polled and not waited on.
