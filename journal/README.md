@@ -65,6 +65,8 @@ models are not in this repository.
 | [full-disk](full-disk.md) | A write that finds no room spends a reserve, and then waits |
 | [one-thread](one-thread.md) | One thread runs the core and its links; a second, game servers' connections |
 | [speed-cycles](speed-cycles.md) | Where a cycle's CPU time goes; prefetching, small slices and the collector's threshold |
+| [one-scheduler](one-scheduler.md) | Background work gets one short slice a turn, claims an even rate under overload, and the heap one account |
+| [names](names.md) | A name is looked up afresh, whatever the JVM's cache keeps |
 | [speed-overload](speed-overload.md) | Calls queue in the core, activations are shed first, and a write is refused before it could go unanswered |
 | [speed-tail](speed-tail.md) | Where the slowest requests lose their time |
 | [speed-unsynced-grants](speed-unsynced-grants.md) | Grants and releases still wait for a sync |

@@ -31,3 +31,10 @@ configuration. In both it meets blank hosts, under their own cluster's name.
 
 The price is that a list of one live seed and one that never existed no longer admits a new host. It
 looks the same as a stranger beside a seed that is down.
+
+## Retired seeds
+
+That price fell on every replacement host whose `--join` still named a retired cluster. Counting a seed for a cluster because the
+leader has it in its own `--join` would be simplest, but the simulator's stranger names our hosts too. Giving up on
+silent seeds after a while would admit a stranger after that while. So each cluster's card carries the seeds at which
+its leaders have *met* the group, and cards outlast their clusters. A silent seed that is on one counts for that group.

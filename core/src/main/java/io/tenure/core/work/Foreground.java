@@ -53,6 +53,7 @@ final class Foreground {
   private final Scheduler scheduler;
   private final Probe probe;
   private final Lag lag;
+  private final ClaimQuota quota;
   private final Queue<Job<?>> owners = new ArrayDeque<>(0);
   private final Queue<Job<?>> claims = new ArrayDeque<>(0);
   private final Queue<Job<?>> prefetches = new ArrayDeque<>(0);
@@ -71,6 +72,7 @@ final class Foreground {
     this.lag = lag;
     rushEndsNanos = scheduler.nowNanos();
     pressedUntilNanos = rushEndsNanos;
+    quota = new ClaimQuota(rushEndsNanos);
   }
 
   void watch(IntSupplier uncommittedChanges) {
@@ -114,11 +116,16 @@ final class Foreground {
     if (kind == Work.PREFETCH) {
       return isPressed(now) || isPast(RUSH, now);
     }
-    boolean past = kind == Work.CLAIM && isPast(limits(now), now);
-    if (past) {
-      rushEndsNanos = now + RUSH_NANOS;
+    if (kind == Work.CLAIM && isPast(limits(now), now)) {
+      rush(now);
+      return true;
     }
-    return past;
+    return kind == Work.CLAIM && !quota.admits(now, quota.isOn() && isPast(RUSH, now));
+  }
+
+  private void rush(long now) {
+    rushEndsNanos = now + RUSH_NANOS;
+    quota.tooMuch(now);
   }
 
   private void nextSlice() {
@@ -161,7 +168,7 @@ final class Foreground {
       Job<?> job = queue.remove();
       // A caller that came with no time to spare says nothing about the host.
       if (kind != Work.PREFETCH && job.waitNanos(now) > CALM.waitNanos()) {
-        rushEndsNanos = now + RUSH_NANOS;
+        rush(now);
       }
       job.result().refuse(shed(kind));
     }

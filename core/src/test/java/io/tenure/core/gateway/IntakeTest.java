@@ -197,7 +197,9 @@ class IntakeTest {
     assertThat(refusals).hasSize(12_000);
 
     for (int i = 0; i < 12_000; i++) {
-      intake.admit(directory, () -> Async.DONE).whenDone(_ -> {}, refusals::add);
+      intake
+          .admit(directory.toBuilder().setTable(1).build(), () -> Async.DONE)
+          .whenDone(_ -> {}, refusals::add);
     }
     assertThat(refusals).as("the room of those that were shed is free again").hasSize(12_000);
   }

@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Who gets how much of a thread whose turns the test makes as long as it likes. */
@@ -22,6 +23,8 @@ class WorkSchedulerTest {
   private final Turns thread = new Turns();
   private final WorkScheduler work = new WorkScheduler(thread, _ -> {}, 1L << 30);
   private final Map<Work, Long> usedNanos = new EnumMap<>(Work.class);
+  private int granted;
+  private long longestWriteWaitNanos;
 
   @Test
   void onAnIdleThreadTheMostImportantClassGetsMuchAndTheOthersTheirFloors() {
@@ -103,6 +106,54 @@ class WorkSchedulerTest {
     thread.run(SECOND, 10 * MILLI);
     assertThat(started.subList(128, started.size())).hasSize(1_000).containsOnly(Work.CLAIM);
     assertThat(refused).hasSize(872).containsOnly(Work.PREFETCH);
+  }
+
+  /** The thread can carry 10,000 claims a second, with their three writes each. */
+  @Test
+  void underLastingOverloadClaimsComeEvenlySoThatTheirWritesDoNotPileUp() {
+    var claims = new ArrayList<Integer>();
+    var waits = new ArrayList<Long>();
+    for (int rate : List.of(5, 5, 5, 25, 25, 25, 25, 25, 25, 25, 25, 25, 25, 25, 25, 5, 5)) {
+      granted = 0;
+      longestWriteWaitNanos = 0;
+      for (int milli = 0; milli < 1_000; milli++) {
+        thread.after(milli * MILLI, () -> IntStream.range(0, rate).forEach(_ -> claim()));
+      }
+      thread.run(SECOND, 10 * MICRO);
+      claims.add(granted);
+      waits.add(longestWriteWaitNanos / MILLI);
+    }
+    assertThat(claims.subList(6, 15)).allMatch(each -> each > 5_000 && each < 11_000);
+    assertThat(waits.subList(6, 15)).allMatch(millis -> millis < 150);
+    assertThat(claims.getLast()).isBetween(4_950, 5_050);
+  }
+
+  private void claim() {
+    work.run(
+        Work.CLAIM,
+        0,
+        Timings.CLAIM_PATIENCE_NANOS,
+        () -> {
+          thread.now += 10 * MICRO;
+          long holdNanos = (500 + granted * 37L % 1_500) * MILLI;
+          for (int i = 1; i <= 3; i++) {
+            thread.after(Math.min(i, 2) * holdNanos / 2, this::write);
+          }
+          return Async.of(granted++);
+        });
+  }
+
+  private void write() {
+    long asked = thread.now;
+    work.run(
+        Work.OWNER,
+        0,
+        WorkScheduler.NO_DEADLINE,
+        () -> {
+          thread.now += 30 * MICRO;
+          longestWriteWaitNanos = Math.max(longestWriteWaitNanos, thread.now - asked);
+          return Async.DONE;
+        });
   }
 
   private void keepBusy(Work kind) {

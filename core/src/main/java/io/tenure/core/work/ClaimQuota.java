@@ -1,0 +1,100 @@
+package io.tenure.core.work;
+
+import java.time.Duration;
+
+/**
+ * Holds claims to an even rate while a host is overloaded. A claim is cheap, and its writes come a
+ * second or two later. So a host that went by its queues alone would take twice what it can carry
+ * whenever they were empty, and then drown. This feels its way to the rate that just fills them. It
+ * grants about 6% fewer in a burst, and has the host back to normal sooner
+ * (journal/one-scheduler.md).
+ */
+final class ClaimQuota {
+  private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** The weight of one tick in the recent rate, which is so of about three seconds. */
+  private static final double WEIGHT = 0.03;
+
+  /** For each tick. Small, since the effect of a change is not felt until its writes come. */
+  private static final double DOWN = 0.99;
+
+  private static final double UP = 1.005;
+
+  /** After so many ticks with no trouble, all the writes have come, and there is room to spare. */
+  private static final int SURE_TICKS = 25;
+
+  private static final double UP_WHEN_SURE = 1.01;
+
+  /** So that a host which fell behind for some other reason, with few clients, refuses none. */
+  private static final double LEAST_PER_TICK = 200;
+
+  /** The quota is lifted once it has been neither reached nor needed for so many ticks. */
+  private static final int QUIET_TICKS = 10;
+
+  private long tickNanos;
+  private long refilledNanos;
+  private int admitted;
+  private double recentPerTick;
+  private double perTick;
+  private double tokens;
+  private int ticksLeft;
+  private int easyTicks;
+  private boolean tooMuch;
+  private boolean reached;
+
+  ClaimQuota(long now) {
+    tickNanos = now;
+  }
+
+  /** The queues have passed a limit. */
+  void tooMuch(long now) {
+    tick(now);
+    if (ticksLeft == 0) {
+      perTick = Math.max(LEAST_PER_TICK, recentPerTick);
+      tokens = perTick;
+      refilledNanos = now;
+    }
+    ticksLeft = QUIET_TICKS;
+    tooMuch = true;
+  }
+
+  boolean isOn() {
+    return ticksLeft > 0;
+  }
+
+  /** {@code queueing} is the first sign that the rate is too high, well before any limit. */
+  boolean admits(long now, boolean queueing) {
+    tick(now);
+    tooMuch |= queueing;
+    if (ticksLeft > 0) {
+      tokens = Math.min(perTick, tokens + perTick * (now - refilledNanos) / TICK_NANOS);
+      refilledNanos = now;
+      if (tokens < 1) {
+        reached = true;
+        return false;
+      }
+      tokens--;
+    }
+    admitted++;
+    return true;
+  }
+
+  private void tick(long now) {
+    long ticks = (now - tickNanos) / TICK_NANOS;
+    if (ticks == 0) {
+      return;
+    }
+    tickNanos += ticks * TICK_NANOS;
+    recentPerTick = recentPerTick * StrictMath.pow(1 - WEIGHT, (double) ticks) + WEIGHT * admitted;
+    if (tooMuch) {
+      perTick = Math.max(LEAST_PER_TICK, perTick * DOWN);
+      easyTicks = 0;
+    } else if (reached) {
+      perTick *= ++easyTicks > SURE_TICKS ? UP_WHEN_SURE : UP;
+    }
+    ticksLeft = (int) Math.max(0, (tooMuch || reached ? QUIET_TICKS : ticksLeft) - ticks);
+    admitted = 0;
+    tooMuch = false;
+    reached = false;
+  }
+}
