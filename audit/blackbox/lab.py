@@ -89,9 +89,12 @@ class Lab:
 
     def operate(self, host: Host, *words: str) -> tuple[int, str]:
         """Runs an operator's command, and gives its exit status and all that it printed."""
-        tls = ["--tls", str(self.certificate("operator"))] if self.tls else []
-        done = self.tenure(*words, "--host", host.url, *tls)
+        done = _run(self.operators_line(host, *words))
         return done.returncode, done.stdout + done.stderr
+
+    def operators_line(self, host: Host, *words: str) -> list[str]:
+        tls = ["--tls", str(self.certificate("operator"))] if self.tls else []
+        return [*self.prefix, str(TENURE), *words, "--host", host.url, *tls]
 
     def refusal(self, host: Host, *words: str) -> str:
         """What an operator's command printed, if it failed."""
@@ -102,8 +105,7 @@ class Lab:
         return self.folder / "certs" / f"{role}-lab.pem"
 
     def tenure(self, *words: str) -> subprocess.CompletedProcess[str]:
-        line = [*self.prefix, str(TENURE), *words]
-        return subprocess.run(line, capture_output=True, text=True, check=False)
+        return _run([*self.prefix, str(TENURE), *words])
 
     def count(self, event: str) -> int:
         """How often the running hosts have met it."""
@@ -172,3 +174,7 @@ class Lab:
         context = ssl.create_default_context(cafile=file)
         context.load_cert_chain(file)
         return Api(context)
+
+
+def _run(line: list[str]) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(line, capture_output=True, text=True, check=False)

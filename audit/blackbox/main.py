@@ -12,6 +12,7 @@ from pathlib import Path
 
 from . import side_by_side
 from .drills.abandon import Abandon
+from .drills.backup import Backup
 from .drills.calls import Calls
 from .drills.data import Data
 from .drills.drain import Drain
@@ -42,6 +43,7 @@ PARTS: dict[str, type[Stage]] = {
     "repair": Repair,
     "retirement": Retirement,
     "java": Java,
+    "backup": Backup,
     "data": Data,
     "overload": Overload,
     "sick": Sick,

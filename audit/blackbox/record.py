@@ -202,6 +202,24 @@ class Export:
 
 
 @dataclass(frozen=True)
+class Purse:
+    """The items that a state stands for. A pledged one is on its way, and may have arrived."""
+
+    state: str
+    held: tuple[str, ...] = ()
+    pledged: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class Restoration:
+    """When a backup was taken, and every object's grant once it had been restored."""
+
+    start: float
+    end: float
+    grants: tuple[Call, ...] = field(repr=False)
+
+
+@dataclass(frozen=True)
 class Room:
     """What a host's files left of its quota, and the bound of its strict `freedisk` rule."""
 
@@ -236,6 +254,8 @@ class Record:
     glances: list[Glance] = field(default_factory=list)
     tenancies: list[Tenancy] = field(default_factory=list)
     exports: list[Export] = field(default_factory=list)
+    purses: list[Purse] = field(default_factory=list)
+    restorations: list[Restoration] = field(default_factory=list)
     rooms: list[Room] = field(default_factory=list)
     demands: list[Demand] = field(default_factory=list)
     events: list[str] = field(default_factory=list)

@@ -1,7 +1,17 @@
 """The promises, each with its rules."""
 
 from ..record import OK, Record
-from . import beliefs, catalogs, configurations, leases, locality, losses, objects, placement
+from . import (
+    backups,
+    beliefs,
+    catalogs,
+    configurations,
+    leases,
+    locality,
+    losses,
+    objects,
+    placement,
+)
 from .tally import Tally
 
 PROMISES = {
@@ -73,7 +83,8 @@ SHOWN = 3  # Breaches of each rule.
 
 def judge(record: Record) -> Tally:
     tally = Tally()
-    for part in (placement, objects, losses, leases, beliefs, catalogs, configurations, locality):
+    parts = (placement, objects, losses, leases, beliefs, catalogs, configurations, locality)
+    for part in (*parts, backups):
         part.judge(record, tally)
     for demand in record.demands:
         tally.check(demand.rule, not demand.failure, f"{demand.what}:", demand.failure)
