@@ -53,6 +53,7 @@ models are not in this repository.
 | [placer](placer.md) | Every rule is a cap on groups of hosts, and the search is complete |
 | [repair-and-balance](repair-and-balance.md) | A substitute at once, a copy in a minute; a drain is a wish |
 | [spreading-by-itself](spreading-by-itself.md) | Copies, voters and the directory are spread over failure domains without a rule |
+| [stopping-and-starting](stopping-and-starting.md) | A host gives its work up, and takes it back, a little at a time; clients are told |
 | [repair-at-peak](repair-at-peak.md) | Copying takes a share of the thread, which falls as work waits longer |
 | [stale-disk-readings](stale-disk-readings.md) | A host has the last word on its disk, for copies and for writes |
 
