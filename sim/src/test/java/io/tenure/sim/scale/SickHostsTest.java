@@ -132,7 +132,7 @@ class SickHostsTest {
   void aMildSlownessMustLastToMoveAnything() {
     start(12, 4);
     for (Machine<Node> host : group.hosts()) {
-      host.sendLate(Duration.ofMillis(7));
+      host.sendLate(Duration.ofMillis(8));
       world.after(Duration.ofMillis(500), () -> host.sendLate(Duration.ZERO));
       play(1);
     }
