@@ -34,8 +34,16 @@ activations a second. The heir takes 54,000 records. One run each, so small diff
 | | 12 | 19.0 | 8, 8 | 5.0 | 1.5 |
 
 At weight 1 the heir's p99 stayed at 43 to 112 ms for six seconds. At 4 that plateau is gone, and 12 gains nothing more. What is
-left does not depend on the pace: the second of the change itself had a p99 of 41 to 55 ms in all three. These runs weighted the
-sender too; the product weights only the receiver, which sets the pace.
+left does not depend on the pace: the second of the change itself had a p99 of 41 to 55 ms in all three. Weighting only the
+receiver was no better, and once far worse: two runs finished in 6.4 and 13.1 s, with the heir at 4.9 and 15.1 times steady and the others at 2.0 and
+1.7. So both ends are weighted, by 4.
+
+**The heir is far from 1.2 times steady, and by ratio worse than before.** Its worst 5 s were 33 ms at weight 4 against 68 ms at `e645d46`, but that
+run's steady p99 was three times as high. In one run a watchdog sampled the heir's core threads whenever they were late:
+
+- In the second of the change, 15 of 25 samples were inside `accept`, as the retired cluster's game servers connected. Linux was most likely doubling the table of
+  descriptors, which took 21 and 35 ms in a test by itself. A host now grows the table at its start. The retirement was not run again.
+- Afterwards the threads were late for only 48 ms in all, while the p99 reached 36 ms. So claims wait elsewhere, probably for the disk, which the scheduler does not see.
 
 ## Arriving
 

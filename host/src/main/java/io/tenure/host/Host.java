@@ -101,6 +101,7 @@ public final class Host implements AutoCloseable {
    * @throws IOException if a port or the data folder cannot be used, in words for the operator
    */
   public static Host start(HostSpec spec) throws IOException {
+    Listener.growDescriptorTable();
     return start(spec, Host::crash);
   }
 

@@ -80,7 +80,7 @@ public final class ObjectService {
       Layout layout) {
     var configView = new ConfigView(group, controller, ports.self().cluster());
     var servedShards = new ServedShards(ports, messenger, controller, group, shards);
-    var pace = new Pace(ports.scheduler(), work, Work.BULK);
+    var pace = new Pace(ports.scheduler(), work, Work.HANDOVER);
     var intake = new Intake(work, ports.probe());
     var rpc =
         new ClusterRpc(ports.scheduler(), messenger, configView, servedShards, work, intake::admit);

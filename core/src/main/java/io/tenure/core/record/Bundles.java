@@ -73,7 +73,7 @@ final class Bundles {
       ClusterRequest bundle,
       Function<ClusterRequest, Async<ClusterAnswer>> handler) {
     // A follow-up's sender holds a key's lock, for which a client may be waiting.
-    Work kind = bundle.getPriority() == ClusterRequest.Priority.SWEEP ? Work.INHERIT : Work.URGENT;
+    Work kind = bundle.getPriority() == ClusterRequest.Priority.SWEEP ? Work.HANDOVER : Work.URGENT;
     List<ClusterRequest> requests =
         new ArrayList<>(List.of(bundle.toBuilder().clearRiders().build()));
     requests.addAll(bundle.getRidersList());
@@ -136,7 +136,7 @@ final class Bundles {
             answer -> {
               long began = scheduler.nowNanos();
               handOut(riders, answer);
-              work.charge(Work.BULK, scheduler.nowNanos() - began);
+              work.charge(Work.HANDOVER, scheduler.nowNanos() - began);
             },
             refusal -> riders.forEach(rider -> rider.result().refuse(refusal)));
   }

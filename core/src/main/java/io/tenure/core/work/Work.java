@@ -16,11 +16,11 @@ public enum Work {
   /** Keeping replicas in order: copying for repair, balance or a drain, and compaction. */
   REPAIR(0.04),
   /**
-   * Taking in another cluster's records or directory entries. A step only appends them: most of the
+   * Moving records and directory entries between clusters. A step only appends them: most of the
    * cost comes later, at three replicas. See journal/sending-records-unasked.md for other weights.
    */
-  INHERIT(0.04, 4),
-  /** Sending records to another cluster, and moving objects into or out of the group. */
+  HANDOVER(0.04, 4),
+  /** Moving objects into or out of the group. */
   BULK(0.04),
   /** What only needs doing some time: clearing up, checking for damage. */
   TIDY(0.005);

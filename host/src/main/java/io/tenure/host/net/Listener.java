@@ -13,9 +13,11 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Probe;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -102,6 +104,24 @@ public final class Listener {
   /** A handler for one connection, whose bound is shared with the port's others on that loop. */
   public RequestLimiter limiter(Loop loop, Guard guard) {
     return new RequestLimiter(loop, guard, gathered);
+  }
+
+  /**
+   * Linux doubles a process's table of descriptors when it is full, which stalls the thread that
+   * accepts for tens of milliseconds, just as a crowd arrives. It never shrinks, so it is grown
+   * now.
+   */
+  public static synchronized void growDescriptorTable() throws IOException {
+    var opened = new ArrayList<FileInputStream>();
+    try {
+      for (int left = Math.min(affordableCallers(), 4_096); left > 0; left--) {
+        opened.add(new FileInputStream("/dev/null"));
+      }
+    } finally {
+      for (FileInputStream each : opened) {
+        each.close();
+      }
+    }
   }
 
   /**
