@@ -118,8 +118,13 @@ final class BackupFolder {
     var lines = new StringBuilder();
     sums.forEach((name, sum) -> lines.append(sum).append("  ").append(name).append('\n'));
     writeSynced(SUMS, lines.toString().getBytes(StandardCharsets.UTF_8));
-    try (FileChannel entries = FileChannel.open(folder)) {
-      entries.force(true);
+    // The folder may be new, and those above it too.
+    for (Path each = folder.toRealPath();
+        each != null && Files.isWritable(each) && Files.isReadable(each);
+        each = each.getParent()) {
+      try (FileChannel entries = FileChannel.open(each)) {
+        entries.force(true);
+      }
     }
   }
 

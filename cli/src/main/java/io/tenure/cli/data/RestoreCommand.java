@@ -252,8 +252,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
     workers.finish();
   }
 
-  private static <T> T post(Entrances entrances, String step, Object body, Class<T> answer) {
-    return Backoff.retrying(
-        () -> entrances.call(at -> at.post("/v1/restore/" + step, body, answer)));
+  private <T> T post(Entrances entrances, String step, Object body, Class<T> answer) {
+    return Pending.await(out::progress, () -> entrances.call(at -> at.post("/v1/restore/" + step, body, answer)));
   }
 }

@@ -23,6 +23,9 @@ public record ClosableSessions(Sessions sessions, Group group) implements Sessio
 
   @Override
   public Async<Lease> renew(long session, String principal) {
+    if (isAboutToOpen()) {
+      return Async.refused(Refusals.restoring());
+    }
     return isClosed()
         ? Async.refused(new Refusal(ErrorCode.SESSION_EXPIRED, "a restore has ended all sessions"))
         : sessions.renew(session, principal);
@@ -40,7 +43,7 @@ public record ClosableSessions(Sessions sessions, Group group) implements Sessio
 
   @Override
   public Async<Done> catchUp(long session) {
-    return sessions.catchUp(session);
+    return isAboutToOpen() ? Async.refused(Refusals.restoring()) : sessions.catchUp(session);
   }
 
   @Override
@@ -61,6 +64,11 @@ public record ClosableSessions(Sessions sessions, Group group) implements Sessio
   @Override
   public Async<Done> revoke(Tenancy tenancy) {
     return sessions.revoke(tenancy);
+  }
+
+  /** Other hosts may have opened already, and their new sessions have not ended. */
+  private boolean isAboutToOpen() {
+    return group.configuration().getRestore().getLoaded();
   }
 
   private boolean isClosed() {

@@ -141,7 +141,8 @@ public final class Restores {
                   .run(objects, WorkScheduler.NO_DEADLINE);
             })
         .then(Async::all)
-        .map(all -> Done.DONE);
+        .map(all -> Done.DONE)
+        .recover(Restores::awaitRules);
   }
 
   /** Only once everything has been put: deletes some of the rest. True if the shard has more. */
@@ -156,7 +157,7 @@ public final class Restores {
                         .setTable(configView.objectClass(className).getTable())
                         .setHash(Source.hashIn(shard, source.shards()))
                         .setClearRest(restore)))
-        .map(ClusterAnswer::getMore);
+        .map(ClusterAnswer::getMore).recover(Restores::awaitRules);
   }
 
   /**
@@ -175,6 +176,13 @@ public final class Restores {
     return change(new Change.EndRestore(), restore, author)
         .then(loaded -> group.catchUp(restore + 1))
         .then(caughtUp -> finish(restore, author));
+  }
+
+  /** Rules are often unmet only while a host restarts, and giving up would leave the group closed. */
+  private static <T> Async<T> awaitRules(Refusal refusal) {
+    throw refusal.code() == ErrorCode.RULES_UNMET
+        ? new Refusal(ErrorCode.CHANGE_PENDING, "waiting to save: " + refusal.reason())
+        : refusal;
   }
 
   private Async<List<Musters.Present>> count() {

@@ -68,7 +68,7 @@ public final class Reporter {
     Refusal problem = problem();
     return new Status(
         node.ports().self().toString(),
-        problem == null ? null : problem.reason(),
+        problem == null ? unfinishedRestore() : problem.reason(),
         group.version(),
         group.settled(),
         clusters,
@@ -78,6 +78,15 @@ public final class Reporter {
         group.unprotected(),
         group.protectedClasses(),
         group.safeToSwitchOff());
+  }
+
+  /** It leaves the host ready, so that the restore can be run again through a load balancer. */
+  private @Nullable String unfinishedRestore() {
+    var configuration = node.group().configuration();
+    return configuration.hasRestore()
+        ? "the group is closed until `tenure restore` of backup %s has finished"
+            .formatted(configuration.getRestore().getBackup())
+        : null;
   }
 
   private Async<Status.Cluster> describe(GroupStatus.Cluster cluster) {

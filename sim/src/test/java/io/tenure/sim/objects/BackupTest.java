@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.SessionRef;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -184,6 +186,33 @@ class BackupTest {
     assertThat(stage.get("deu", "inventory", "lost")).isEqualTo("sword");
     assertThat(stage.get("use", "inventory", "left")).isEqualTo("shield");
     assertThat(states(keeper.backup())).isEqualTo(states(backup));
+  }
+
+  @Test
+  void aHostThatOpensLateEndsNoNewSession() {
+    stage.put("deu", "inventory", "ann", "sword");
+    Keeper.Backup backup = keeper.backup();
+    Machine<Node> late =
+        stage.group.hosts("deu").stream()
+            .filter(host -> !host.get().controller().leading())
+            .findFirst()
+            .orElseThrow();
+    keeper.close(backup);
+    stage
+        .world
+        .network()
+        .drop(
+            flight ->
+                flight.to().equals(late)
+                    && flight.from().get() instanceof Node && late.get().group().configuration().getRestore().getLoaded());
+    keeper.restore(backup);
+    stage.run(1);
+    assertThat(late.get().group().configuration().hasRestore()).isTrue();
+
+    long session = stage.await(stage.client("deu").session());
+    var renew = Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(session));
+    assertThat(stage.await(stage.client("deu").raw(late, renew)).getFailure().getCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test
