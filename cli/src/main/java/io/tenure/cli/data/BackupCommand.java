@@ -33,7 +33,7 @@ import picocli.CommandLine.Parameters;
     description = "Saves every class at one cut across all clusters, from a live group.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class BackupCommand implements Subcommand, Runnable {
-  private static final int SHARDS_AT_ONCE_IN_A_CLUSTER = 16;
+  private static final int SHARDS_AT_ONCE_FOR_A_HOST = 2;
   private static final long KEEP_SECONDS = 5;
 
   @Mixin HostOption host;
@@ -143,7 +143,7 @@ public final class BackupCommand implements Subcommand, Runnable {
       Ticker ticker) {
     long shards = cut.sources().stream().mapToLong(Source::shards).sum() * byClass.size();
     var entrances = new Entrances(named, source.cluster());
-    var workers = new Workers(SHARDS_AT_ONCE_IN_A_CLUSTER);
+    var workers = new Workers(SHARDS_AT_ONCE_FOR_A_HOST * entrances.count());
     byClass.forEach(
         (className, writer) -> {
           for (int shard = 0; shard < source.shards(); shard++) {

@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardCut implements ServedShard.Witness {
   private static final int KEYS_PER_PAGE = 2_048;
   private static final int KEYS_PER_STEP = 8;
-  private static final int BYTES_PER_PAGE = 512 << 10;
+
+  /** A page shares its links with replication, which waits behind it. */
+  private static final int BYTES_PER_PAGE = 128 << 10;
 
   /** The last page is kept for a repeat until the backup ends, so it must be small. */
   private static final int BYTES_OF_LAST_PAGE = 16 << 10;

@@ -184,7 +184,7 @@ class BackupTest {
     keeper.restore(backup);
 
     assertThat(stage.get("deu", "inventory", "lost")).isEqualTo("sword");
-    assertThat(stage.get("use", "inventory", "left")).isEqualTo("shield");
+    assertThat(stage.get("deu", "inventory", "left")).isEqualTo("shield");
     assertThat(states(keeper.backup())).isEqualTo(states(backup));
   }
 
