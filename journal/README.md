@@ -32,6 +32,7 @@ models are not in this repository.
 | [sending-records-unasked](sending-records-unasked.md) | A retired holder answers the heir before it is asked, and an arrival costs one sync |
 | [forgetting-minted-ids](forgetting-minted-ids.md) | A deleted minted id leaves nothing behind, and that rests on no clock |
 | [minted-ids-name-the-group](minted-ids-name-the-group.md) | Minted ids name their group, so that a backup can be restored into another |
+| [backups](backups.md) | A backup pauses answers for one round trip, and a restore begins an era |
 
 ## Inside a cluster
 

@@ -253,6 +253,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
   }
 
   private <T> T post(Entrances entrances, String step, Object body, Class<T> answer) {
-    return Pending.await(out::progress, () -> entrances.call(at -> at.post("/v1/restore/" + step, body, answer)));
+    return Pending.await(
+        out::progress, () -> entrances.call(at -> at.post("/v1/restore/" + step, body, answer)));
   }
 }

@@ -157,7 +157,8 @@ public final class Restores {
                         .setTable(configView.objectClass(className).getTable())
                         .setHash(Source.hashIn(shard, source.shards()))
                         .setClearRest(restore)))
-        .map(ClusterAnswer::getMore).recover(Restores::awaitRules);
+        .map(ClusterAnswer::getMore)
+        .recover(Restores::awaitRules);
   }
 
   /**
@@ -178,7 +179,9 @@ public final class Restores {
         .then(caughtUp -> finish(restore, author));
   }
 
-  /** Rules are often unmet only while a host restarts, and giving up would leave the group closed. */
+  /**
+   * Rules are often unmet only while a host restarts, and giving up would leave the group closed.
+   */
   private static <T> Async<T> awaitRules(Refusal refusal) {
     throw refusal.code() == ErrorCode.RULES_UNMET
         ? new Refusal(ErrorCode.CHANGE_PENDING, "waiting to save: " + refusal.reason())

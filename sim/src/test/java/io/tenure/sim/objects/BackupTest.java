@@ -1,7 +1,5 @@
 package io.tenure.sim.objects;
 
-import io.tenure.protocol.wire.Request;
-import io.tenure.protocol.wire.SessionRef;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +17,8 @@ import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.SessionRef;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
@@ -204,7 +204,8 @@ class BackupTest {
         .drop(
             flight ->
                 flight.to().equals(late)
-                    && flight.from().get() instanceof Node && late.get().group().configuration().getRestore().getLoaded());
+                    && flight.from().get() instanceof Node
+                    && late.get().group().configuration().getRestore().getLoaded());
     keeper.restore(backup);
     stage.run(1);
     assertThat(late.get().group().configuration().hasRestore()).isTrue();
