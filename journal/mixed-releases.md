@@ -32,7 +32,7 @@ All on real processes on one busy machine, so the times say little.
 | Its commands at new hosts | `status`, `config`, `class`, `object`, `repair`, `drain`, `undrain`, `safe-to-stop`, `cluster recover`, `import`, `export` and `load` work. They pass over the new JSON keys |
 | Three of four hosts upgraded, loaded, and rolled back | No call refused; 6,000 imported objects export unchanged |
 | Nine hosts killed in the middle of a handover, and all but the retired cluster's started upgraded | The handover ends; the same 6,000 are unchanged |
-| `bin/test-upgrade` | 47,939 activations and 98,000 writes. The only failures were the retirements': 2 claims `NOT_JOINED`, and 91 owners evicted |
+| `bin/test-upgrade`, on `7f78bbf` | 53,953 activations. The only failures were the retirements': 4 claims `NOT_JOINED`, and 91 owners evicted. An earlier run failed on 3 claims that met `SESSION_EXPIRED` as a cluster was added again within its grace. The client repeated each in a new session, as it should, so the script now allows that |
 
 **A wrong guess.** A retirement between the releases sat 52 s on its last list, which looked like a fault of the mix.
 It is the minute's grace of owners that the load never releases: it ended after 61 s with an old heir too.
