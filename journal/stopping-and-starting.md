@@ -41,7 +41,15 @@ gets none for 1.5 s. That cause was read from the logs, and the figures above ar
 ## Sharing load by speed
 
 With equal shares the slowest hosts set the pace. [An experiment](../experiments/shares-by-speed/README.md) gives fewer primaries to hosts whose work waits
-while others' does not. It passes its simulated tests, but was never timed on real processes, so it is not in the product.
+while others' does not. On six hosts of one 32-core machine, with 2,000 cycles in flight and then three hosts at half speed, in alternating runs:
+
+| | Cycles a second, all well (4 s) | Three slowed (5 s, after 10) |
+|---|---|---|
+| Equal shares | 57,000; 135,000; 114,000 | 71,000; 85,000; 78,000 |
+| Shares by speed | 115,000; 105,000; 136,000 | 95,000; 89,000; 87,000 |
+
+Every slowed run was faster with it, by 14% in the medians. But the well runs were too short for the compiler and vary too much to say what
+share of the summed speeds that is, and it has not run in a noisy cluster, where it might move primaries for nothing. So it is not in the product.
 
 ## Mending before balance
 
