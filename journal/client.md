@@ -31,6 +31,12 @@ A record names only its last activation, so a late copy of an earlier one was gr
 
 The memory is not durable. A durable list in each record would lengthen every grant and still overflow on a hot object, and a mark for each session would add a commit just after a failover. A copy that outlasts the memory needs a second fault, and costs what every late copy used to.
 
+## An absent object after an unknown attempt
+
+Only a successful repeat settles an unknown attempt, and an activation of an absent object never succeeds. So whenever a shard's primary moved under such a call, even by plan, the game got `UNKNOWN` in place of `NOT_FOUND`. Eight of 60,000 seeds failed `FULL_SERVICE` so. Most were of minted ids, which made reservations the first suspect, wrongly: in the three that were traced, a client had deleted the object, and a move of primaries met the final visit.
+
+Reporting the repeat's `NOT_FOUND` directly would be shorter, but the first attempt may still be on its way, and the history would hide a call that can have granted. So the client withdraws the activation as before, and then asks under a new number. That costs one more look-up, only in this case. Any other refusal of the fresh claim is still `UNKNOWN`.
+
 ## The retry budget
 
 The usual budget fails a call when the tokens run out. Here a failed write is a lost save, and a dead host fails thousands of calls at once. So only activations that certainly did nothing are shed; owners' calls queue for tokens.

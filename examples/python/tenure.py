@@ -149,6 +149,29 @@ class Tenure:
         accept_loss: bool = False,
         wait: float = 30,
     ) -> Owned:
+        claim = class_name, id, if_owned, create, accept_loss, wait
+        try:
+            return await self._activate(*claim)
+        except TenureError as unsure:
+            if unsure.code != wire.UNKNOWN or unsure.last.code != wire.NOT_FOUND:
+                raise
+            # No repeat can succeed if the object is absent. Ask afresh, after the withdrawal.
+            try:
+                return await self._activate(*claim)
+            except TenureError as error:
+                if error.code == wire.NOT_FOUND:
+                    raise
+                raise unsure from error
+
+    async def _activate(
+        self,
+        class_name: str,
+        id: str,
+        if_owned: wire.IfOwned,
+        create: bool,
+        accept_loss: bool,
+        wait: float,
+    ) -> Owned:
         session, name = await self._live_session(), (class_name, id)
         # The cluster sees a session as one owner, so its own claimants must take turns here.
         while slot := session.slots.get(name):

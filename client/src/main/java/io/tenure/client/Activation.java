@@ -117,12 +117,21 @@ final class Activation extends Call {
     } else {
       slot.vacate();
     }
-    // A mint is refused if later ones overtook it and are already deleted. A new number mends that.
-    if (claimant.mints() && lastFailure().getCode() == ErrorCode.INVALID && claimant.renumber()) {
+    if (needsNewNumber(unknown) && claimant.renumber()) {
       claimant.submit();
     } else {
       claimant.failed(verdict.getFailure());
     }
+  }
+
+  /**
+   * A mint is refused if later ones overtook it and are already deleted. And no repeat can succeed,
+   * to settle an unknown attempt, if the object is absent: the claim waits for the withdrawal and
+   * asks afresh.
+   */
+  private boolean needsNewNumber(boolean unknown) {
+    ErrorCode last = lastFailure().getCode();
+    return claimant.mints() ? last == ErrorCode.INVALID : unknown && last == ErrorCode.NOT_FOUND;
   }
 
   private Activate.Builder plain() {

@@ -133,6 +133,8 @@ final class Claimant implements Callback<Session> {
 
   @Override
   public void failed(Failure failure) {
-    callback.failed(unsure ? Failures.afterUnknown(failure) : failure);
+    // Earlier activations have ended, and nothing that they did outlasts the object.
+    boolean settled = !unsure || failure.getCode() == ErrorCode.NOT_FOUND;
+    callback.failed(settled ? failure : Failures.afterUnknown(failure));
   }
 }

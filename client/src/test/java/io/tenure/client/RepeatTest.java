@@ -279,6 +279,34 @@ class RepeatTest {
   }
 
   @Test
+  void anAbsentObjectIsNotFoundOnceTheUnknownAttemptIsWithdrawn() {
+    var result = rig.activate("p", Claim.FAIL);
+    rig.next(ACTIVATE).refuse(ErrorCode.UNKNOWN);
+    rig.next(ACTIVATE).refuse(ErrorCode.NOT_FOUND);
+    Rig.Sent undo = rig.next(ACTIVATE);
+    assertThat(undo.request().getActivate().getWithdraw()).isTrue();
+    assertThat(rig.unanswered).isEmpty();
+    undo.refuse(ErrorCode.STALE_EPOCH);
+    assertThat(result.code).isNull();
+
+    Rig.Sent afresh = rig.next(ACTIVATE);
+    assertThat(afresh.request().getActivate().getRequest())
+        .isGreaterThan(undo.request().getActivate().getRequest());
+    afresh.refuse(ErrorCode.NOT_FOUND);
+    assertThat(result.code).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void anyOtherRefusalOfTheFreshClaimLeavesItUnknown() {
+    var result = rig.activate("p", Claim.FAIL);
+    rig.next(ACTIVATE).refuse(ErrorCode.UNKNOWN);
+    rig.next(ACTIVATE).refuse(ErrorCode.NOT_FOUND);
+    rig.next(ACTIVATE).refuse(ErrorCode.STALE_EPOCH);
+    rig.next(ACTIVATE).refuse(ErrorCode.OWNED);
+    assertThat(result.code).isEqualTo(ErrorCode.UNKNOWN);
+  }
+
+  @Test
   void aMintThatEndsUnknownIsFoundAndDeleted() {
     rig.client.mint("c", new Rig.Result<>());
     rig.next(MINT).refuse(ErrorCode.UNKNOWN);
