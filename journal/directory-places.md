@@ -76,3 +76,10 @@ shards still commits once, to pin the configuration. `bench/run --only empty-ret
 A spare cluster that is not joined does not hold the upgrade back, so it may still run 0.2, and an operator may ask it
 for a change. It would append a list with a key of its own, and the slot's entries would be lost. A configuration now
 repeats its version in a field that 0.2 copies unchanged, and the clusters do not vote for one in which the two differ.
+
+One seed in 20,000 found a name that nobody could ever decide. Gossip saves a list's end 300 ms late, since a fact that
+is lost can be established again. But a fast vote had recorded that end durably, and a power cut then took the fact from
+every host that had it. The entry refused every proposer that still counted the old list, and so also the ballot that
+shipping needed to finish it again. A keeper's durable closing of a list had the same flaw. Now a keeper that refuses
+for either reason spreads the fact that its record proves. Saving the fact before acting on it would only have made this
+rarer, as the one host that saved it may not come back.

@@ -90,7 +90,7 @@ public final class Acceptor {
       throw Refusals.unavailable("the group has been upgraded, and the host that asks has not");
     }
     if (call.getOldestList() < current.getIndex()) {
-      Keeping.requireOpen(served, request.getSubject(), call.getOldestList());
+      Keeping.requireOpen(configView, served, request.getSubject(), call.getOldestList());
     }
   }
 
@@ -99,6 +99,7 @@ public final class Acceptor {
     DirectoryCall call = request.getDirectory();
     DirectoryEntry before = served.read(key, DirectoryEntry.getDefaultInstance());
     if (call.getStep() == DirectoryCall.Step.PREPARE && !mayPromise(before, call)) {
+      Keeping.recall(configView, request.getSubject(), before.getOldestList());
       throw outbid();
     }
     DirectoryEntry after = next(before, call);

@@ -8,6 +8,7 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import java.util.ArrayList;
@@ -49,9 +50,29 @@ public final class Keeping {
         mark -> mark.setOpenFrom(Math.max(mark.getOpenFrom(), oldest)));
   }
 
-  static void requireOpen(ServedShard served, int slot, int oldestList) {
-    if (oldestList < served.mark(ServedShard.seatMark(slot)).getOpenFrom()) {
+  static void requireOpen(ConfigView configView, ServedShard served, int slot, int oldestList) {
+    int openFrom = served.mark(ServedShard.seatMark(slot)).getOpenFrom();
+    if (oldestList < openFrom) {
+      recall(configView, slot, openFrom);
       throw Refusals.unavailable("the directory slot has changed hands meanwhile");
+    }
+  }
+
+  /**
+   * Spreads again that the lists before {@code oldest} are finished, as a stored record proves.
+   * Gossip saves such news late, so a power cut can take it from every host. The record would then
+   * refuse all ballots for ever, including those that are needed to finish the lists once more.
+   */
+  static void recall(ConfigView configView, int slot, int oldest) {
+    if (voting(configView, configView.chain(ShardId.DIRECTORY, slot)).getFirst().getIndex() < oldest) {
+      var fact =
+          Drained.newBuilder()
+              .setTable(ShardId.DIRECTORY)
+              .setSubject(slot)
+              .setIndex(oldest)
+              .setCoversEarlier(true)
+              .setVersion(configView.version());
+      configView.group().announce(List.of(fact.build()));
     }
   }
 

@@ -283,6 +283,34 @@ class PlacesTest {
   }
 
   @Test
+  void aVoteCastAfterAListsEndIsNotStuckWhenEveryHostForgetsThatEnd() {
+    var rig = new Rig("ab", "z");
+    rig.retire("b", "a");
+    rig.awaitRest("z");
+    var news = rig.drop(call -> call.is(Step.LEARN));
+    assertThat(rig.homeOf("z", NAME, 1)).isEqualTo(1);
+
+    rig.forgetGossip();
+    news.heal();
+
+    assertThat(rig.world.await(rig.resolve("b", NAME, 2))).isEqualTo(1);
+    rig.awaitRest("a");
+  }
+
+  @Test
+  void aKeeperThatHasClosedAListRemindsAGroupThatForgotItsEnd() {
+    var rig = new Rig("a", "b");
+    rig.homeOf("a", NAME, 1);
+    rig.add("a", "b");
+    rig.retire("b", "a");
+    rig.world.runUntil(() -> rig.entries("a") == 0);
+    rig.drop(Rig.Call::isShipped);
+    rig.forgetGossip();
+
+    assertThat(NAMES).allMatch(name -> rig.homeOf("b", name, 2) == 2);
+  }
+
+  @Test
   void theClustersDoNotVoteForAChangeThatTheLastReleaseMadeAfterAnUpgrade() {
     var rig = new Rig("abc", "d");
     rig.retire("a", "c");

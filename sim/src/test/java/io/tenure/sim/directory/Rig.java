@@ -131,6 +131,14 @@ final class Rig {
         .drop(flight -> flight.to().cluster().equals(cluster) && hasFacts(flight.body()));
   }
 
+  /** Every host loses what gossip has brought it, as in a power cut before it is saved. */
+  void forgetGossip() {
+    group.hosts().forEach(Machine::powerOff);
+    group.hosts().forEach(host -> assertThat(host.disk().corrupt("gossip")).isTrue());
+    group.hosts().forEach(Machine::start);
+    run(10);
+  }
+
   /** The clusters on the current list of the name's slot. */
   String keepers(String name) {
     var latest = group.configurations().latest();
