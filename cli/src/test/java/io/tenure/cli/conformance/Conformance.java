@@ -272,6 +272,17 @@ abstract class Conformance {
   }
 
   @Test
+  void saysThatAnObjectIsAbsentThoughAnAttemptWasUnknown() {
+    var activations = new AtomicInteger();
+    tap.filter(
+        call ->
+            call.request().hasActivate() && activations.incrementAndGet() == 1
+                ? refuse(call, ErrorCode.UNKNOWN)
+                : call.response());
+    assertThat(activate("fail")).isEqualTo("error NOT_FOUND");
+  }
+
+  @Test
   void heedsARevocationThatOvertakesItsGrant() {
     var revoked = new AtomicReference<Tenancy>();
     var renewals = new AtomicInteger();
