@@ -64,7 +64,8 @@ public final class Keeping {
    * refuse all ballots for ever, including those that are needed to finish the lists once more.
    */
   static void recall(ConfigView configView, int slot, int oldest) {
-    if (voting(configView, configView.chain(ShardId.DIRECTORY, slot)).getFirst().getIndex() < oldest) {
+    if (voting(configView, configView.chain(ShardId.DIRECTORY, slot)).getFirst().getIndex()
+        < oldest) {
       var fact =
           Drained.newBuilder()
               .setTable(ShardId.DIRECTORY)

@@ -73,17 +73,19 @@ public final class ClusterCalls {
   }
 
   <R> Async<R> call(long cluster, Function<Address, Async<R>> attempt) {
-    Address leader = controller.leader();
     List<Address> doors =
-        cluster == controller.clusterId()
-            ? List.of(leader == null ? ports.self().address() : leader)
-            : contacts.doors(cluster);
+        cluster == controller.clusterId() ? List.of(ownDoor()) : contacts.doors(cluster);
     if (doors.isEmpty()) {
       return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "none of its hosts is known"));
     }
     var call = new Call<>(cluster, doors, attempt);
     call.tryNext();
     return call.result;
+  }
+
+  private Address ownDoor() {
+    Address leader = controller.leader();
+    return leader == null ? ports.self().address() : leader;
   }
 
   private final class Call<R> {
@@ -106,7 +108,10 @@ public final class ClusterCalls {
       if (result.isDone() || tried == TRIES) {
         return;
       }
-      Address door = doors.get(tried++ % doors.size());
+      // This cluster's leader may have changed since the last try.
+      Address door =
+          cluster == controller.clusterId() ? ownDoor() : doors.get(tried % doors.size());
+      tried++;
       long roundTrip = MICROSECONDS.toNanos(cards.roundTripMicros(controller.clusterId(), cluster));
       hedge = ports.scheduler().after(roundTrip + SLOW_NANOS, this::tryNext);
       attempt.apply(door).whenDone(reply -> answered(door, reply), why -> refused(door, why));
