@@ -93,6 +93,38 @@ faults, and pass whether or not the bug is back, so scripted scenarios took thei
 Reach can also be lost. When the store began to allow a small log more garbage, the seeds that compacted
 one fell from 47% to 11%, and nothing failed. Smaller simulated disks brought it back to 41%.
 
+## Sweeps before release 0.2.0
+
+On commit ef5e6da, seeds 400,001 to 500,000 ran and none failed: 156 million calls and 11.3 billion events in 2,860
+simulated hours. No earlier sweep had used them. They ran as five ranges, in 21 minutes on 22 cores of a shared AMD EPYC machine,
+or 0.26 s of one core a seed. Later code had 20,000 new seeds on e388642 and 3,000 on dd9c884, of which none
+failed, and on dd9c884 all 58 planted bugs were caught.
+
+| Rare path | Seeds that reached it |
+|---|---|
+| A deleted minted id forgotten | 84,743 |
+| A shard reopened from its members' disks | 66,078 |
+| An unsynced write torn | 58,049 |
+| A log compacted | 41,092 |
+| A write that found its disk full | 21,839 |
+| An object handed over from its standbys | 18,233 |
+| A cluster recovered from one rack | 6,189 |
+| A configuration that a blank cluster would not follow | 5,903 |
+| An object marked lost | 2,936 |
+| A vote finished by a controller in place of the injecting host | 2,458 |
+| A cluster that a blank host would not join | 2,350 |
+| A damaged record found | 1,939 |
+| A cluster rebuilt under its old name | 1,763 |
+| A founding consent that lapsed | 1,683 |
+| A record outdated by an abandoned list | 480 |
+| An overloaded shard | 113 |
+| A tail sent in parts | 71 |
+| A founding refused, as there may be a group already | 43 |
+| A plan made in slices | 26 |
+| A tail that could not be read | 11 |
+| A forked shard, which takes two rolled-back disks | none; it has a scenario |
+| A voter that was declared lost and returns with its disk | none; it has a scenario |
+
 ## What a seed costs
 
 A seed is about 120,000 events, and the profile is flat: no method has 5% of the samples, and the simulator's
@@ -106,7 +138,7 @@ own queue, network and checks have about a sixth in all. Fewer events would mean
 
 ## Would it find more?
 
-`experiments/planted-bugs` plants 58 wrong rules: the 18 simpler ones that the design rejected (in 21
+At release 0.2.0, `experiments/planted-bugs` planted 58 wrong rules: the 18 simpler ones that the design rejected (in 21
 forms), 12 other guards taken out, and the bugs above put back, but for the draining host. All are caught. These are left to the
 seeded run, with the first seed that failed on the code of the day:
 
