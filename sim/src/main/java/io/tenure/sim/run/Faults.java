@@ -162,7 +162,8 @@ final class Faults {
         yield () -> disk.latency(plan.diskLatency());
       }
       case SICK_HOST -> sicken(host);
-      case LOW_DISK -> dice.oneIn(3) ? fillMemory(host) : fill(host, 900 << 10);
+      case LOW_DISK -> fill(host, 900 << 10);
+      case LOW_MEMORY -> fillMemory(host);
       case FULL_DISK -> fillUp(dice.oneIn(3) ? group.hosts(cluster) : List.of(host));
       case CORRUPTION, WIPE, ROLL_BACK, CLONE ->
           forget(kind, forgetful.getOrDefault(cluster, host));

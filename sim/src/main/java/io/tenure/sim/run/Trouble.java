@@ -18,8 +18,8 @@ public enum Trouble {
   OUTAGE,
   SLOW_DISK,
   SICK_HOST,
-  /** Or, one time in three, little memory. */
   LOW_DISK,
+  LOW_MEMORY,
   FULL_DISK,
   CORRUPTION,
   WIPE,
