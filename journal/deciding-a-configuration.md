@@ -37,3 +37,7 @@ that cannot be reached is then inactive after a known time, and no check ever ha
 The rules that looked sufficient and were not are in [settling by leases](settling-by-leases.md), each
 with what it broke. The first plan for a recovered controller, that it abstain, is in [voting after
 recovery](voting-after-recovery.md).
+
+One seed in 60,000 had a healthy cluster refuse a change for want of its own answer. All three tries of the
+survey went to the host that had led when it began, and that host had just handed over. Each try now
+goes to the present leader.

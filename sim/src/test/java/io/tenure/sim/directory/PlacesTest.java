@@ -299,15 +299,19 @@ class PlacesTest {
 
   @Test
   void aKeeperThatHasClosedAListRemindsAGroupThatForgotItsEnd() {
-    var rig = new Rig("a", "b");
-    rig.homeOf("a", NAME, 1);
-    rig.add("a", "b");
+    var rig = new Rig("ab", "z");
+    // A bare promise, which takes a ballot in the old list each time that it is shipped.
+    var votes = rig.drop(call -> call.is(Step.ACCEPT));
+    rig.resolve("z", NAME, 1);
+    rig.run(10);
+    votes.heal();
     rig.retire("b", "a");
     rig.world.runUntil(() -> rig.entries("a") == 0);
-    rig.drop(Rig.Call::isShipped);
+
     rig.forgetGossip();
 
-    assertThat(NAMES).allMatch(name -> rig.homeOf("b", name, 2) == 2);
+    assertThat(rig.world.await(rig.resolve("b", NAME, 2))).isEqualTo(2);
+    rig.awaitRest("a");
   }
 
   @Test
