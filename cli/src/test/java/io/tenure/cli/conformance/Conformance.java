@@ -428,7 +428,13 @@ abstract class Conformance {
     tap.filter(
         call -> {
           if (answers.test(call.response())) {
-            attempts.add(call.request().toBuilder().clearId().build());
+            // These three describe the attempt, and not the call.
+            attempts.add(
+                call.request().toBuilder()
+                    .clearId()
+                    .clearTimeoutMs()
+                    .clearRoutesPosition()
+                    .build());
             if (attempts.size() == 1) {
               throw new IOException("lost");
             }
