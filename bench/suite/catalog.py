@@ -20,6 +20,7 @@ from suite.sections import (
 
 SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "cycles": cycles.tenure,
+    "two-calls": cycles.write_and_release,
     "tls": cycles.with_tls,
     "one-thread": cycles.one_thread,
     "etcd": cycles.etcd,

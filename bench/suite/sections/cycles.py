@@ -34,6 +34,14 @@ def tenure(bench: Bench) -> Json:
         return cycle(lab, {}, warmup=WARM_UP, seconds=bench.seconds(15, 30))
 
 
+def write_and_release(bench: Bench) -> Json:
+    """The same, writing and releasing in one call."""
+    with three_servers(bench) as lab:
+        return cycle(
+            lab, {"write-and-release": True}, warmup=WARM_UP, seconds=bench.seconds(15, 30)
+        )
+
+
 def with_tls(bench: Bench) -> Json:
     """The same, with mutual TLS on every connection."""
     with three_servers(bench, tls=True) as lab:
