@@ -1,7 +1,7 @@
 # The baseline
 
 The first whole version is tagged `baseline`: commit `8a03295`. To measure it, check it out elsewhere and
-give `bench/run` its folder as `--tree`. On the machine of [Performance](../docs/performance.md):
+give `bench/run` its folder as `--tree`. On the machine of [release 0.2's figures](performance-of-0.2.md):
 
 | | Baseline | At `e911eec` |
 |---|---|---|
@@ -16,5 +16,5 @@ collector. Its first cycles run shared a method and a machine with one of 16,100
 
 So the later version is slower flat out. Between the two came shedding under overload, paced upkeep of
 the store, metering and input limits. Which of them costs the difference was not found, though
-[a later look](speed-cycles.md) blames chance and the collector. [Performance](../docs/performance.md#against-earlier-versions)
+[a later look](speed-cycles.md) blames chance and the collector. [The page of release 0.2](performance-of-0.2.md#against-earlier-versions)
 has today's comparison.

@@ -67,7 +67,7 @@ The issuer of terms also looked at all 3,072 shards five times in the first 1.3 
 those of hosts that have changed. A draft whose new hosts are already the lightest is no longer revised.
 
 The leader's rack was lost at 1,250 activations a second, and drained 6 s later so that copying began. Eight hosts and the load
-shared five cores, so these are slower than [on a quiet machine](../docs/performance.md#placement-and-repair). Runs alternated,
+shared five cores, so these are slower than [on a quiet machine](performance-of-0.2.md#placement-and-repair). Runs alternated,
 and the later code also has other speed work.
 
 | | `3c4fd6c` | With these changes, and [paced copying](repair-at-peak.md) |

@@ -5,7 +5,7 @@
 Twice the bare SOFAJRaft machine is 27,000 to 31,000 cycles a core-second. Release 0.1.0 gave 16,100,
 about 16% below `baseline`, for no known reason.
 
-Two machines were used. The **quiet** one is that of [Performance](../docs/performance.md), with four
+Two machines were used. The **quiet** one is that of [release 0.2's figures](performance-of-0.2.md), with four
 cores a host. On the **busy** one each host had one core, and other work had the other 26.
 
 ## Measuring
@@ -169,5 +169,5 @@ cores every 0.4 s. Two copies of one build differed by up to 4%.
 ## A regression that was not there
 
 On a busy machine, every figure of `clients` took about half as long again as in an earlier run. Alternating with `3c4fd6c` on a
-quiet one, three times each, the new code's medians were [as good or better](../docs/performance.md#interfaces). The commands
+quiet one, three times each, the new code's medians were [as good or better](performance-of-0.2.md#interfaces). The commands
 had looked slower too, and were not compared that way.

@@ -1,4 +1,6 @@
-# Performance
+# The performance of release 0.2
+
+The manual's page as that release had it. [Performance](../docs/performance.md) has today's figures.
 
 ```sh
 bench/run --quick --json        # the first four rows of Goals; about 12 minutes on the machine below
@@ -7,8 +9,8 @@ bench/run --only cycles --tree ../older-checkout
 ```
 
 It needs Linux, Python 3.11 and 20 GB of disk. Each host is a real process with real sockets and syncs.
-[`tenure load`](load.md) checks every answer, and `tenure check` the whole history of one object in a
-hundred. No answer was wrong in any run. [Scale](scale.md) has the runs on many machines.
+[`tenure load`](../docs/load.md) checks every answer, and `tenure check` the whole history of one object in a
+hundred. No answer was wrong in any run. [Scale](../docs/scale.md) has the runs on many machines.
 
 The figures are of commit `e388642`, with `--quick` timings. The product has changed since only where a disk is near
 a `freedisk` bound. They are from two virtual machines that ran nothing else: 32 AMD EPYC cores, 126 GiB and **one disk
@@ -41,13 +43,13 @@ The experiments are of earlier commits, and mostly single runs. The journal has 
 
 | Miss | Shown | Not shown |
 |---|---|---|
-| [Local p99](../journal/speed-tail.md#the-ladder) | The protocol's hops and syncs alone (`bare`) miss the goal too: at the same load their p99 is 2.9 ms (2.7 to 3.2), or 3.5 to 3.9 times the floor. Collections are worth about 1 ms of Tenure's, and sweeps and chores as much | About 3 ms remains with none of those and no disk. `bare` is a yardstick, and no proof that another design must miss |
-| [Asking every cluster](../journal/finding-a-roamer.md) | On this workload the round trips alone give 0.54 | The 0.49 is probably the busy machine slowing the rival, whose p99 was 354 ms‡ on a quiet one |
-| [Retirement](../journal/pacing-handover.md#one-cause-at-a-time) | The heir's p99 about doubles, and that takes both the retirement and the players who arrive: either alone left it near steady. Cold code adds to it | Which part of an arrival's look-up, handover and move is to blame. One run with a rehearsal and a heap touched first gave 1.15, but no run with the defaults has met the goal |
-| [A dark cluster](../journal/pacing-handover.md#one-cause-at-a-time) | The rise is in the second of the cut, and a lab command that changes nothing raises that second as much | A cut made without that command |
-| [SOFAJRaft](../journal/speed-cycles.md#removing-the-causes) | That peer has no store and one group. An unsafe build with no store gave 1.7 times, and with 24 shards too, 2.1 | |
-| [Overload](../journal/speed-overload.md#following-the-slow-seconds) | Two runs of earlier code served about 36,000 a second, which was 94% and 129% of the greatest loads that they found | Why this run served only 28,200 |
-| [Repair](../journal/repair-at-peak.md) | Held to a 25th of the thread, copying left the p99 much as it was, on a noisy machine, but was too slow | The cause of the worst seconds at the shipped pace |
+| [Local p99](speed-tail.md#the-ladder) | The protocol's hops and syncs alone (`bare`) miss the goal too: at the same load their p99 is 2.9 ms (2.7 to 3.2), or 3.5 to 3.9 times the floor. Collections are worth about 1 ms of Tenure's, and sweeps and chores as much | About 3 ms remains with none of those and no disk. `bare` is a yardstick, and no proof that another design must miss |
+| [Asking every cluster](finding-a-roamer.md) | On this workload the round trips alone give 0.54 | The 0.49 is probably the busy machine slowing the rival, whose p99 was 354 ms‡ on a quiet one |
+| [Retirement](pacing-handover.md#one-cause-at-a-time) | The heir's p99 about doubles, and that takes both the retirement and the players who arrive: either alone left it near steady. Cold code adds to it | Which part of an arrival's look-up, handover and move is to blame. One run with a rehearsal and a heap touched first gave 1.15, but no run with the defaults has met the goal |
+| [A dark cluster](pacing-handover.md#one-cause-at-a-time) | The rise is in the second of the cut, and a lab command that changes nothing raises that second as much | A cut made without that command |
+| [SOFAJRaft](speed-cycles.md#removing-the-causes) | That peer has no store and one group. An unsafe build with no store gave 1.7 times, and with 24 shards too, 2.1 | |
+| [Overload](speed-overload.md#following-the-slow-seconds) | Two runs of earlier code served about 36,000 a second, which was 94% and 129% of the greatest loads that they found | Why this run served only 28,200 |
+| [Repair](repair-at-peak.md) | Held to a 25th of the thread, copying left the p99 much as it was, on a noisy machine, but was too slow | The cause of the worst seconds at the shipped pace |
 
 ## Against earlier versions
 
@@ -63,10 +65,10 @@ Each pair alternated on one machine, under the same benchmark code.
 | Local p99 there, ms | 28.9 (16.6 to 31.7) | 8.5 (8.0 to 16.1) | 71% less |
 
 The slow run's 15,100 would be only 8.7 times etcd's figure from the other machine. Its cause is not known, though
-[neighbours that use much memory](../journal/speed-cycles.md#the-slow-runs) can do more than that. The release has given
+[neighbours that use much memory](speed-cycles.md#the-slow-runs) can do more than that. The release has given
 up to 19,400 on other machines of this kind, so the size of the gain per core is uncertain.
 
-| | [`baseline`](../journal/baseline.md) (`8a03295`) | Now | |
+| | [`baseline`](baseline.md) (`8a03295`) | Now | |
 |---|---|---|---|
 | Cycles per core-second | 19,500 (19,200 to 20,900) | 21,000 (20,100 to 23,000) | 8% more, but **the ranges overlap** |
 | Cycles a second | 62,100 (61,100 to 66,600) | 95,200 (90,600 to 104,500) | 53% more, on 42% more CPU |
@@ -120,7 +122,7 @@ waits say little here, least of all on the busy machine. In ms:
 In `regions-survive` both classes are `survive: cluster`.
 
 Without `--quick`, `regions` also takes objects between all 182 pairs of regions. In
-[the run](../journal/finding-a-roamer.md#on-real-hosts) recorded at `4e95559`, a move took a median of at most
+[the run](finding-a-roamer.md#on-real-hosts) recorded at `4e95559`, a move took a median of at most
 9 ms beyond its allowed trips, or 15 ms for an escrow. It commits twice, and an escrow's four times. Minting a
 `rack` object met its goal of costing a local activation, 4.0 ms against 4.1, when last measured before the release.
 
@@ -143,12 +145,12 @@ the load ran for the first 45. A dark cluster's ended after 28 s, with 1,000.
 | When it goes silent | `rack-silent` | 2 s | 1.91 s | Just met |
 | Local p99 during repair | `rack-killed` | 1.5 times | 1.6†, from 6.7 ms; the copying took 1 s | **Missed** |
 | The same, rebuilding a million objects at 80% of the greatest load | `repair-at-peak` | 1.5 times | **86**†: 2.1 s, from 25 ms; the copying took 47 s | **Missed** |
-| Hosts pushed over a threshold, with frozen readings | `frozen-readings` | None | None† | Met here, but [not at scale](scale.md) |
+| Hosts pushed over a threshold, with frozen readings | `frozen-readings` | None | None† | Met here, but [not at scale](../docs/scale.md) |
 
 The rack is one of four, with two hosts and the controller's leader, at 8,000 activations a second (5,500 on the busy
 machine). `repair-at-peak` ran at 40,300. In none of the three was anything refused or an owner evicted.
-[Half of the silent case](../journal/blaming-a-host.md) is the election's timeout. How much of the 86 is the busy
-machine's is not known: [an earlier run](../journal/repair-at-peak.md#figures), at half of that rate and with the data in memory, gave 4.9.
+[Half of the silent case](blaming-a-host.md) is the election's timeout. How much of the 86 is the busy
+machine's is not known: [an earlier run](repair-at-peak.md#figures), at half of that rate and with the data in memory, gave 4.9.
 
 Killing one host of four at the greatest load† (`host-at-peak`) refused nothing. The longest cycle took
 0.40 s. From 99,600 cycles a second, the worst second had 63,700 while it was down and 53,300 after its
@@ -179,7 +181,7 @@ The commands are **slower than at `ef5e6da`**. Those two runs were on shared mac
 
 ## Idle hosts
 
-The goals are 1% of a core and 200 MiB. [Scale](scale.md#idle-hosts) has the figures, which are of earlier commits.
+The goals are 1% of a core and 200 MiB. [Scale](../docs/scale.md#idle-hosts) has the figures, which are of earlier commits.
 Ordinary hosts meet both. So does a small cluster's leader, at 0.68% and 187 MiB (`3c4fd6c`), once
-[Java has compiled its code](../journal/idle-hosts.md#the-14-was-warming-up). A leader of 1,000 hosts **misses** the first, at 12.5% (`e9e9a19`):
-[its cost follows its exchanges](../journal/a-thousand-hosts.md#figures), most of which renew leases.
+[Java has compiled its code](idle-hosts.md#the-14-was-warming-up). A leader of 1,000 hosts **misses** the first, at 12.5% (`e9e9a19`):
+[its cost follows its exchanges](a-thousand-hosts.md#figures), most of which renew leases.
