@@ -1,6 +1,6 @@
 # The baseline
 
-The first whole version is tagged `baseline`: commit `8a03295`. To measure it, check it out elsewhere and
+The first whole version is commit `8a03295`. To measure it, check it out elsewhere and
 give `bench/run` its folder as `--tree`. On the machine of [release 0.2's figures](performance-of-0.2.md):
 
 | | Baseline | At `e911eec` |
