@@ -22,6 +22,12 @@ process. So calls from one file are also compared exactly.
 An owner that is killed in the middle of a write never records its outcome, and the next grant would
 show a state that nobody sent. Hence the `PENDING` line, written before sending.
 
+A verdict was at first paired with its `PENDING` line by kind, session and start alone, and that failed `ONLY_WRITES_APPEAR`
+in one seed of a long sweep (759228 at 5e762f6). A game server woke from a pause and began two writes to one object in the same
+microsecond. One was refused. The other was saved, but its answer was `UNKNOWN`, and the server was killed while repeating it.
+The refusal erased the wrong line, so the saved state looked invented, and the refused one would have been let through.
+The hosts and the client were right. A verdict now settles the call that asked the same, and the same run passes.
+
 The client library never sends a write once its lease has lapsed, so it alone would never test that a
 stale epoch is rejected. In the simulator one grant in eight is used again later, past the library.
 

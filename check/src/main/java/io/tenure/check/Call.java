@@ -160,6 +160,13 @@ public record Call(
     return ok() || outcome.equals(UNKNOWN) || outcome.equals(PENDING);
   }
 
+  /** For two calls of one kind. An activation's epoch, version and state belong to its answer. */
+  boolean asksTheSameAs(Call other) {
+    return op == Op.ACTIVATE
+        ? take == other.take && acceptLoss == other.acceptLoss
+        : epoch == other.epoch && version == other.version && state == other.state;
+  }
+
   /** A success that vouches for an epoch, a version and a state. */
   boolean showsState() {
     return ok() && (op == Op.ACTIVATE || op == Op.WRITE || op == Op.READ);

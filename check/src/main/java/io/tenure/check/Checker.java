@@ -105,22 +105,28 @@ public final class Checker {
 
   private static List<Call> withoutSettledPending(List<Call> lines) {
     record Key(Call.Op op, long session, long startUs) {}
-    var pending = new LinkedHashMap<Key, Call>();
+    var pending = new LinkedHashMap<Key, List<Call>>();
     var kept = new ArrayList<Call>(lines.size());
     for (Call call : lines) {
       var key = new Key(call.op(), call.session(), call.startUs());
       if (call.outcome().equals(Call.PENDING)) {
-        Call twin = pending.put(key, call);
-        if (twin != null) {
-          kept.add(twin);
-        }
+        pending.computeIfAbsent(key, first -> new ArrayList<>(1)).add(call);
       } else {
-        pending.remove(key);
+        pending.computeIfPresent(key, (same, begun) -> settleOne(begun, call) ? null : begun);
         kept.add(call);
       }
     }
-    kept.addAll(pending.values());
+    pending.values().forEach(kept::addAll);
     return kept;
+  }
+
+  /**
+   * Removes the call that the verdict is about, and says whether none is left. Several can begin in
+   * one microsecond, as after a pause, so it is the one that asked the same, or else the latest.
+   */
+  private static boolean settleOne(List<Call> begun, Call verdict) {
+    begun.remove(begun.stream().filter(verdict::asksTheSameAs).findFirst().orElse(begun.getLast()));
+    return begun.isEmpty();
   }
 
   private void note(Violation violation) {

@@ -141,6 +141,39 @@ class CheckerTest {
   }
 
   @Test
+  void aVerdictSettlesItsOwnWriteAmongThoseBegunAtOneMoment() {
+    Call first = grant(1, 0, 0);
+    Call refused = write(1, 1, 11, Call.PENDING);
+    Call open = refused.with(1, 12);
+    Call refusal = refused.ended(refused.endUs(), "UNAVAILABLE");
+    for (List<Call> begun : List.of(List.of(refused, open), List.of(open, refused))) {
+      assertThat(broken(first, begun.get(0), begun.get(1), refusal, grant(2, 1, 12))).isEmpty();
+      assertThat(broken(first, begun.get(0), begun.get(1), refusal, grant(2, 1, 11)))
+          .containsExactly(Promise.ONLY_WRITES_APPEAR);
+    }
+  }
+
+  @Test
+  void equalWritesBegunAtOneMomentNeedAVerdictEach() {
+    Call first = grant(1, 0, 0);
+    Call pending = write(1, 1, 11, Call.PENDING);
+    Call refusal = pending.ended(pending.endUs(), "UNAVAILABLE");
+    Call next = grant(2, 1, 11);
+    assertThat(broken(first, pending, pending, refusal, next)).isEmpty();
+    assertThat(broken(first, pending, pending, refusal, refusal, next))
+        .containsExactly(Promise.ONLY_WRITES_APPEAR);
+  }
+
+  @Test
+  void aVerdictNeedNotRepeatTheStateOfALoneWrite() {
+    Call first = grant(1, 0, 0);
+    Call pending = write(1, 1, 11, Call.PENDING);
+    Call refusal = pending.with(0, 0).ended(pending.endUs(), "UNAVAILABLE");
+    assertThat(broken(first, pending, refusal, grant(2, 1, 11)))
+        .containsExactly(Promise.ONLY_WRITES_APPEAR);
+  }
+
+  @Test
   void aWrittenObjectThatIsEmptyOrNotFound() {
     assertThat(broken(grant(1, 0, 0), write(1, 1, 11, OK), grant(2, 0, 0)))
         .containsExactly(Promise.WRITTEN_NEVER_LOST);
