@@ -35,7 +35,7 @@ The memory is not durable. A durable list in each record would lengthen every gr
 
 Only a successful repeat settles an unknown attempt, and an activation of an absent object never succeeds. So whenever a shard's primary moved under such a call, even by plan, the game got `UNKNOWN` in place of `NOT_FOUND`. Eight of 60,000 seeds failed `FULL_SERVICE` so. Most were of minted ids, which made reservations the first suspect, wrongly: in the three that were traced, a client had deleted the object, and a move of primaries met the final visit.
 
-Reporting the repeat's `NOT_FOUND` directly would be shorter, but the first attempt may still be on its way, and the history would hide a call that can have granted. So the client withdraws the activation as before, and then asks under a new number. That costs one more look-up, only in this case. Any other refusal of the fresh claim is still `UNKNOWN`.
+Reporting the repeat's `NOT_FOUND` directly would be shorter, but the first attempt may still be on its way, and the history would hide a call that can have granted. So the client withdraws the activation as before, and then asks under a new number. That costs one more look-up, only in this case. `LOST` was overlooked at first, until one seed in the next 100,000 met it. Any other refusal of the fresh claim is still `UNKNOWN`.
 
 ## The retry budget
 

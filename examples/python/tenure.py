@@ -150,16 +150,17 @@ class Tenure:
         wait: float = 30,
     ) -> Owned:
         claim = class_name, id, if_owned, create, accept_loss, wait
+        gone = wire.NOT_FOUND, wire.LOST
         try:
             return await self._activate(*claim)
         except TenureError as unsure:
-            if unsure.code != wire.UNKNOWN or unsure.last.code != wire.NOT_FOUND:
+            if unsure.code != wire.UNKNOWN or unsure.last.code not in gone:
                 raise
-            # No repeat can succeed if the object is absent. Ask afresh, after the withdrawal.
+            # No repeat can succeed if the object is gone. Ask afresh, after the withdrawal.
             try:
                 return await self._activate(*claim)
             except TenureError as error:
-                if error.code == wire.NOT_FOUND:
+                if error.code in gone:
                     raise
                 raise unsure from error
 

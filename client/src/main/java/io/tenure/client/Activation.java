@@ -3,6 +3,7 @@ package io.tenure.client;
 import com.google.protobuf.ByteString;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
@@ -126,12 +127,12 @@ final class Activation extends Call {
 
   /**
    * A mint is refused if later ones overtook it and are already deleted. And no repeat can succeed,
-   * to settle an unknown attempt, if the object is absent: the claim waits for the withdrawal and
+   * to settle an unknown attempt, if the object is gone: the claim waits for the withdrawal and
    * asks afresh.
    */
   private boolean needsNewNumber(boolean unknown) {
-    ErrorCode last = lastFailure().getCode();
-    return claimant.mints() ? last == ErrorCode.INVALID : unknown && last == ErrorCode.NOT_FOUND;
+    Failure last = lastFailure();
+    return claimant.mints() ? last.getCode() == ErrorCode.INVALID : unknown && Failures.gone(last);
   }
 
   private Activate.Builder plain() {

@@ -134,7 +134,7 @@ final class Claimant implements Callback<Session> {
   @Override
   public void failed(Failure failure) {
     // Earlier activations have ended, and nothing that they did outlasts the object.
-    boolean settled = !unsure || failure.getCode() == ErrorCode.NOT_FOUND;
+    boolean settled = !unsure || Failures.gone(failure);
     callback.failed(settled ? failure : Failures.afterUnknown(failure));
   }
 }

@@ -54,6 +54,11 @@ final class Failures {
         || code == ErrorCode.OVERLOADED;
   }
 
+  /** Whether the object is no more, and with it whatever an earlier activation did. */
+  static boolean gone(Failure failure) {
+    return failure.getCode() == ErrorCode.NOT_FOUND || failure.getCode() == ErrorCode.LOST;
+  }
+
   /** Whether the host expects the class's rules to be met again. */
   static boolean mending(Failure failure) {
     return failure.getCode() == ErrorCode.RULES_UNMET && failure.getRetryAfterMs() > 0;

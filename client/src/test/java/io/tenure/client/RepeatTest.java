@@ -297,6 +297,16 @@ class RepeatTest {
   }
 
   @Test
+  void soIsALostObjectSaidToBeLost() {
+    var result = rig.activate("p", Claim.FAIL);
+    rig.next(ACTIVATE).refuse(ErrorCode.UNKNOWN);
+    rig.next(ACTIVATE).refuse(ErrorCode.LOST);
+    rig.next(ACTIVATE).refuse(ErrorCode.STALE_EPOCH);
+    rig.next(ACTIVATE).refuse(ErrorCode.LOST);
+    assertThat(result.code).isEqualTo(ErrorCode.LOST);
+  }
+
+  @Test
   void anyOtherRefusalOfTheFreshClaimLeavesItUnknown() {
     var result = rig.activate("p", Claim.FAIL);
     rig.next(ACTIVATE).refuse(ErrorCode.UNKNOWN);
