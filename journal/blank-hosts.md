@@ -29,6 +29,10 @@ group. So in the runs where a stranger may meet a blank cluster, hosts name two 
 cluster. The other half of its runs keep a single seed in each, and start once every cluster has its
 configuration. In both it meets blank hosts, under their own cluster's name.
 
+One seed in 100,000 got there all the same (756083, at commit 5e762f6). Of a new host's three seeds, two were
+blank and abstained, and the stranger had the third's address. The host joined the stranger's cluster. It had held
+nothing, and our cluster refused it by its id. A cluster of one that grows to three looks just the same, so this stands.
+
 The price is that a list of one live seed and one that never existed no longer admits a new host. It
 looks the same as a stranger beside a seed that is down.
 

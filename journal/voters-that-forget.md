@@ -29,3 +29,5 @@ All three passed the first 40 seeds of random faults.
 **Removing a dead voter before adding its successor** (6 of 2,800 seeds). That is the usual advice, and we followed it: the group never depends on a newcomer. But three voters pass through two, a "dead" voter may only be cut off, and then one wiped disk is fatal. Adding first passes through four, which outlives one lost disk and any passing faults. We then added first in every case, which was also wrong (25 of 3,000 whole-system seeds): a wiped host became its own successor, was wiped again, and left two dead voters of four. So the order depends on what is known. A silent voter goes last, and one whose log is certainly gone goes first.
 
 **The founder's old disk led alone.** A cluster begins with one voter and grows within milliseconds, and we judged that window too short to matter. But the checkpoint from that moment stayed on disk for 256 entries, and one damaged record took the log back to it. The whole-system simulation found two controllers. Now a change of voters is always a checkpoint, the first entry lists the hosts, and a sole voter that knows of two others must hear from them all. Founding on several hosts at once would also have closed it, at the cost of a second protocol that recovery would need too.
+
+**A run from an earlier cluster** (1 of 100,000 seeds). A rebuilt cluster's blank hosts got late questions from its predecessor's voters, and kept the runs in them. Serials begin afresh in each cluster, so one matched a new voter, whose messages then went to the address that it had had before. The second voter was never reached, and the cluster had no leader for good. Making blank hosts forget runs would weaken what a wiped voter's answer promises. Instead a voter whose run names another address begins a new one.

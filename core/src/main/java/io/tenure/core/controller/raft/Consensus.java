@@ -238,6 +238,11 @@ public final class Consensus {
   }
 
   private RaftMember vote(Voter self, ControlMark floor) {
+    // A new cluster numbers its voters afresh, so a run that a blank host heard of from an earlier
+    // one can have this voter's serial, and would send the others to an old address.
+    if (!runs.addressOf(self).equals(ports.self().address())) {
+      runs.begin(ports.self(), self);
+    }
     var started =
         new RaftMember(
             ports,
