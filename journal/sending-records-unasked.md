@@ -45,6 +45,46 @@ run's steady p99 was three times as high. In one run a watchdog sampled the heir
   descriptors, which took 21 and 35 ms in a test by itself. A host now grows the table at its start. The retirement was not run again.
 - Afterwards the threads were late for only 48 ms in all, while the p99 reached 36 ms. So claims wait elsewhere, probably for the disk, which the scheduler does not see.
 
+## On 240 busy hosts
+
+**There handover was far too slow, and that is not mended.** Commit `e020c46` ran with 7.2 million objects and 32,000 activations a second, on machines about 60% busy.
+`can`, of six hosts, was added and took two directory places from `bra`. After 40 s `zaf` was retired with `can` as its heir, and after 103 s a dark cluster too.
+Of the 11 lists that were then open, two finished, 195 and 218 s after the addition. Which two was not recorded. Nine were open at the end, after 334 s.
+
+| Seconds after the addition | Names that `bra` shipped | Records that `can` inherited, of about 140,000 | Of these, sent unasked |
+|---|---|---|---|
+| 0 to 40 | 490,000 | | |
+| 40 to 95 | 448,000 | 32,500 | 5,700 |
+| 95 to 103 | 116,000 | 7,400 | 4,700 |
+| 103 to 150 | 965,000 | 21,500 | 9,500 |
+| 150 to 270 | 1,298,000 | 24,000 | 3,500 |
+
+The first guess was that a failure makes a pass ship everything again. It does not: a pass repeats only the keys that failed, and only a new primary begins its shard again. Three other things add up.
+
+- **A place is large.** There are 16 slots, so two hold up to 900,000 names. The counter counts attempts, and from 103 s on also the dark cluster's slots, which all who stay must ship.
+  Ballots were under 1% of the names in the first 40 s.
+- **A busy receiver gives handover 1% of its thread**: a floor of 4%, at weight 4. By the scheduler's own prices that is at most 2,100 names a second for each host, and `bra` sent 2,040 for each of `can`'s.
+  Names and records wait in one queue there, and 24 hosts sent names where six sent records. A refusal sends a holder back to inviting. `zaf` shipped only 2,400 names of its own in 55 s, through the window that its records also use.
+- **After two minutes the keepers that stay ship too**, taking the leaver for stuck. If the newcomer is what is slow, five senders then share its pace.
+
+The simulator shows the last two. A cluster of three hosts is added to five, with 60,000 names, of which it takes 22,575. Its hosts are held at their floor, and a part of
+that is charged away to stand for slower processors. One seed each; the figures are seconds until every list is finished, and names sent to the newcomer.
+
+| Part of the floor left | As it is | One patience for a whole bundle, not for each slice | The others wait an hour |
+|---|---|---|---|
+| All | 5 s, 22,575 | 5 s, 22,575 | |
+| 20% | 20 s, 36,597 | 30 s, 52,534 | |
+| 8% | 50 s, 49,570 | 60 s, 55,188 | |
+| 3% | 781 s, 617,360 | | 132 s, 54,017 |
+| 2% | Unfinished after 900 s, 652,419 | | 209 s, 58,308 |
+
+So the time follows the receiver's share until it passes two minutes, and then grows sixfold. Refusing bundles sooner only made it worse.
+[Waiting an hour](../experiments/patient-keepers/README.md) removes the jump and passed 200 seeds, but a leaver that is cut off from the newcomer then holds its list up for that hour, and a test of `PlacesTest` fails. Neither was taken.
+The others should step in when the leaver makes no progress, not when time has passed; that needs a report of progress between clusters, and is not built.
+
+Not shown: that `can` was at its floor, since neither its lateness nor its refusals of bundles were counted; how much the two minutes cost on real hosts, where the dark cluster's slots hide it; and how much moved primaries shipped again.
+The weighting of senders came later. It leaves the receiver's share as it was, and has not run on these hosts. Nor has a larger floor, which would be paid for in the heir's waits.
+
 ## Arriving
 
 | | Before | Now |
