@@ -72,3 +72,19 @@ answered at once, ahead of the real one's sync, and so reported a loss each time
 The price is slower failover under strain. In `StarvedHostsTest`, with stalls of up to 0.6 s, a first version
 took 5.8 s to elect a leader and the session lapsed; candidates were giving up sooner than a vote could return. A
 host's first long stall still looks like a death, since it has had no chance to say otherwise.
+
+## A leader that resigned with its answers unread
+
+The audit's `shortage` part, with seed 22101, cost an owner its session under stalls of up to 1.5 s. Its dice
+give the stalls: the leader stood still for 1.46 s, ran for 0.1 s while all four other voters stood still, and
+stood still for 1.35 s more. A leader resigned after 1 s and half the grace without a quorum's answer, which is 3 s at
+most. Two stalls and the age of the last heartbeat pass that, and the overdue timer can run before the answers are
+read. The election then took 2 s. The log does not say why a leader resigns, so this is inferred from the times.
+
+`StarvedHostsTest` now plays those two stalls. It failed on 0.2.0 as well, so the first suspect, the early
+election of a silent leader's successor, was innocent. Random stalls seldom find it: 100 seeds of 60 s had no election.
+
+| Option | |
+|---|---|
+| Every voter waits for the whole grace | A dead leader in a starved cluster would be replaced up to 2 s later, out of a renewal's 7.5 s |
+| **Only the leader does** | The others elect as soon as before. A starved leader that is cut off learns of it up to 2 s later, and can confirm no lease meanwhile |

@@ -49,6 +49,27 @@ class StarvedHostsTest {
   }
 
   @Test
+  void aLeaderThatStallsBeforeAndAfterItAsksItsVotersStaysInOffice() {
+    long elections = world.probe("controller_elected");
+    Machine<Node> leader = leader();
+    var others = group.hosts().stream().filter(host -> !host.equals(leader)).toList();
+    for (int millis = 200; millis <= 1_000; millis += 200) {
+      stall(group.hosts(), 0, millis);
+      world.runFor(Duration.ofMillis(millis + 300));
+    }
+
+    // The leader runs only while the others stand still, so their answers wait out its next stall.
+    stall(List.of(leader), 0, 1_500);
+    stall(List.of(leader), 1_600, 3_100);
+    stall(others, 0, 1_300);
+    stall(others, 1_400, 2_000);
+    world.runFor(Duration.ofSeconds(15));
+
+    assertThat(world.probe("controller_elected")).isEqualTo(elections);
+    assertThat(held).allMatch(Holding::isOwned);
+  }
+
+  @Test
   void aStarvedClusterStillReplacesASilentRackAndOnlyThat() {
     String rack = group.tags(leader()).get("rack");
     List<Machine<Node>> lost =
@@ -107,6 +128,11 @@ class StarvedHostsTest {
 
   private Machine<Node> leader() {
     return group.host("use/" + group.node("use").controller().status().leader());
+  }
+
+  private void stall(List<Machine<Node>> hosts, long fromMillis, long untilMillis) {
+    world.after(Duration.ofMillis(fromMillis), () -> hosts.forEach(Machine::pause));
+    world.after(Duration.ofMillis(untilMillis), () -> hosts.forEach(Machine::resume));
   }
 
   /** Its waits for the processor grow over five seconds, and are then anywhere up to the limit. */

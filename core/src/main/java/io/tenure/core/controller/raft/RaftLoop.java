@@ -103,9 +103,8 @@ final class RaftLoop implements RaftNodeExecutor {
     return clockNanos;
   }
 
-  /** A round trip between voters is half of a renewal's way. */
   long grace() {
-    return graceNanos.getAsLong() / 2;
+    return graceNanos.getAsLong();
   }
 
   private void run() {

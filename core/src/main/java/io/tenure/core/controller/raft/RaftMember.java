@@ -97,7 +97,7 @@ final class RaftMember {
     this.outlet = outlet;
     this.onLeadership = onLeadership;
     quietUntilNanos = ports.scheduler().nowNanos();
-    loop = new RaftLoop(ports, log, graceNanos);
+    loop = new RaftLoop(ports, log, () -> shareOf(graceNanos.getAsLong()));
     var store = new BlockingStore(log);
     node =
         (RaftNodeImpl)
@@ -247,6 +247,15 @@ final class RaftMember {
           }
         };
     ports.scheduler().after(FIRST_TURN_NANOS + turn * STAGGER_NANOS, () -> loop.execute(stand));
+  }
+
+  /**
+   * A voter waits for half of the grace, since a dead leader must be replaced within a lease. A
+   * leader takes all of it before it resigns: it may stall before it asks, and again before it
+   * reads the answers. That holds up no successor, whom the others elect by their own clocks.
+   */
+  private long shareOf(long graceNanos) {
+    return leadingTerm != 0 ? graceNanos : graceNanos / 2;
   }
 
   private boolean belowFloor(RaftEnvelope.Builder envelope) {
