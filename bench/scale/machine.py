@@ -25,14 +25,6 @@ class Machine:
     def up(self) -> int:
         if not self.serves:
             return 0
-        status = self._start()
-        # A lab does not sync its own files, and a power loss soon after would empty them.
-        for file in [*self.lab.glob("*.json"), *self.lab.glob("hosts/*/*/host.json")]:
-            with file.open("rb") as opened:
-                os.fsync(opened)
-        return status
-
-    def _start(self) -> int:
         if not (self.lab / "hosts.json").exists():
             topology = str(self.out / "lab.json")
             return self._lab("up", topology, "--machine", self.name, "--timeout", "5m")
@@ -124,7 +116,12 @@ class Machine:
 
     def _lab(self, *words: str) -> int:
         command = [TENURE, "lab", *words, "--dir", str(self.lab)]
-        return subprocess.run(command, stdout=subprocess.DEVNULL, check=False).returncode
+        status = subprocess.run(command, stdout=subprocess.DEVNULL, check=False).returncode
+        # A lab does not sync its own files, and a power loss soon after would empty them.
+        for file in [*self.lab.glob("*.json"), *self.lab.glob("hosts/*/*/host.json")]:
+            with file.open("rb") as opened:
+                os.fsync(opened)
+        return status
 
     def _hosts(self) -> Any:
         return json.loads((self.lab / "hosts.json").read_text())

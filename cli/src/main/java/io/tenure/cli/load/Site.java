@@ -111,12 +111,25 @@ final class Site {
         delayNanos,
         () -> {
           if (holding.isOwned()) {
-            write(
-                holding,
-                draws.inventoryBytes(),
-                saved -> saveLater(holding, workload.residentSave.toNanos()));
+            write(holding, draws.inventoryBytes(), saved -> afterSave(holding, saved));
           }
         });
+  }
+
+  /**
+   * A state names its version, which is not known after a write that may have been saved. A read
+   * settles that write, so the next save waits for one to succeed.
+   */
+  private void afterSave(Holding holding, boolean versionKnown) {
+    long gap = workload.residentSave.toNanos();
+    if (versionKnown) {
+      saveLater(holding, gap);
+    } else if (holding.isOwned()) {
+      holding.read(
+          Callback.of(
+              _ -> afterSave(holding, true),
+              _ -> loop.after(gap, () -> afterSave(holding, false))));
+    }
   }
 
   /** Says whether a release or delete was acknowledged. Both count as releases. */
