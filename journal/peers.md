@@ -25,7 +25,7 @@ On the second machine the two releases and the peers took turns.
 
 ## What they show
 
-- **The goal, twice each peer as shipped and ahead of each at its best, is missed.** Tenure is about level with Aeron Cluster as shipped,
+- **The goal, twice each peer as shipped and ahead of each at its best, is missed.** Tenure is 0.9 to 1.2 times Aeron Cluster as shipped,
   and about 1.4 times SOFAJRaft. Tuned Aeron Cluster also did more cycles a second (117,000 to 144,000, against 89,000 to 120,000) at a lower p99 (18 ms against 42).
 - **Flat out, this release is no cheaper than the last.** The pairs give 0.90, 1.11 and 0.78. Three such runs cannot tell a loss of a tenth from chance.
   [Shared syncs](shared-syncs.md) and [packets](sharing-packets.md) aim at light load, where batches do not form by themselves.
@@ -33,3 +33,13 @@ On the second machine the two releases and the peers took turns.
 - A wrong guess was that SOFAJRaft's default log held it back: its segment log gained nothing. Its separate log in pure Java could not be had for 1.4.1.
 - Ratis is probably not at its best. It ran on one ordered client stream, because several streams hung.
 - The peers do less: no store, snapshots or leases, one group, and an answer after two syncs of three.
+
+## Under stalls
+
+`bench/run --quick --only quorum` has run once, on eight cores of a **busy** machine, so it shows that the section works and little else.
+Five servers each, 2,000 activations a second; the p99 in ms.
+
+| | Calm | A follower stalls | The leader stalls | The leader is killed |
+|---|---|---|---|---|
+| Tenure | 30 | 166 | 251 | 975 |
+| SOFAJRaft | 58 | 106 | 226 | 2,251 |
