@@ -2,6 +2,7 @@
 
 import random
 import re
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from .lab import Host, Lab
 from .record import Call, Copy, Search, now
 
 STANDBYS = {"inventory": 0, "escrow": 1}  # How many other clusters a write waits for.
+MTIME_TICK = 0.05  # Seconds by which a file's time may lag behind the clock.
 
 
 def unfit(lab: Lab) -> set[str]:
@@ -24,12 +26,27 @@ def search(lab: Lab, home: str, write: Call, unfit_before: set[str]) -> Search:
     standbys = STANDBYS[write.key.split("/")[0]]
     hosts = lab.of(home) + [host for host in lab.hosts if standbys and host.cluster != home]
     needle = states.content(write.state)
+    since = time.time() - (now() - write.start) - MTIME_TICK
     copies = tuple(
         Copy(host.cluster, host.rack, host.name)
         for host in hosts
-        if str(host) not in excluded and any(needle in _read(file) for file in _files(host))
+        if str(host) not in excluded and _has(host, needle, since)
     )
     return Search(write, now(), home, standbys, copies)
+
+
+def _has(host: Host, needle: bytes, since: float) -> bool:
+    """Reads only the files written since that wall-clock time, so as not to stall its caller.
+
+    A compaction may move the record into a file that has been read, so those that changed
+    meanwhile are read once more.
+    """
+    for changed in (since, time.time() - MTIME_TICK):
+        for file in _files(host):
+            with suppress(FileNotFoundError):
+                if file.stat().st_mtime >= changed and needle in file.read_bytes():
+                    return True
+    return False
 
 
 def survey(hosts: list[Host], writes: list[Call]) -> list[Search]:
