@@ -1,6 +1,6 @@
 from dataclasses import replace
 
-from blackbox.record import Abandonment, Record
+from blackbox.record import Abandonment, Export, Line, Record
 
 from .records import JudgeTest, call, grant, write
 
@@ -47,3 +47,18 @@ class GivingUpTest(JudgeTest):
         self.passes(Record(calls, abandonments=[Abandonment("use", 2, 3, (GRANT.key,))]))
         others = Abandonment("use", 2, 3, ("inventory/other",))
         self.breaks(Record(calls, abandonments=[others]), "LOST_ONLY_IF_ABANDONED")
+
+
+class ExportTest(JudgeTest):
+    def test_a_first_state_appears_only_if_its_mint_may_have_happened(self) -> None:
+        mint = grant(0, "a", 0, key="escrow", request=7, first_state="x", outcome="UNKNOWN")
+
+        def exported(line: Line, outcome: str = "UNKNOWN") -> Record:
+            calls = [replace(mint, outcome=outcome)]
+            return Record(calls, exports=[Export("escrow", 2, 3, (line,))])
+
+        line = Line("escrow/~g-1-7", 1, "x")
+        self.passes(exported(line))
+        self.breaks(exported(line, "UNAVAILABLE"), "EXPORT_IS_GENUINE_AND_NEW")
+        for other in (replace(line, state="y"), replace(line, key="escrow/~g-1-8")):
+            self.breaks(exported(other), "EXPORT_IS_GENUINE_AND_NEW")

@@ -2,8 +2,9 @@
 
 import math
 from collections import Counter
+from dataclasses import replace
 
-from ..record import Call, Export, Line, Record
+from ..record import UNKNOWN, Call, Export, Line, Record
 from .tally import Tally, grouped
 
 SHOWING = ("import", "activate", "write", "read")
@@ -16,15 +17,26 @@ def judge(record: Record, tally: Tally) -> None:
         for claim in (c for c in calls if c.op == "activate" and c.start > imported.end):
             there = claim.outcome != "NOT_FOUND" or _may_be_deleted(calls, imported, claim.end)
             tally.check("IMPORTED_IS_THERE", there, imported, claim)
+    unanswered = [call for call in record.calls if call.first_state and call.outcome == UNKNOWN]
     for export in record.exports:
         times = Counter(line.key for line in export.lines)
         for line in export.lines:
             tally.check("EXPORTED_ONCE", times[line.key] == 1, export, line)
-            _judge_line(export, line, objects[line.key], tally)
+            calls = objects[line.key] or _minted_unbeknown(line, unanswered)
+            _judge_line(export, line, calls, tally)
         for key, calls in objects.items():
             floor = _floor(calls, export) if key.startswith(f"{export.kind}/") else None
             if floor and not _may_be_deleted(calls, floor, export.end):
                 tally.check("EXPORT_OMITS_NOTHING", times[key], export, floor)
+
+
+def _minted_unbeknown(line: Line, mints: list[Call]) -> list[Call]:
+    """A mint whose answer was lost has no id in the record. It counts as an unknown write."""
+    return [
+        replace(mint, op="write", version=1, state=mint.first_state)
+        for mint in mints
+        if line.key.startswith(f"{mint.key}/~") and line.key.endswith(f"-{mint.request}")
+    ]
 
 
 def _judge_line(export: Export, line: Line, calls: list[Call], tally: Tally) -> None:
