@@ -125,3 +125,10 @@ verifies at the home without asking the directory again. `bench/run --only impor
 
 That is far from growing with the hosts. The run lasts 12 s and includes every host's compiling, which is a guess at why each object costs more on nine.
 Voting on a batch of names in one entry was not built.
+
+## The weight no longer counts against the floor
+
+Charging a step four times was tuned on a quiet machine, where it only spares the heir. On a busy host it also cut the floor of 4% to 1%. That is
+the likely reason why no handover finished [on 240 hosts](trouble-on-real-machines.md), and why the audit's `retirement` part had 18 of 19 lists left after
+214 s. The floor is now charged a step's own cost, so a busy host gives handover four times as much. `WorkSchedulerTest` shows the share.
+What it does to a busy heir's p99 was not measured, and the 240 hosts were not run again.

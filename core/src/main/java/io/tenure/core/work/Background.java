@@ -97,15 +97,13 @@ final class Background {
   }
 
   void charge(Work kind, long nanos) {
-    long costNanos = nanos * kind.weight;
     long now = scheduler.nowNanos();
     Lane lane = laneOf(kind);
     // While clients are turned away there is nothing to spare, and only the floors are left.
     double turns = clients.isPressed(now) ? Double.MAX_VALUE : (double) lag.nanos() / SLICE_NANOS;
     double rest = Math.clamp(turns, LEAST_REST, 1 / kind.floor);
-    restedAtNanos = later(restedAtNanos, now, now, costNanos * rest);
-    lane.owedAtNanos =
-        later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, costNanos / kind.floor);
+    restedAtNanos = later(restedAtNanos, now, now, (double) nanos * kind.weight * rest);
+    lane.owedAtNanos = later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, nanos / kind.floor);
   }
 
   private static long later(long time, long notBefore, long now, double byNanos) {

@@ -28,7 +28,7 @@ public enum Work {
   /** The share of the thread that a background class gets however busy the host is. */
   final double floor;
 
-  /** How many times its own cost a step of a background class is charged. */
+  /** How many times its own cost a step is charged, for the time that it gets beyond its floor. */
   final int weight;
 
   Work(double floor) {

@@ -63,6 +63,15 @@ class WorkSchedulerTest {
   }
 
   @Test
+  void aWeightedClassStillGetsItsWholeFloor() {
+    keepBusy(Work.HANDOVER);
+    thread.run(SECOND, 20 * MILLI);
+    usedNanos.clear();
+    thread.run(SECOND, 20 * MILLI);
+    assertThat(share(Work.HANDOVER)).isBetween(0.025, 0.045);
+  }
+
+  @Test
   void aStepEndsByTheClockOrByItsBytes() {
     var counts = new ArrayList<Integer>();
     for (long[] each : new long[][] {{10 * MICRO, 0}, {0, 10_000}}) {
