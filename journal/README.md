@@ -79,6 +79,8 @@ models are not in this repository.
 | [java-options](java-options.md) | The collector, and an ahead-of-time cache |
 | [busy-or-slow](busy-or-slow.md) | Widespread lateness is load, and replaces no host |
 | [growing-the-group](growing-the-group.md) | What broke on the way to 3,000 hosts |
+| [trouble-on-real-machines](trouble-on-real-machines.md) | Sick hosts, cost and changes on 40 and 240 hosts, and how far those machines can be believed |
+| [scale-of-0.2](scale-of-0.2.md) | The runs on many machines before release 0.3.0 |
 | [carrying-the-load](carrying-the-load.md) | What capped 90 million objects at 250,000 activations a second |
 | [idle-hosts](idle-hosts.md) | An idle host's cost follows how often it wakes |
 | [watching-cheaply](watching-cheaply.md) | Monitoring gathers nothing until someone asks |

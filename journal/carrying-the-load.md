@@ -45,7 +45,7 @@ to the end. The report now also gives the clusters that no event touched.
 
 ## The same fault, in small
 
-With [the same data and load for each host](../docs/scale.md#a-rack-at-peak) on 28 hosts, `e388642` lost a rack and refused
+With [the same data and load for each host](scale-of-0.2.md#a-rack-at-peak) on 28 hosts, `e388642` lost a rack and refused
 nothing. The threshold was still passed, by 231 MiB. The disk filled at about 7 MiB a second for 30 s past it, while the
 lost rack's copies were still waiting, so those were not the cause. It then got 800 MiB back in two steps, and
 went on rising and falling for the rest of the run. Whether one host to a disk would have stayed clear was not tried.

@@ -41,4 +41,4 @@ We expected a slow timer and long leases to keep views mixed on real hosts. Unde
 16 of 18 hosts in 0.5 s, and a retirement on all in 0.8 s, because a host fetches the version that an errand names.
 Only hosts that no errand reaches stay behind. [A patch](../experiments/timer-alone/README.md) that forbids the fetch kept
 most hosts behind for over 30 s. No answer was wrong, but escrows' writes waited for standbys that were behind, and 148
-owners gave up. So the fetch is not only for speed. [Scale](../docs/scale.md#views-that-stay-mixed) has the figures.
+owners gave up. So the fetch is not only for speed. [Scale](scale-of-0.2.md#views-that-stay-mixed) has the figures.

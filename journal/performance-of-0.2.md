@@ -181,7 +181,7 @@ The commands are **slower than at `ef5e6da`**. Those two runs were on shared mac
 
 ## Idle hosts
 
-The goals are 1% of a core and 200 MiB. [Scale](../docs/scale.md#idle-hosts) has the figures, which are of earlier commits.
+The goals are 1% of a core and 200 MiB. [Scale](scale-of-0.2.md#idle-hosts) has the figures, which are of earlier commits.
 Ordinary hosts meet both. So does a small cluster's leader, at 0.68% and 187 MiB (`3c4fd6c`), once
 [Java has compiled its code](idle-hosts.md#the-14-was-warming-up). A leader of 1,000 hosts **misses** the first, at 12.5% (`e9e9a19`):
 [its cost follows its exchanges](a-thousand-hosts.md#figures), most of which renew leases.
