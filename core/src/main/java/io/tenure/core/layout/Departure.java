@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What it takes for some hosts to leave the cluster, for good or for a while. */
@@ -29,11 +30,17 @@ final class Departure {
     terrain.sites().stream().filter(target::covers).map(Site::name).forEach(hosts::add);
     for (Table table : tables) {
       for (ShardState shard : terrain.shards(table.number())) {
-        long held = Progress.involved(shard).stream().filter(hosts::contains).count();
-        if (held > 0) {
+        List<String> involved = Progress.involved(shard);
+        if (involved.stream().anyMatch(hosts::contains)) {
           affected.computeIfAbsent(table, _ -> new ArrayList<>()).add(shard);
-          replicas += (int) held;
         }
+        // A host that has left a shard still has its third copy, until a substitute is complete.
+        replicas +=
+            (int)
+                Stream.concat(involved.stream(), shard.getFormerList().stream())
+                    .distinct()
+                    .filter(hosts::contains)
+                    .count();
       }
     }
   }

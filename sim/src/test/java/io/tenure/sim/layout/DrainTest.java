@@ -29,6 +29,23 @@ class DrainTest {
   }
 
   @Test
+  void aDrainIsNotFinishedWhileALostHostsSubstitutesAreEmpty() {
+    Rig rig = Rig.of(8, 4, 16, BY_RACK).populate(32, 1_000).settle();
+    rig.host("h4").kill();
+    rig.world.runFor(ofSeconds(3));
+    rig.ask(layout -> layout.drain("r4"));
+
+    for (int second = 0;
+        rig.ask(layout -> layout.drainProgress("r4")).replicasLeft() > 0;
+        second++) {
+      assertThat(second).isLessThan(120);
+      rig.world.runFor(ofSeconds(1));
+    }
+
+    assertThat(rig.shards()).allMatch(shard -> shard.getCompleteCount() >= 3);
+  }
+
+  @Test
   void aDrainThatStallsDoesNotRefillAnEmptiedRack() {
     Rig rig = Rig.of(6, 4, 8, BY_RACK).populate(8, 100).settle();
     rig.ask(layout -> layout.drain("r4"));
