@@ -92,16 +92,6 @@ test("counts calls by outcome and waits by kind, in a form that Prometheus accep
   }
 });
 
-test("has every metric that the alerts and the manual name", async () => {
-  const leader = await scrape("deu/h1");
-  for (const file of ["deploy/alerts.yml", "docs/monitoring.md"]) {
-    const names = readFileSync(join(ROOT, file), "utf8").match(/\b(tenure|process)_\w*[a-z]\b/g);
-    assert.ok(names);
-    const withoutTls = names.filter((name) => !name.startsWith("tenure_certificate"));
-    withoutTls.forEach((name) => assert.ok(leader.includes(`\n${name}`), `${name} in ${file}`));
-  }
-});
-
 test("charts another cluster's load and waits", async () => {
   let playing = true;
   const play = (async () => {
@@ -158,6 +148,27 @@ test("refuses inline code and markup from strings, and serves only its own files
   await other.page.close();
   for (const file of ["absent.js", "..%2Fsimplelogger.properties"]) {
     assert.equal((await fetch(`${lab.url(DESK)}/console/${file}`)).status, 404);
+  }
+});
+
+test("has every metric that the alerts and the manual name", async () => {
+  // A sick host's series exists only while there is one, and only at its cluster's leader.
+  lab.run("slow", "use/h4", "--late", "200ms");
+  const session = await openSession(DESK, "");
+  const hosts = ["deu/h1", "use/h1", "use/h2", "use/h3"];
+  let text = "";
+  for (const end = Date.now() + 60_000; Date.now() < end && !text.includes("host_sick{");) {
+    await Promise.all(Array.from({ length: 16 }, () => activate(DESK, session, `new-${request}`)));
+    text = (await Promise.all(hosts.map(scrape))).join("\n");
+  }
+  await shows("attention", "h4 is set aside");
+  lab.run("heal");
+  await page.locator("#attention", { hasText: "set aside" }).waitFor({ state: "hidden" });
+  for (const file of ["deploy/alerts.yml", "docs/monitoring.md"]) {
+    const names = readFileSync(join(ROOT, file), "utf8").match(/\b(tenure|process)_\w*[a-z]\b/g);
+    assert.ok(names);
+    const withoutTls = names.filter((name) => !name.startsWith("tenure_certificate"));
+    withoutTls.forEach((name) => assert.ok(text.includes(`\n${name}`), `${name} in ${file}`));
   }
 });
 
