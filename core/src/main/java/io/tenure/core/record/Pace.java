@@ -32,6 +32,7 @@ public final class Pace {
   private double width = AT_FIRST;
   private long open;
   private long stepBytes;
+  private long advances;
   private boolean starting;
 
   public Pace(Scheduler scheduler, WorkScheduler work, Work kind) {
@@ -52,6 +53,15 @@ public final class Pace {
   public void moved(long bytes) {
     work.moved(bytes);
     stepBytes += bytes;
+  }
+
+  /** Something that a step set out to do is done for good. A step may end with nothing done. */
+  public void advanced() {
+    advances++;
+  }
+
+  public long advances() {
+    return advances;
   }
 
   private <T> Async<T> start(Supplier<Async<T>> step) {
