@@ -40,10 +40,35 @@ without the sound third. `LastWriteTest` and `LastRecordTest` tell both stories,
 | A commit mark after every write | Decides every case | Two syncs for each commit, on every host |
 | Correct one flipped bit from the checksum | Free, and keeps the record | Does nothing for two bits or a bad sector |
 | A mark as the next batch of the log | No new file | It shares a sector with the change that it vouches for |
-| **A mark in another file for a lone member; doubt for the others** | Replicated shards pay nothing | A lone replica syncs twice. A change that is damaged on every member is still lost |
+| **A mark in another file for a lone member; doubt for the others** | Replicated shards pay nothing | A lone replica syncs twice. By itself it loses a change that is damaged on every member |
 
 Only the last was built. Three things were not plain at first:
 
 - A bad header hides that a frame was there at all. So each batch is followed by at least 56 zeros, and anything else at the end is doubt.
 - The restart writes a new segment, after which the log looks clean. So the doubt is kept in each replica's metadata.
 - A mark that gave only the log's end would drop every idle replica along with the damaged one. So it is a roll call too.
+
+## Damaged on every member
+
+Doubt makes the members wait for each other, which is no help when each has a flipped bit in the same last write.
+A tear leaves whole sectors as they were, and damage does not, so the first idea was to tell them apart by that.
+
+| Option | Why not |
+|---|---|
+| Call it a tear only if a bad sector is all zeros | Files are used again, so an unwritten sector holds old frames. Zeroing them first writes the log twice. A state may have sectors of zeros too |
+| A stamp in every sector | A new format for every read, which 0.2.0 could not open. A verdict of "damaged" still leaves the record refused |
+| Call it damage if all members have a bad frame at the same position | A power cut tears a large write on all of them, and the saved state before it is then refused for good |
+| Members piece the write together | A new protocol, and no help where the same sector is hit |
+| A mark that is written and not synced | Survives `SIGKILL` and not a power cut, which is what stops all members at once |
+| **Parity in the write's own padding** | Chosen, and the only one built |
+
+Parity needs no verdict. A write that is whole again may be kept whether or not it was acknowledged, and one that is not
+is a tear as before, so a power cut is never made worse. It is made better: in seeds 1 to 150, 16 restarts
+mended a last write, and 19 were left with a torn one and so in doubt. The log does not grow, as the next write overwrites the parity, and 0.2.0
+ignores it. A write is longer by 0.6 to 1.1 KiB, plus 4 bytes a sector, before it is rounded to pages.
+
+- The sectors' checksums are CRC-32 and the frames' CRC-32C. With one polynomial, a wrong mend that passed the first would pass the second.
+- A batch that is queued behind others overwrites their parity without proving that they synced, so its parity covers them too.
+- Sealed segments are mended too. A second crash can come before the mend is written back, and the next segment's header then vouches for those bytes.
+
+What is left cannot be decided with one sync: two sectors that were lost after the sync look just like two that never arrived.

@@ -2,6 +2,7 @@ package io.tenure.core.store;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Deque;
 
 /** Frames that go to the disk in one write, and share its sync. */
 final class Batch {
@@ -47,30 +48,40 @@ final class Batch {
 
   /**
    * Zeros follow the frames to the end of the page, so that the system need not read the page
-   * first. There is at least a frame header's worth, by which recovery knows a clean end. A small
-   * batch that grows the file adds more, so that the next ones overwrite.
+   * first. There is at least a frame header's worth, by which recovery knows a clean end, and then
+   * the {@link Parity}. A small batch that grows the file adds more, so that the next ones
+   * overwrite.
    *
-   * @param behind how many batches the disk has still to sync before this one
+   * @param behind the batches, all of this segment, that the disk has still to sync before this one
    */
-  void write(int behind, int segmentBytes, Runnable synced) {
+  void write(Deque<Batch> behind, int segmentBytes, Runnable synced) {
     int firstFrame = offset == 0 ? SegmentHeader.BYTES : 0;
     if (bytes() > firstFrame) {
-      FrameCodec.openBatch(buffer, firstFrame, behind);
+      FrameCodec.openBatch(buffer, firstFrame, behind.size());
     }
     int end = offset + bytes();
     int ahead = 0;
     if (end > segment.file.size() && bytes() < SMALL_BYTES) {
       ahead = Math.clamp(segmentBytes - end, 0, Math.min(end, AHEAD_BYTES));
     }
-    int length = wholePages(end + Math.max(ahead, FrameCodec.HEADER_BYTES)) - offset;
+    // This write overwrites the parity of those that it is behind, and does not prove them synced.
+    var parity = new Parity(behind.isEmpty() ? offset : behind.getFirst().offset, end);
+    behind.forEach(earlier -> earlier.addTo(parity));
+    addTo(parity);
+    int length = wholePages(Math.max(end + ahead, parity.end())) - offset;
     reserve(length - bytes());
     Arrays.fill(buffer.array(), bytes(), length, (byte) 0);
+    parity.writeTo(buffer, offset, segment.header.salt());
     segment.file.write(offset, ByteBuffer.wrap(buffer.array(), 0, length), synced);
   }
 
   /** For another batch, once this one has synced. */
   ByteBuffer buffer() {
     return buffer;
+  }
+
+  private void addTo(Parity parity) {
+    parity.add(buffer, 0, bytes());
   }
 
   private void reserve(int more) {

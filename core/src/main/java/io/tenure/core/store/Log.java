@@ -124,7 +124,7 @@ final class Log {
     ByteBuffer in = scratch(bytes);
     int offset = Segment.offsetOf(address);
     if (address < syncedEnd) {
-      segment.file.read(offset, in);
+      segment.read(offset, in);
     } else {
       unsyncedAt(address).read(address, in);
     }
@@ -229,7 +229,7 @@ final class Log {
       Batch batch = unwritten.removeFirst();
       writtenEnd = batch.end();
       long began = ports.scheduler().nowNanos();
-      batch.write(atDisk.size(), segmentLimit, () -> written(began));
+      batch.write(atDisk, segmentLimit, () -> written(began));
       atDisk.add(batch);
     }
   }

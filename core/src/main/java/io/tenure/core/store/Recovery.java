@@ -137,6 +137,12 @@ final class Recovery implements SegmentReader.Visitor {
     torn = true;
   }
 
+  @Override
+  public void mended(Segment segment) {
+    LOG.warn("The last write to {} was torn or damaged, and is mended", segment.name);
+    probe.count("store_write_mended");
+  }
+
   private void reach(long address) {
     if (mark != null && address >= mark.previous()) {
       rollCall(mark);

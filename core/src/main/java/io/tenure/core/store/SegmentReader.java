@@ -6,9 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 
 /**
- * Reads segments for recovery. Bad bytes that a later batch shows to have synced are damage, and
- * reading goes on after them, as it does below a commit mark. Any others may be a torn write, and
- * the log ends there.
+ * Reads segments for recovery, having mended what {@link Parity} can. Bad bytes that a later batch
+ * shows to have synced are damage, and reading goes on after them, as it does below a commit mark.
+ * Any others may be a torn write, and the log ends there.
  */
 final class SegmentReader {
   /** Told of a segment's contents in order. */
@@ -20,6 +20,9 @@ final class SegmentReader {
 
     /** The log ends in bad bytes that nothing shows to have synced. */
     void torn();
+
+    /** The segment's last write had bad bytes, which are now right. */
+    void mended(Segment segment);
   }
 
   private final Visitor visitor;
@@ -36,13 +39,14 @@ final class SegmentReader {
 
   /** For a segment whose end its successor gives. */
   void readSealed(Segment segment, int end) {
-    load(segment, end);
+    load(segment);
+    in.limit(Math.min(in.limit(), end));
     read(segment, end, end);
   }
 
   /** For a segment with no successor. Returns the offset at which its frames end. */
   int readOpen(Segment segment) {
-    load(segment, Math.toIntExact(segment.file.size()));
+    load(segment);
     var batches = new IntArrayList();
     int syncedEnd = SegmentHeader.BYTES;
     int lastFrame = 0;
@@ -108,11 +112,14 @@ final class SegmentReader {
     return Integer.MAX_VALUE;
   }
 
-  private void load(Segment segment, int bytes) {
+  private void load(Segment segment) {
+    int bytes = Math.toIntExact(segment.file.size());
     if (in.capacity() < bytes) {
       in = ByteBuffer.allocate(bytes + bytes / 8);
     }
     segment.file.read(0, in.clear().limit(bytes));
-    in.flip();
+    if (segment.mend(in.flip())) {
+      visitor.mended(segment);
+    }
   }
 }

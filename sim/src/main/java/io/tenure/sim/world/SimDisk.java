@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A machine's disk. It holds what has synced; a crash decides the fate of the rest. */
@@ -183,12 +184,28 @@ public final class SimDisk {
 
   /** Flips a bit of these bytes, wherever a large file has them. */
   public void corrupt(ByteString bytes) {
+    whereverFound(bytes, this::corrupt);
+  }
+
+  /** As {@link #corrupt(ByteString)}, and spoils the sectors after them, past any mending. */
+  public void ruin(ByteString bytes) {
+    whereverFound(
+        bytes,
+        (name, at) -> {
+          corrupt(name, at);
+          for (int sector = 1; sector <= 2; sector++) {
+            corrupt(name, (at / SECTOR + sector) * SECTOR);
+          }
+        });
+  }
+
+  private void whereverFound(ByteString bytes, ObjLongConsumer<String> damage) {
     String wanted = bytes.toString(ISO_8859_1);
     boolean found = false;
     for (String name : files.large.keySet()) {
       String contents = contents(name).toString(ISO_8859_1);
       for (int at = contents.indexOf(wanted); at >= 0; at = contents.indexOf(wanted, at + 1)) {
-        corrupt(name, at);
+        damage.accept(name, at);
         found = true;
       }
     }

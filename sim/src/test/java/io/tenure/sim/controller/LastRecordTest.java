@@ -14,6 +14,24 @@ class LastRecordTest {
   private static final String LAST = "the last command";
 
   @Test
+  void aRecordThatIsDamagedOnEveryVoterIsKept() {
+    Rig rig = Rig.formed(1, 3, 3);
+    Machine<Host> leader = rig.leader();
+    Machine<Host> stale = rig.followers().getFirst();
+    List<Machine<Host>> damaged = rig.without(List.of(stale));
+    stale.kill();
+    rig.write(leader, LAST);
+    for (Machine<Host> voter : damaged) {
+      voter.kill();
+      voter.disk().corrupt(ByteString.copyFromUtf8(LAST));
+    }
+    rig.without(List.of()).forEach(Machine::start);
+
+    rig.settle();
+    assertThat(stale.get().diary().lines).containsValue(LAST);
+  }
+
+  @Test
   void aSoleVoterDoesNotGoOnWithoutIt() {
     Rig rig = Rig.formed(1, 1, 1);
     Machine<Host> only = rig.leader();
@@ -44,7 +62,7 @@ class LastRecordTest {
 
   private static void damage(Machine<Host> host) {
     host.kill();
-    host.disk().corrupt(ByteString.copyFromUtf8(LAST));
+    host.disk().ruin(ByteString.copyFromUtf8(LAST));
   }
 
   private static void assertNoLeader(Rig rig) {

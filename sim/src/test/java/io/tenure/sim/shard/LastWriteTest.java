@@ -17,6 +17,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LastWriteTest extends OnSpareHosts {
   private static final String LAST = "the last change";
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteThatIsDamagedOnEveryMemberIsKept(boolean inItsHead) {
+    cluster.save("k", "one");
+    if (inItsHead) {
+      cluster.world.await(cluster.primary().amend(bytes("k"), bytes(LAST)));
+    } else {
+      cluster.save("k", LAST);
+    }
+    for (String name : List.of(a, b, c)) {
+      cluster.machine(name).powerOff();
+      cluster.machine(name).disk().corrupt(bytes(LAST));
+    }
+    List.of(a, b, c).forEach(name -> cluster.machine(name).start());
+
+    assertThat(cluster.read("k")).isEqualTo(inItsHead ? "one" : LAST);
+    if (inItsHead) {
+      assertThat(cluster.primary().head(bytes("k"))).isEqualTo(bytes(LAST));
+    }
+  }
+
   @Test
   void aLoneReplicaRefusesADamagedWriteAndServesTheRest() {
     standAlone();
@@ -100,7 +121,7 @@ class LastWriteTest extends OnSpareHosts {
 
   private void killAndDamage(String name) {
     cluster.machine(name).kill();
-    cluster.machine(name).disk().corrupt(bytes(LAST));
+    cluster.machine(name).disk().ruin(bytes(LAST));
   }
 
   private void assertNotServed() {

@@ -51,12 +51,47 @@ class StoreDamageTest {
   }
 
   @Test
-  void anyBadByteOfTheLastFrameLeavesTheStoreInDoubt() {
+  void anyBadByteOfTheLastFrameIsMendedForGood() {
     for (int back = 1; back <= FRAME_BYTES; back++) {
       var each = new Rig(back, 1L << 30);
       ShardEntry record = each.put(1, 7, BODY_BYTES);
       each.sync();
       each.machine.disk().corrupt(LOG, endOf(each, record) - back);
+      for (int life = 0; life < 3; life++) {
+        each.restart();
+        assertThat(each.store().inDoubt()).isFalse();
+        assertThat(each.replica(1).body(record.getKey())).isEqualTo(record.getBody());
+        each.world.runFor(Duration.ofMillis(life));
+      }
+      long mends = each.world.probe("store_write_mended");
+      each.rest();
+      each.restart();
+      assertThat(each.world.probe("store_write_mended")).isEqualTo(mends);
+    }
+  }
+
+  @Test
+  void aWriteIsMendedThoughAnotherWasQueuedBehindIt() {
+    rig.put(1, 1, 100);
+    rig.sync();
+    ShardEntry first = rig.put(1, 2, 100);
+    rig.store().sync(() -> {});
+    rig.world.runFor(Duration.ofNanos(50_000));
+    rig.put(1, 3, 100);
+    rig.sync();
+    rig.corrupt(first.getBody());
+    rig.restart();
+    assertThat(rig.replica(1).body(first.getKey())).isEqualTo(first.getBody());
+  }
+
+  @Test
+  void anyBadByteOfTheLastFrameThatCannotBeMendedLeavesTheStoreInDoubt() {
+    for (int back = 1; back <= FRAME_BYTES; back++) {
+      var each = new Rig(back, 1L << 30);
+      ShardEntry record = each.put(1, 7, BODY_BYTES);
+      each.sync();
+      each.machine.disk().corrupt(LOG, endOf(each, record) - back);
+      spoilParity(each, record);
       each.restart();
       assertThat(each.store().inDoubt()).as("%d bytes from the end", back).isTrue();
     }
@@ -98,6 +133,7 @@ class StoreDamageTest {
     var marked = new ArrayList<ShardEntry>();
     each.store().syncAndMark(() -> marked.add(record));
     each.world.runUntil(() -> !marked.isEmpty());
+    spoilParity(each, record);
     badOffsets.apply(endOf(each, record)).forEach(at -> each.machine.disk().corrupt(LOG, at));
     for (int life = 0; life < 3; life++) {
       each.restart();
@@ -107,6 +143,11 @@ class StoreDamageTest {
       }
       each.world.runFor(Duration.ofMillis(100L << (4 * life)));
     }
+  }
+
+  /** It fills the first whole sector that is at least a header's length after the last record. */
+  private static void spoilParity(Rig rig, ShardEntry last) {
+    rig.machine.disk().corrupt(LOG, Math.ceilDiv(endOf(rig, last) + 56, 512) * 512L + 511);
   }
 
   private static int endOf(Rig rig, ShardEntry record) {

@@ -3,6 +3,7 @@ package io.tenure.core.controller.raft;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
+import io.tenure.core.store.Parity;
 import io.tenure.core.wire.ControlEntry;
 import io.tenure.core.wire.VoterCheckpoint;
 import io.tenure.core.wire.VoterDelta;
@@ -18,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * A voter's state on disk: a checkpoint, and a log of changes since. The log is overwritten from
  * its start after each checkpoint; the checkpoint's salt keeps older records from being read.
  *
- * <p>A bad record ends the log, as if the disk had been rolled back, and a bad checkpoint is an
- * empty disk. The caller has one write open at a time.
+ * <p>A bad record that its {@link Parity} cannot mend ends the log, as if the disk had been rolled
+ * back, and a bad checkpoint is an empty disk. The caller has one write open at a time.
  */
 final class RaftFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftFiles.class);
@@ -31,7 +32,7 @@ final class RaftFiles {
   private final Ports ports;
   private final long disk;
   private long salt;
-  private long logEnd;
+  private int logEnd;
   private boolean checkpointed;
   private boolean endedInBadRecord;
 
@@ -56,6 +57,11 @@ final class RaftFiles {
     Disk.File file = ports.disk().open(LOG);
     ByteBuffer log = ByteBuffer.allocate(Math.toIntExact(file.size()));
     file.read(0, log);
+    // The file can stay as it is, since the next write is a checkpoint.
+    if (!Parity.mend(log, (int) salt).isEmpty()) {
+      LOGGER.warn("The last write to {} was torn or damaged, and is mended", LOG);
+      ports.probe().count("controller_log_mended");
+    }
     int at = 0;
     for (ByteString body = recordAt(log, at); body != null; body = recordAt(log, at)) {
       VoterDelta delta = Formats.parse(VoterDelta.parser(), body);
@@ -117,11 +123,14 @@ final class RaftFiles {
 
   void append(VoterDelta delta, Runnable synced) {
     ByteString body = delta.toByteString();
-    ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + body.size());
-    body.copyTo(record.putInt((int) salt).putInt(body.size()).putInt(checksum(logEnd, body)));
-    long offset = logEnd;
-    logEnd += record.capacity();
-    ports.disk().open(LOG).write(offset, record.flip(), synced);
+    int offset = logEnd;
+    logEnd += HEADER_BYTES + body.size();
+    var parity = new Parity(offset, logEnd);
+    ByteBuffer record = ByteBuffer.allocate(parity.end() - offset);
+    body.copyTo(record.putInt((int) salt).putInt(body.size()).putInt(checksum(offset, body)));
+    parity.add(record, 0, record.position());
+    parity.writeTo(record, offset, (int) salt);
+    ports.disk().open(LOG).write(offset, record.clear(), synced);
   }
 
   private int checksum(long offset, ByteString body) {
