@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tenure.client.net.EventLoop;
+import io.tenure.client.port.Connection;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Empty;
@@ -25,6 +27,8 @@ import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import javax.net.ServerSocketFactory;
 import javax.net.ssl.KeyManagerFactory;
@@ -82,6 +86,38 @@ class SocketTest {
       try (var second = serving(factory.createServerSocket(0, 50, moved));
           var tenure = Tenure.connect("moving.test:" + second.getLocalPort())) {
         assertThat(tenure.activate("c", "p").state()).asString().isEqualTo("p");
+      }
+    } finally {
+      System.clearProperty("jdk.net.hosts.file");
+    }
+  }
+
+  @Test
+  void leavesASilentHostOnceItsNameHasMoved() throws Exception {
+    Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.1 silent.test");
+    System.setProperty("jdk.net.hosts.file", hosts.toString());
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var loop = new EventLoop(null)) {
+      var closed = new CompletableFuture<String>();
+      var listener =
+          new Connection.Listener() {
+            @Override
+            public void received(Response response) {}
+
+            @Override
+            public void receiving() {}
+
+            @Override
+            public void closed(String reason, boolean reached) {
+              closed.complete(reason);
+            }
+          };
+      String name = "silent.test:" + silent.getLocalPort();
+      loop.execute(() -> loop.connect(name, listener).send(Request.getDefaultInstance()));
+      try (Socket accepted = silent.accept()) {
+        assertThat(accepted.getInputStream().readNBytes(4)).asString().isEqualTo("TNC1");
+        Files.writeString(hosts, "127.0.0.2 silent.test");
+        assertThat(closed.get(30, TimeUnit.SECONDS)).contains("moved");
       }
     } finally {
       System.clearProperty("jdk.net.hosts.file");

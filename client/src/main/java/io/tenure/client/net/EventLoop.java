@@ -5,11 +5,13 @@ import io.tenure.client.port.Connection;
 import io.tenure.protocol.Names;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -22,6 +24,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -106,18 +109,27 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
     // Each connection starts at the next of a name's addresses, as the last may lead to a dead
     // host.
     int turn = Names.isName(host) ? dials.merge(address, 1, Integer::sum) - 1 : 0;
-    // Looking a name up may block for seconds.
-    resolver.execute(
-        () -> {
+    lookUp(
+        host,
+        addresses -> {
           var found = new ArrayDeque<InetSocketAddress>();
-          Names.lookUp(host).forEach(ip -> found.add(new InetSocketAddress(ip, port)));
+          addresses.forEach(ip -> found.add(new InetSocketAddress(ip, port)));
           for (int i = found.isEmpty() ? 0 : turn % found.size(); i > 0; i--) {
             found.add(found.remove());
           }
-          tasks.add(() -> connection.open(found, selector, tls));
-          selector.wakeup();
+          connection.open(found, selector, tls);
         });
     return connection;
+  }
+
+  /** On another thread, since it may block for seconds. The answer comes on this one. */
+  void lookUp(String host, Consumer<List<InetAddress>> then) {
+    resolver.execute(
+        () -> {
+          List<InetAddress> found = Names.lookUp(host);
+          tasks.add(() -> then.accept(found));
+          selector.wakeup();
+        });
   }
 
   /** Runs the tasks already given, drops the timers and closes every socket. */

@@ -3,11 +3,13 @@ package io.tenure.client.net;
 import com.google.protobuf.CodedOutputStream;
 import io.tenure.client.port.Connection;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Names;
 import io.tenure.protocol.tls.TlsFailures;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.net.StandardSocketOptions;
@@ -17,6 +19,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Queue;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,9 @@ final class SocketConnection implements Connection {
   /** Allows for one lost packet, which TCP repeats after a second. */
   private static final long CONNECT_NANOS = 1_400_000_000L;
 
+  /** How long a host may leave a request unanswered before its name is looked up again. */
+  private static final long REVIEW_NANOS = 250_000_000L;
+
   private final EventLoop loop;
   private final Listener listener;
   private ByteBuffer in = ByteBuffer.allocate(USUAL_BYTES);
@@ -42,6 +48,9 @@ final class SocketConnection implements Connection {
   private @Nullable SelectionKey key;
   private @Nullable Wire wire;
   private @Nullable Runnable tryNext;
+  private @Nullable InetSocketAddress named;
+  private boolean awaitsAnswer;
+  private boolean reviewDue;
   private boolean connected;
   private boolean reached;
   private boolean flushDue;
@@ -63,6 +72,8 @@ final class SocketConnection implements Connection {
       if (address == null) {
         throw new UnknownHostException("unknown host");
       }
+      named = Names.isName(address.getHostString()) ? address : null;
+      reviewSoon();
       SocketChannel attempt = SocketChannel.open();
       channel = attempt;
       attempt.configureBlocking(false);
@@ -90,6 +101,34 @@ final class SocketConnection implements Connection {
     }
   }
 
+  private void reviewSoon() {
+    if (named != null && !reviewDue) {
+      reviewDue = true;
+      loop.after(REVIEW_NANOS, this::reviewName);
+    }
+  }
+
+  /** A machine that is gone resets nothing, and silence alone is borne for seconds. */
+  private void reviewName() {
+    reviewDue = false;
+    InetSocketAddress at = named;
+    if (!closed && awaitsAnswer && at != null) {
+      loop.lookUp(at.getHostString(), current -> leaveUnlessAt(at, current));
+    }
+  }
+
+  /** A name that is missing may soon be back. */
+  private void leaveUnlessAt(InetSocketAddress at, List<InetAddress> current) {
+    if (awaitsAnswer
+        && at.equals(named)
+        && !current.isEmpty()
+        && !current.contains(at.getAddress())) {
+      fail(new IOException("its name has moved to another address"));
+    } else {
+      reviewSoon();
+    }
+  }
+
   @Override
   public boolean send(Request request) {
     int size = request.getSerializedSize();
@@ -104,6 +143,8 @@ final class SocketConnection implements Connection {
       throw new UncheckedIOException(impossible);
     }
     flushSoon();
+    awaitsAnswer = true;
+    reviewSoon();
     return true;
   }
 
@@ -188,6 +229,7 @@ final class SocketConnection implements Connection {
       }
       more = count > 0 && (from.buffers() || !in.hasRemaining());
       if (count > 0) {
+        awaitsAnswer = false;
         listener.receiving();
         deliver();
       }

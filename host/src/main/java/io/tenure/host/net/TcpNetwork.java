@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class TcpNetwork implements Network {
   static final long SWEEP_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long NAME_REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+  private static final long NAME_REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final int CONNECT_MS = 2_500;
 
   private final Loop loop;
@@ -191,11 +191,15 @@ public final class TcpNetwork implements Network {
       failed(link, to, refused);
       return;
     }
+    InetSocketAddress at = left.next();
     ChannelFuture attempt =
         loop.dialer()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MS)
             .handler(new UntilLinked())
-            .connect(left.next());
+            .connect(at);
+    if (Endpoints.isNamed(to)) {
+      abandonIfMoved(attempt.channel(), to, at);
+    }
     attempt.addListener(
         _ -> {
           if (attempt.isSuccess()) {
@@ -203,6 +207,25 @@ public final class TcpNetwork implements Network {
           } else {
             boolean silent = attempt.cause() instanceof ConnectTimeoutException;
             connect(link, to, left, refused && !silent);
+          }
+        });
+  }
+
+  /** A dial or a handshake that gets no answer would otherwise wait out its seconds. */
+  private void abandonIfMoved(Channel dialling, Address to, InetSocketAddress at) {
+    loop.after(
+        NAME_REVIEW_NANOS,
+        () -> {
+          if (dialling.isOpen() && dialling.pipeline().get(UntilLinked.class) != null) {
+            resolve(
+                to,
+                current -> {
+                  if (current.isEmpty() || current.contains(at)) {
+                    abandonIfMoved(dialling, to, at);
+                  } else {
+                    dialling.close();
+                  }
+                });
           }
         });
   }

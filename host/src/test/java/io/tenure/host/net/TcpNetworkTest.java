@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
@@ -61,6 +62,7 @@ class TcpNetworkTest {
 
   private final BlockingQueue<Channel> dialled = new LinkedBlockingQueue<>();
   private volatile boolean renewed;
+  private volatile boolean handshakesHang;
 
   private final class Renewable implements Guard {
     @Override
@@ -79,6 +81,11 @@ class TcpNetworkTest {
     @Override
     public Future<?> dialled(Channel connection) {
       dialled.add(connection);
+      if (handshakesHang) {
+        Promise<Void> handshake = connection.eventLoop().newPromise();
+        connection.closeFuture().addListener(_ -> handshake.setFailure(new IOException("closed")));
+        return handshake;
+      }
       return Guard.NONE.dialled(connection);
     }
 
@@ -376,6 +383,23 @@ class TcpNetworkTest {
     sendUntilHeard(a, name, old);
     name("127.0.0.3 moving.test");
     sendUntilHeard(a, name, successor);
+  }
+
+  @Test
+  void aDialThatHangsIsGivenUpOnceItsNameHasMoved() throws Exception {
+    var a = new End();
+    int port = Endpoints.parse(new End("127.0.0.2:0").self.address()).getPort();
+    var successor = new End("127.0.0.3:" + port);
+    var name = new Address("hanging.test:" + port);
+    name("127.0.0.2 hanging.test");
+    handshakesHang = true;
+    a.run(() -> a.network.send(name, packet(1)));
+    Channel hanging = dialled.take();
+    a.run(() -> handshakesHang = false);
+
+    name("127.0.0.3 hanging.test");
+    sendUntilHeard(a, name, successor);
+    assertThat(hanging.isOpen()).isFalse();
   }
 
   @Test
