@@ -103,7 +103,9 @@ public final class HostClient {
           Problem problem = Json.bind(Json.STRICT, answer, Problem.class);
           throw CommandFailure.of(problem.error(), problem.message());
         }
-        return Json.bind(Json.TOLERANT, answer, answerType);
+        return answerType == byte[].class
+            ? answerType.cast(answer)
+            : Json.bind(Json.TOLERANT, answer, answerType);
       }
     } catch (ConnectException down) {
       throw CommandFailure.refused(

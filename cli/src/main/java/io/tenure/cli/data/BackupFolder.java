@@ -2,6 +2,7 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
+import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.BackupRoutes;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.json.Json;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,9 @@ final class BackupFolder {
   static final int FORMAT = 1;
   private static final String MANIFEST = "backup.json";
   private static final String SUMS = "SHA256SUMS";
+
+  /** About what a line has besides its id and state. */
+  private static final int LINE_BYTES = 48;
 
   private final Path folder;
   private final Map<String, String> sums = new TreeMap<>();
@@ -79,11 +84,17 @@ final class BackupFolder {
       file = new FileOutputStream(folder.resolve(name(className, cluster)).toFile());
     }
 
-    void append(List<BackupRoutes.Line> lines) {
-      var text = new ByteArrayOutputStream();
-      for (BackupRoutes.Line line : lines) {
-        text.writeBytes(Json.write(line));
-        text.write('\n');
+    /** Base64 needs no escapes, and the JDK's is many times faster than a JSON writer's. */
+    void append(List<SavedObject> lines) {
+      var text =
+          new ByteArrayOutputStream(
+              lines.stream().mapToInt(each -> each.getSerializedSize() * 4 / 3 + LINE_BYTES).sum());
+      for (SavedObject line : lines) {
+        text.writeBytes(ascii("{\"id\":"));
+        text.writeBytes(Json.write(line.getId()));
+        text.writeBytes(ascii(",\"version\":" + line.getVersion() + ",\"state\":\""));
+        text.writeBytes(Base64.getEncoder().encode(line.getState().toByteArray()));
+        text.writeBytes(ascii("\"}\n"));
       }
       byte[] block = text.toByteArray();
       synchronized (this) {
@@ -94,7 +105,7 @@ final class BackupFolder {
         }
         digest.update(block);
         objects += lines.size();
-        bytes += lines.stream().mapToLong(line -> line.state().length).sum();
+        bytes += lines.stream().mapToLong(line -> line.getState().size()).sum();
       }
     }
 
@@ -206,6 +217,10 @@ final class BackupFolder {
   /** Neither part can hold a comma or a slash once it is encoded. */
   private static String name(String className, String cluster) {
     return HostClient.encode(className) + "," + HostClient.encode(cluster) + ".jsonl";
+  }
+
+  private static byte[] ascii(String text) {
+    return text.getBytes(StandardCharsets.US_ASCII);
   }
 
   private static String sum(byte[] bytes) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,12 @@ final class Entrances {
 
   private static final class Entrance {
     final HostClient host;
+    final String process;
     int calls;
 
-    Entrance(HostClient host) {
+    Entrance(HostClient host, String process) {
       this.host = host;
+      this.process = process;
     }
   }
 
@@ -31,7 +34,7 @@ final class Entrances {
 
   /** A null cluster is that of the named host. */
   Entrances(HostClient named, @Nullable String cluster) {
-    this.named = new Entrance(named);
+    this.named = new Entrance(named, "");
     String query = cluster == null ? "" : "?cluster=" + HostClient.encode(cluster);
     try {
       List<HttpAddresses.Entry> entries =
@@ -50,8 +53,13 @@ final class Entrances {
 
   /** Through the least busy host. One that stops answering is left out from then on. */
   <T> T call(Function<HostClient, T> repeatable) {
+    return call(null, repeatable);
+  }
+
+  /** The same, but through the host with that process if it is among them. */
+  <T> T call(@Nullable String process, Function<HostClient, T> repeatable) {
     while (true) {
-      Entrance entrance = enter();
+      Entrance entrance = enter(process);
       try {
         return repeatable.apply(entrance.host);
       } catch (CommandFailure failure) {
@@ -69,9 +77,18 @@ final class Entrances {
     }
   }
 
-  private synchronized Entrance enter() {
+  /** For a call that has just been refused, in case the host that it went through is to blame. */
+  synchronized @Nullable String anyProcess() {
+    return others.isEmpty()
+        ? null
+        : others.get(ThreadLocalRandom.current().nextInt(others.size())).process;
+  }
+
+  private synchronized Entrance enter(@Nullable String process) {
     Entrance entrance =
-        others.stream().min(Comparator.comparingInt(each -> each.calls)).orElse(named);
+        others.stream()
+            .min(Comparator.comparingInt(each -> each.process.equals(process) ? -1 : each.calls))
+            .orElse(named);
     entrance.calls++;
     return entrance;
   }
@@ -82,7 +99,7 @@ final class Entrances {
       HostClient host = named.host.at(entry.url(), CHECK_TIMEOUT);
       if (host.get("/v1/http-address", HttpAddresses.Entry.class).equals(entry)) {
         synchronized (this) {
-          others.add(new Entrance(host.at(entry.url(), HostClient.USUAL_TIMEOUT)));
+          others.add(new Entrance(host.at(entry.url(), HostClient.USUAL_TIMEOUT), entry.process()));
         }
       }
     } catch (CommandFailure outOfReach) {

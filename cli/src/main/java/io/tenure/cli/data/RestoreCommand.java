@@ -95,7 +95,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
       Pending.await(out::progress, () -> named.post("/v1/classes", apply, Map.class));
     }
     var begin = new BackupRoutes.Begin(name, manifest.era());
-    Pending.await(out::progress, () -> named.post("/v1/restore", begin, Map.class));
+    Pending.begin(out::progress, () -> named.post("/v1/restore", begin, Map.class));
     out.progress("The group is closed to game servers");
     try {
       restore(name, homes);

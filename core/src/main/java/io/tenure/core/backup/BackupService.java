@@ -10,8 +10,10 @@ import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.session.ClusterSessions;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.work.WorkScheduler;
+import java.util.function.Consumer;
 
 /** The parts of this package, wired together. */
 public final class BackupService {
@@ -28,10 +30,11 @@ public final class BackupService {
       Shards shards,
       ServedShards servedShards,
       Survey survey,
-      Activations parts) {
+      Activations parts,
+      Consumer<PrimaryHandle> tidy) {
     ConfigView configView = parts.configView();
     ClusterRpc rpc = parts.rpc();
-    var cuts = new Cuts(ports, work, configView, servedShards, rpc, sessions::count);
+    var cuts = new Cuts(ports, work, configView, servedShards, rpc, sessions::count, tidy);
     var musters = new Musters(ports, messenger, controller, configView, shards, cuts);
     var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);
     new Clearer(configView, rpc, parts.records(), parts.arrivals(), rewriter);

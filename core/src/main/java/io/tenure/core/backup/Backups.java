@@ -6,15 +6,17 @@ import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.CutPageRequest;
 import io.tenure.core.wire.Muster;
+import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Takes a backup, from any host.
@@ -30,8 +32,21 @@ public final class Backups {
   private final ClusterRpc rpc;
   private final Musters musters;
 
-  /** A cut that can be read for as long as it is {@linkplain #keep kept}. */
-  public record Taken(long id, Configuration configuration, List<Source> sources, int pausedMs) {}
+  /**
+   * A cut that can be read for as long as it is {@linkplain #keep kept}.
+   *
+   * @param holders by class
+   */
+  public record Taken(
+      long id,
+      Configuration configuration,
+      List<Source> sources,
+      Map<String, List<Holder>> holders,
+      int pausedMs) {}
+
+  /** One shard of a cut, with all that any host needs to know to read it. */
+  public record Reading(
+      long cut, int era, String className, List<Holder> holders, Source source, int shard) {}
 
   Backups(Ports ports, ConfigView configView, ClusterRpc rpc, Musters musters) {
     this.ports = ports;
@@ -42,44 +57,61 @@ public final class Backups {
 
   /** A refusal is {@code CONFLICT} if answers may have paused for it. */
   public Async<Taken> cut() {
-    musters.requireAtRest();
+    List<Seat> seats = musters.requireSources(false);
     Configuration configuration = configView.group().configuration();
     if (configuration.hasRestore()) {
       throw new Refusal(ErrorCode.CONFLICT, "a restore is under way, so there is no whole to save");
     }
+    // Hosts learn at different times that a handover is finished, so this one's view is the cut's.
+    var holders = new TreeMap<String, List<Holder>>();
+    configuration
+        .getClassesList()
+        .forEach(type -> holders.put(type.getName(), Holder.ofAll(configView, type.getTable())));
     long id = ports.random().nextLong(1, 1L << 53);
     long version = configuration.getVersion();
     return musters
-        .askAll(step(Muster.Step.PREPARE, id, version).build())
+        .askAll(seats, step(Muster.Step.PREPARE, id, version).build())
         .then(
             prepared ->
                 markAndResume(prepared, id, version)
                     .handle(
-                        resumed -> Async.of(taken(id, configuration, resumed)),
+                        resumed -> Async.of(taken(id, configuration, holders, resumed)),
                         refusal -> {
-                          end(id, version);
-                          throw new Refusal(
-                              ErrorCode.CONFLICT, "the cut was not made: " + refusal.reason());
+                          musters.askAll(seats, step(Muster.Step.END, id, version).build());
+                          throw Cut.broken(
+                              "the cut was not made; run this again. " + refusal.reason());
                         }));
   }
 
-  /** A page of a shard as it was at the cut. Together the pages have each object once. */
-  public Async<CutPage> page(long cut, Source source, String className, int shard, int number) {
+  /**
+   * A page of a shard as it was at the cut. Together a shard's pages have each of its objects, some
+   * more than once: a new primary begins again. No other shard has them.
+   *
+   * @param token the last page's {@code next}, or zero to begin
+   */
+  public Async<CutPage> page(Reading reading, long token) {
+    int table = configView.objectClass(reading.className()).getTable();
     var request =
         ClusterRequest.newBuilder()
-            .setTable(configView.objectClass(className).getTable())
-            .setHash(Source.hashIn(shard, source.shards()))
-            .setCutPage(CutPageRequest.newBuilder().setCut(cut).setNumber(number));
-    return rpc.ask(source.seat(), request).map(ClusterAnswer::getCutPage);
+            .setTable(table)
+            .setHash(Source.hashIn(reading.shard(), reading.source().shards()))
+            .setCutPage(CutPageRequest.newBuilder().setCut(reading.cut()).setToken(token));
+    return rpc.ask(reading.source().seat(), request)
+        .then(answer -> new Sieve(configView, rpc, reading, table).sift(answer.getCutPage()));
   }
 
-  /** Hosts drop a cut that they have not heard of for half a minute. */
-  public Async<Done> keep(long cut, long version) {
-    return musters.askAll(step(Muster.Step.KEEP, cut, version).build()).map(all -> Done.DONE);
+  /** A cut that hosts have not heard of for half a minute gives way to another. */
+  public Async<Done> keep(long cut, List<Source> sources) {
+    return tell(Muster.Step.KEEP, cut, sources);
   }
 
-  public Async<Done> end(long cut, long version) {
-    return musters.askAll(step(Muster.Step.END, cut, version).build()).map(all -> Done.DONE);
+  public Async<Done> end(long cut, List<Source> sources) {
+    return tell(Muster.Step.END, cut, sources);
+  }
+
+  private Async<Done> tell(Muster.Step step, long cut, List<Source> sources) {
+    List<Seat> seats = sources.stream().map(source -> configView.seat(source.seat())).toList();
+    return musters.askAll(seats, step(step, cut, configView.version()).build()).map(_ -> Done.DONE);
   }
 
   private Async<List<Musters.Present>> markAndResume(
@@ -98,11 +130,16 @@ public final class Backups {
     return Async.all(asked);
   }
 
-  private static Taken taken(long id, Configuration configuration, List<Musters.Present> resumed) {
+  private static Taken taken(
+      long id,
+      Configuration configuration,
+      Map<String, List<Holder>> holders,
+      List<Musters.Present> resumed) {
     return new Taken(
         id,
         configuration,
         resumed.stream().map(Musters.Present::source).toList(),
+        holders,
         resumed.stream().mapToInt(each -> each.answer().getPausedMs()).max().orElse(0));
   }
 

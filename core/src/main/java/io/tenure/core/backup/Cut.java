@@ -1,13 +1,12 @@
 package io.tenure.core.backup;
 
-import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.Configuration;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.MusterAnswer;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.ErrorCode;
@@ -15,45 +14,54 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One host's part of a cut. It is in memory only, so it fails if a shard changes its primary. */
+/** One host's part of a cut: the pause, the shards that keep it, and how long they do. */
 final class Cut {
   /** Under half a second, even by a slow clock. */
   private static final long PAUSE_NANOS = Duration.ofMillis(450).toNanos();
 
-  private static final long KEPT_NANOS = Duration.ofSeconds(30).toNanos();
+  /** After so much silence from its reader, a cut gives way to another backup. */
+  private static final long FORSAKEN_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** Longer than a reader waits for a cluster that has gone dark. */
+  private static final long KEPT_NANOS = Duration.ofMinutes(5).toNanos();
+
+  private static final long DROP_AGAIN_NANOS = Duration.ofMillis(100).toNanos();
+
+  final Ports ports;
+  final WorkScheduler work;
   final long id;
   final long mark;
-  final int era;
-  final ChainIndex chains;
   final Async<Done> pause = new Async<>();
 
   private final Scheduler scheduler;
+  private final Consumer<PrimaryHandle> tidy;
   private final long markedNanos;
   private final Map<ServedShard, ShardCut> shards = new LinkedHashMap<>();
-  private long bytesLeft;
   private long keptNanos;
   private long pausedNanos;
-  private boolean resumed;
   private @Nullable String whyOver;
 
-  Cut(Ports ports, WorkScheduler work, Configuration under, long id, List<ServedShard> served) {
+  /**
+   * Begins the pause.
+   *
+   * @param tidy clears a shard of the before-images that are no longer needed
+   */
+  Cut(Ports ports, WorkScheduler work, Consumer<PrimaryHandle> tidy, long id) {
+    this.ports = ports;
+    this.work = work;
+    this.tidy = tidy;
     this.id = id;
     scheduler = ports.scheduler();
     mark = ports.random().nextLong();
-    era = under.getEra();
-    chains = new ChainIndex(under);
-    bytesLeft = ports.heapBytes() / 8;
     markedNanos = scheduler.nowNanos();
     keptNanos = markedNanos;
-    served.forEach(shard -> shards.put(shard, new ShardCut(this, shard, work)));
-    shards.forEach(ServedShard::witness);
     scheduler.after(
         PAUSE_NANOS,
         () -> {
-          if (!resumed) {
+          if (!pause.isDone()) {
             end("the shards did not all answer within the half second that writes may pause");
           }
         });
@@ -64,51 +72,70 @@ final class Cut {
     return new Refusal(ErrorCode.CONFLICT, why);
   }
 
-  boolean isOver() {
-    return whyOver != null;
+  static Refusal changedPrimary() {
+    return broken("a shard changed its primary in the moment of the cut");
+  }
+
+  static Refusal notKept() {
+    return broken("a shard no longer has the cut: it was given up, or its reader was silent");
+  }
+
+  /** From now on the shard's changes are outside the cut. */
+  void add(ServedShard served) {
+    var shard = new ShardCut(this, served);
+    shards.put(served, shard);
+    served.witness(shard);
+    served.primary().onEnd(() -> shards.remove(served));
+    if (whyOver != null) {
+      dropShards();
+    }
+  }
+
+  boolean has(ServedShard served) {
+    return shards.containsKey(served);
+  }
+
+  /** Whether no shard of this host keeps it any longer. */
+  boolean isGone() {
+    return shards.isEmpty();
   }
 
   void keep() {
     keptNanos = scheduler.nowNanos();
   }
 
+  void endIfForsaken() {
+    if (scheduler.nowNanos() - keptNanos >= FORSAKEN_NANOS) {
+      end("the cut gave way to another backup, as nothing was heard of its reader for 30 s");
+    }
+  }
+
   /**
-   * Ends the pause. Then a commit on each shard shows that no other primary has answered anything
-   * meanwhile, and that the changes from before the mark can be read.
+   * Ends the pause, and has each shard commit the cut's mark. That shows that no other primary has
+   * answered anything meanwhile, and hands the cut down to later ones.
    */
-  Async<MusterAnswer> resume(List<ServedShard> served, long version) {
+  Async<MusterAnswer> resume(List<ServedShard> served) {
     requireLive();
     if (!shards.keySet().containsAll(served)) {
       throw changedPrimary();
     }
-    if (!resumed) {
-      resumed = true;
+    if (!pause.isDone()) {
       pausedNanos = scheduler.nowNanos() - markedNanos;
       pause.complete(Done.DONE);
     }
     var answer = MusterAnswer.newBuilder().setPausedMs((int) Math.ceilDiv(pausedNanos, 1_000_000));
-    return Async.all(served.stream().map(shard -> shard.flush(version)).toList())
-        .map(flushed -> answer.build());
+    return Async.all(served.stream().map(shard -> of(shard).commitMark()).toList())
+        .map(committed -> answer.build());
   }
 
   ShardCut of(ServedShard served) {
     requireLive();
     ShardCut shard = shards.get(served);
-    if (shard == null || !resumed) {
-      throw changedPrimary();
+    if (shard == null || !pause.isDone()) {
+      throw notKept();
     }
     keep();
     return shard;
-  }
-
-  /** Accounts for memory. When that runs out the backup fails, and never the game. */
-  void charge(long bytes) {
-    bytesLeft -= bytes;
-    if (bytesLeft < 0) {
-      end(
-          "the objects that changed before they were read outgrew an eighth of a host's heap;"
-              + " use a faster disk or link, or a quieter hour");
-    }
   }
 
   void requireLive() {
@@ -120,21 +147,31 @@ final class Cut {
   void end(String why) {
     if (whyOver == null) {
       whyOver = why;
-      shards.keySet().forEach(served -> served.witness(null));
-      shards.clear();
+      dropShards();
       pause.complete(Done.DONE);
     }
   }
 
-  static Refusal changedPrimary() {
-    return broken("a shard has changed its primary since the cut");
+  private void dropShards() {
+    for (var each : List.copyOf(shards.entrySet())) {
+      ServedShard served = each.getKey();
+      if (each.getValue().drop()) {
+        shards.remove(served);
+        if (served.serving()) {
+          tidy.accept(served.primary());
+        }
+      }
+    }
+    if (!shards.isEmpty()) {
+      scheduler.after(DROP_AGAIN_NANOS, this::dropShards);
+    }
   }
 
   private void endUnlessKept() {
     long leftNanos = keptNanos + KEPT_NANOS - scheduler.nowNanos();
     if (leftNanos <= 0) {
-      end("the cut was dropped, as nothing was heard of its reader for 30 s");
-    } else if (!isOver()) {
+      end("the cut was dropped, as nothing was heard of its reader for five minutes");
+    } else if (whyOver == null) {
       scheduler.after(leftNanos, this::endUnlessKept);
     }
   }

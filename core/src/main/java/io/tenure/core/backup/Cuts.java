@@ -3,37 +3,39 @@ package io.tenure.core.backup;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
-import io.tenure.core.wire.CutPage;
-import io.tenure.core.wire.Head;
-import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.MusterAnswer;
-import io.tenure.core.wire.SavedObject;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
 
-/** A primary's side of a backup. A host takes part in one at a time. */
+/** A primary's side of a backup. A group takes one at a time. */
 final class Cuts {
   private final Ports ports;
   private final WorkScheduler work;
   private final ConfigView configView;
   private final ServedShards servedShards;
-  private final ClusterRpc rpc;
   private final IntSupplier sessions;
-  private @Nullable Cut latest;
+  private final Consumer<PrimaryHandle> tidy;
+
+  /** More than one only if a shard came here with a cut whose end it had missed. */
+  private final Map<Long, Cut> cuts = new LinkedHashMap<>();
 
   Cuts(
       Ports ports,
@@ -41,57 +43,75 @@ final class Cuts {
       ConfigView configView,
       ServedShards servedShards,
       ClusterRpc rpc,
-      IntSupplier sessions) {
+      IntSupplier sessions,
+      Consumer<PrimaryHandle> tidy) {
     this.ports = ports;
     this.work = work;
     this.configView = configView;
     this.servedShards = servedShards;
-    this.rpc = rpc;
     this.sessions = sessions;
+    this.tidy = tidy;
+    servedShards.onOpen(this::inherit);
     rpc.serve(ClusterRequest.KindCase.CUT_PAGE, this::page);
-    rpc.serve(ClusterRequest.KindCase.GENERATION_AT_CUT, this::generation);
+    rpc.serve(ClusterRequest.KindCase.GENERATION_AT_CUT, this::lookUp);
   }
 
   Async<MusterAnswer> take(Muster muster) {
     var answer = MusterAnswer.newBuilder().setSessions(sessions.getAsInt());
-    Cut own = latest != null && latest.id == muster.getCut() ? latest : null;
+    Cut own = cuts.get(muster.getCut());
     switch (muster.getStep()) {
       case COUNT -> served(muster);
       case PREPARE -> {
-        requireIdle();
         served(muster);
+        requireIdle();
       }
       case MARK -> answer.addMarks((own == null ? mark(muster) : own).mark);
       case RESUME -> {
         if (own == null || !muster.getMarksList().contains(own.mark)) {
           throw Cut.changedPrimary();
         }
-        return own.resume(served(muster), muster.getVersion());
+        return own.resume(served(muster));
       }
       case KEEP -> {
         if (own != null) {
           own.keep();
         }
       }
-      case END -> {
-        if (own != null) {
-          own.end("the backup has ended");
-        }
-      }
+      // A shard that has just come here may not have been opened yet.
+      case END -> cuts.computeIfAbsent(muster.getCut(), this::unpaused).end("the backup has ended");
       case UNRECOGNIZED -> throw new Refusal(ErrorCode.INVALID, "the step is of a later release");
     }
     return Async.of(answer.build());
   }
 
   private Cut mark(Muster muster) {
+    List<ServedShard> served = served(muster);
     requireIdle();
-    latest =
-        new Cut(ports, work, configView.group().configuration(), muster.getCut(), served(muster));
-    return latest;
+    var cut = new Cut(ports, work, tidy, muster.getCut());
+    cuts.clear();
+    cuts.put(cut.id, cut);
+    served.forEach(cut::add);
+    return cut;
+  }
+
+  private void inherit(ServedShard served) {
+    long id = ShardCut.inherited(served);
+    if (id != 0) {
+      ports.probe().count("backup_cut_inherited");
+      cuts.computeIfAbsent(id, this::unpaused).add(served);
+    }
+  }
+
+  /** For a cut that was made elsewhere: its mark is committed only once the pause is over. */
+  private Cut unpaused(long id) {
+    var cut = new Cut(ports, work, tidy, id);
+    cut.pause.complete(Done.DONE);
+    return cut;
   }
 
   private void requireIdle() {
-    if (latest != null && !latest.isOver()) {
+    cuts.values().forEach(Cut::endIfForsaken);
+    if (!cuts.values().stream().allMatch(Cut::isGone)) {
       throw new Refusal(
           ErrorCode.CHANGE_PENDING,
           "waiting for another backup to end; one that was interrupted ends within 30 s");
@@ -115,65 +135,22 @@ final class Cuts {
     return all;
   }
 
-  private Cut cut(long id) {
-    if (latest == null || latest.id != id) {
-      throw Cut.changedPrimary();
+  private ShardCut of(ServedShard served, long id) {
+    Cut cut = cuts.get(id);
+    if (cut == null) {
+      throw Cut.notKept();
     }
-    return latest;
+    return cut.of(served);
   }
 
-  private Async<ClusterAnswer> generation(ServedShard served, ClusterRequest request) {
-    long generation =
-        cut(request.getGenerationAtCut())
-            .of(served)
-            .generation(request.getSubject(), request.getId());
-    return Async.of(
-        ClusterAnswer.newBuilder().setHead(Head.newBuilder().setGeneration(generation)).build());
+  private Async<ClusterAnswer> lookUp(ServedShard served, ClusterRequest request) {
+    var key = new Key(Key.Kind.HOME, request.getSubject(), request.getList(), request.getId());
+    return Async.of(of(served, request.getGenerationAtCut()).lookUp(key));
   }
 
   private Async<ClusterAnswer> page(ServedShard served, ClusterRequest request) {
-    Cut cut = cut(request.getCutPage().getCut());
-    return cut.of(served)
-        .page(request.getCutPage().getNumber())
-        .then(
-            page ->
-                Async.all(page.images.stream().map(image -> isHere(cut, served, image)).toList())
-                    .map(here -> answer(page, here)));
-  }
-
-  /** A state that was carried for another seat is the object only if it had yet to arrive. */
-  private Async<Boolean> isHere(Cut cut, ServedShard served, ShardCut.Image image) {
-    Head head = image.head();
-    if (head.getKind() == Head.Kind.HELD) {
-      return Async.of(true);
-    }
-    String id = image.key().id();
-    ListChain receiver = Objects.requireNonNull(cut.chains.find(served.table(), head.getMovedTo()));
-    if (configView.group().configuration().getEra() != cut.era) {
-      throw Cut.broken("objects were given up or restored since the cut");
-    }
-    // What a seat has lost may have been a later state.
-    if (configView.losses().mayHaveTaken(served.table(), head.getMovedTo(), id)) {
-      return Async.of(false);
-    }
-    return rpc.ask(
-            ConfigView.holder(ConfigView.current(receiver)),
-            ClusterRpc.request(served.table(), head.getMovedTo(), id).setGenerationAtCut(cut.id))
-        .map(answer -> answer.getHead().getGeneration() < head.getGeneration());
-  }
-
-  private static ClusterAnswer answer(ShardCut.Page page, List<Boolean> here) {
-    var answer = CutPage.newBuilder().setLast(page.last);
-    for (int i = 0; i < here.size(); i++) {
-      ShardCut.Image image = page.images.get(i);
-      if (here.get(i)) {
-        answer.addObjects(
-            SavedObject.newBuilder()
-                .setId(image.key().id())
-                .setVersion(image.head().getVersion())
-                .setState(image.body()));
-      }
-    }
-    return ClusterAnswer.newBuilder().setCutPage(answer).build();
+    return of(served, request.getCutPage().getCut())
+        .page(request.getCutPage().getToken())
+        .map(page -> ClusterAnswer.newBuilder().setCutPage(page).build());
   }
 }

@@ -1,6 +1,5 @@
 package io.tenure.core.backup;
 
-import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
@@ -26,8 +25,8 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Takes a step to every primary of every class in every joined cluster, in two hops: to a contact
- * in each cluster, and from there once to each host. It succeeds only if no shard was left out.
+ * Takes a step to every primary of every class in some clusters, in two hops: to a contact in each
+ * cluster, and from there once to each host. It succeeds only if no shard was left out.
  */
 final class Musters {
   private static final long HOST_NANOS = Duration.ofSeconds(4).toNanos();
@@ -65,32 +64,59 @@ final class Musters {
 
   /** Refuses unless the joined clusters' own records are all that there is of the objects. */
   void requireAtRest() {
+    requireSources(true);
+  }
+
+  /**
+   * A seat of each cluster that has objects: the joined ones, and those that are handing over.
+   *
+   * @param atRest whether to wait for every handover, and not just those that cannot be read
+   */
+  List<Seat> requireSources(boolean atRest) {
     configView.requireJoined();
     if (!configView.group().groupRuns(Release.V0_3)) {
       throw new Refusal(
           ErrorCode.CHANGE_PENDING, "waiting for every host to run release 0.3 or later");
     }
+    var byCluster = new LinkedHashMap<Long, Seat>();
+    for (Seat seat : configView.joined()) {
+      if (isDark(seat)) {
+        throw Cut.broken(
+            "cluster %s is dark; bring it back, or retire it".formatted(seat.getCluster()));
+      }
+      byCluster.put(seat.getClusterId(), seat);
+    }
     for (ObjectClass type : configView.group().configuration().getClassesList()) {
       for (ListChain chain : configView.chains(type.getTable())) {
+        // Whether a record may be outdated by one that was lost. Only an heir can tell.
+        boolean doubtful = false;
         for (KeeperList list : configView.unfinished(chain)) {
-          if (!list.getAbandoned()) {
+          Seat holder = configView.seat(ConfigView.holder(list));
+          doubtful |= list.getAbandoned() || configView.losses().hasAny(holder.getId());
+          if (list.getAbandoned()) {
+            continue;
+          }
+          if (isDark(holder) && list.getMembersCount() == 1) {
+            throw Cut.broken(
+                "%s objects are stranded in cluster %s, which is dark; bring it back, or abandon it"
+                    .formatted(type.getName(), holder.getCluster()));
+          }
+          if (atRest || doubtful || isDark(holder)) {
             throw new Refusal(
                 ErrorCode.CHANGE_PENDING,
                 "waiting for the %s objects of cluster %s to be handed over; see `tenure status`"
-                    .formatted(
-                        type.getName(), configView.seat(ConfigView.holder(list)).getCluster()));
+                    .formatted(type.getName(), holder.getCluster()));
           }
+          byCluster.putIfAbsent(holder.getClusterId(), holder);
         }
       }
     }
+    return List.copyOf(byCluster.values());
   }
 
-  /** Asks the clusters that were joined in the step's version. */
-  Async<List<Present>> askAll(Muster muster) {
+  Async<List<Present>> askAll(List<Seat> seats, Muster muster) {
     return Async.all(
-        Seats.joinedIn(configView.group().configuration(), muster.getVersion()).stream()
-            .map(seat -> Async.attempt(() -> ask(seat, contact(seat), muster)))
-            .toList());
+        seats.stream().map(seat -> Async.attempt(() -> ask(seat, contact(seat), muster))).toList());
   }
 
   Async<Present> ask(Seat seat, Address contact, Muster muster) {
@@ -106,6 +132,10 @@ final class Musters {
                   silent ? ErrorCode.UNAVAILABLE : refusal.code(),
                   "cluster " + seat.getCluster() + ": " + refusal.reason());
             });
+  }
+
+  private boolean isDark(Seat seat) {
+    return !configView.isOurs(seat.getId()) && configView.group().seemsDark(seat);
   }
 
   private Address contact(Seat seat) {

@@ -190,6 +190,7 @@ public final class Restores {
 
   private Async<List<Musters.Present>> count() {
     return musters.askAll(
+        configView.joined(),
         Muster.newBuilder().setStep(Muster.Step.COUNT).setVersion(configView.version()).build());
   }
 

@@ -3,7 +3,7 @@ package io.tenure.core.backup;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 
-/** A joined cluster, and how many shards each class has there. */
+/** A cluster that has objects, and how many shards each class has there. */
 public record Source(int seat, String cluster, int shards) {
   /** A hash that belongs to the shard. */
   static long hashIn(int shard, int shards) {

@@ -231,7 +231,7 @@ public final class Pages {
   /** Fills in what this record says of its name; false if it says nothing of use. */
   private boolean list(
       PageAnswer.Listed.Builder listed, ServedShard served, Key key, boolean states) {
-    if (key.kind() == Key.Kind.MARK) {
+    if (key.kind() == Key.Kind.MARK || key.kind() == Key.Kind.BEFORE_IMAGE) {
       return false;
     }
     if (key.kind() == Key.Kind.DIRECTORY) {

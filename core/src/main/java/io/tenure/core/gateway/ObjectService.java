@@ -155,7 +155,8 @@ public final class ObjectService {
             shards,
             servedShards,
             survey,
-            activations);
+            activations,
+            housekeeper::sweepSoon);
     dispatcher =
         new Dispatcher(
             messenger,

@@ -119,6 +119,7 @@ public final class Chores {
       case MARK -> !key.id().isEmpty() && sessions.live(Long.parseLong(key.id())) == null;
       case HOME -> isPassedOn(served, key, KeeperList::getHolderSince);
       case COPY -> isPassedOn(served, key, KeeperList::getIndex);
+      case BEFORE_IMAGE -> !served.isNeededByBackup(key);
       case DIRECTORY -> Keeping.isOver(configView, key.subject(), key.list());
     };
   }

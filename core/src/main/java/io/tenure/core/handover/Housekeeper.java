@@ -72,6 +72,11 @@ public final class Housekeeper {
         });
   }
 
+  /** For a shard that is known to have garbage. */
+  public void sweepSoon(PrimaryHandle primary) {
+    due.add(primary);
+  }
+
   private void watchNewLists() {
     if (watchedVersion != configView.version()) {
       watchedVersion = configView.version();

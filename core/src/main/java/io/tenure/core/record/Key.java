@@ -19,7 +19,9 @@ public record Key(Kind kind, int subject, int list, String id) {
     HOME('h'),
     COPY('c'),
     DIRECTORY('d'),
-    MARK('m');
+    MARK('m'),
+    /** A record as it was at a backup's cut. */
+    BEFORE_IMAGE('b');
 
     private final byte code;
 
@@ -27,7 +29,11 @@ public record Key(Kind kind, int subject, int list, String id) {
       this.code = (byte) code;
     }
 
-    private static Kind of(byte code) {
+    public byte code() {
+      return code;
+    }
+
+    public static Kind of(byte code) {
       for (Kind kind : values()) {
         if (kind.code == code) {
           return kind;

@@ -38,14 +38,17 @@ public final class ServedShard {
   private long pinned;
   private @Nullable Witness witness;
 
-  /** Sees objects' records before they change, while a backup is taken. */
+  /** Sees records before they change, while a backup is taken. */
   public interface Witness {
     /**
-     * Completes when the change's outcome may be told, and is never refused.
+     * Completes when the change's outcome may be told, and is never refused. It throws if the
+     * change must not be made.
      *
      * @param amended the new head, if the change is to that alone
      */
     Async<Done> beforeChange(ByteString key, @Nullable Head amended);
+
+    boolean needs(Key image);
   }
 
   ServedShard(PrimaryHandle primary, Scheduler scheduler, long givenUpIn) {
@@ -150,16 +153,8 @@ public final class ServedShard {
     witness = next;
   }
 
-  /** Like {@link #pin}, but always commits, and so completes after every change begun before. */
-  public Async<Done> flush(long version) {
-    ByteString key = SHARD_MARK.bytes();
-    return withKeyLock(
-        key,
-        () -> {
-          ShardMark.Builder mark = mark(SHARD_MARK).toBuilder();
-          mark.setVersion(Math.max(mark.getVersion(), version));
-          return primary().mark(key, mark.build().toByteString());
-        });
+  public boolean isNeededByBackup(Key image) {
+    return witness != null && witness.needs(image);
   }
 
   private Async<Done> beforeChange(ByteString key, @Nullable Head amended) {
@@ -185,9 +180,11 @@ public final class ServedShard {
         () -> {
           ShardMark before = mark(key);
           ShardMark after = change.apply(before.toBuilder()).build();
-          return after.equals(before)
-              ? Async.DONE
-              : primary().mark(key.bytes(), after.toByteString());
+          if (after.equals(before)) {
+            return Async.DONE;
+          }
+          Async<Done> pause = beforeChange(key.bytes(), null);
+          return toldAfter(pause, primary().mark(key.bytes(), after.toByteString()));
         });
   }
 

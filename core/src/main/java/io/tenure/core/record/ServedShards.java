@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the shard of a name: its served shard if this host serves it, else the host that does. */
@@ -26,6 +27,7 @@ public final class ServedShards {
   private final Group group;
   private final Shards shards;
   private final Long2ObjectMap<ServedShard> servedShards = new Long2ObjectOpenHashMap<>();
+  private Consumer<ServedShard> openListener = _ -> {};
 
   public ServedShards(
       Ports ports, Messenger messenger, Controller controller, Group group, Shards shards) {
@@ -34,6 +36,11 @@ public final class ServedShards {
     this.controller = controller;
     this.group = group;
     this.shards = shards;
+  }
+
+  /** Told of each shard before anything is done with it here. It may refuse, as a read may. */
+  public void onOpen(Consumer<ServedShard> listener) {
+    openListener = listener;
   }
 
   public ShardId shardOf(int table, long hash) {
@@ -63,6 +70,7 @@ public final class ServedShards {
         return null;
       }
       var opened = new ServedShard(primary, ports.scheduler(), shards.givenUpIn(shard));
+      openListener.accept(opened);
       servedShards.put(shard.packed(), opened);
       primary.onEnd(() -> servedShards.remove(shard.packed(), opened));
       served = opened;

@@ -57,6 +57,12 @@ public interface PrimaryHandle {
    */
   Async<Done> mark(ByteString key, ByteString head);
 
+  /**
+   * Commits a second copy of what the shard has already. Goes on when the rules are unmet, but not
+   * when a member is short of memory or disk.
+   */
+  Async<Done> preserve(ByteString key, ByteString head, ByteString body);
+
   /** Removes a record; in time it costs no disk or memory. Goes on when the rules are unmet. */
   Async<Done> remove(ByteString key);
 

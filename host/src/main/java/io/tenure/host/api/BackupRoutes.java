@@ -3,18 +3,19 @@ package io.tenure.host.api;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
 import io.tenure.core.backup.Backups;
+import io.tenure.core.backup.Holder;
 import io.tenure.core.backup.Restores;
 import io.tenure.core.backup.Source;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
-import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
-import io.tenure.host.http.Bulky;
+import io.tenure.host.http.Binary;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
@@ -39,22 +40,16 @@ public final class BackupRoutes implements RouteSet {
       int pausedMs,
       long version,
       int era,
+      List<String> clusters,
+      Map<String, ClassEntry> classes,
       List<Source> sources,
-      Map<String, ClassEntry> classes) {}
+      Map<String, List<Holder>> holders) {}
 
   /** Names a cut. */
-  public record CutRef(long cut, long version) {}
+  public record CutRef(long cut, List<Source> sources) {}
 
-  /** Asks for a shard's page, counting from 1. */
-  public record PageRef(long cut, Source source, String className, int shard, int number) {}
-
-  /** Objects as they were at the cut. */
-  public record Page(List<Line> objects, boolean last) implements Bulky {
-    @Override
-    public int bytes() {
-      return objects.stream().mapToInt(each -> each.id().length() + each.state().length).sum();
-    }
-  }
+  /** Asks for a shard's page. The answer is a {@code CutPage}, which is not JSON. */
+  public record PageRef(Backups.Reading reading, long token) {}
 
   /**
    * How the group stands toward a restore.
@@ -85,22 +80,19 @@ public final class BackupRoutes implements RouteSet {
     router.post("/v1/backup", Role.OPERATOR, _ -> backups.cut().map(BackupRoutes::taken));
     router.post(
         "/v1/backup/page",
-        Role.OPERATOR,
+        Role.OPERATOR_STEP,
         PageRef.class,
-        (_, body) ->
-            backups
-                .page(body.cut(), body.source(), body.className(), body.shard(), body.number())
-                .map(BackupRoutes::page));
+        (_, body) -> backups.page(body.reading(), body.token()).map(Binary::new));
     router.post(
         "/v1/backup/keep",
-        Role.OPERATOR,
+        Role.OPERATOR_STEP,
         CutRef.class,
-        (_, body) -> backups.keep(body.cut(), body.version()));
+        (_, body) -> backups.keep(body.cut(), body.sources()));
     router.post(
         "/v1/backup/end",
         Role.OPERATOR,
         CutRef.class,
-        (_, body) -> backups.end(body.cut(), body.version()));
+        (_, body) -> backups.end(body.cut(), body.sources()));
 
     Restores restores = node.objects().backupService().restores();
     router.get(
@@ -114,10 +106,11 @@ public final class BackupRoutes implements RouteSet {
         (call, body) -> restores.begin(body.backup(), body.era(), call.principal()));
     router.get(
         "/v1/restore/plan/{backup}", Role.OPERATOR, call -> restores.plan(call.path("backup")));
-    router.post("/v1/restore/objects", Role.OPERATOR, Put.class, (_, body) -> put(restores, body));
+    router.post(
+        "/v1/restore/objects", Role.OPERATOR_STEP, Put.class, (_, body) -> put(restores, body));
     router.post(
         "/v1/restore/clear",
-        Role.OPERATOR,
+        Role.OPERATOR_STEP,
         Clear.class,
         (_, body) ->
             restores
@@ -137,16 +130,10 @@ public final class BackupRoutes implements RouteSet {
         cut.pausedMs(),
         under.getVersion(),
         under.getEra(),
+        Seats.names(Seats.joined(under)),
+        ClassRoutes.listing(under).classes(),
         cut.sources(),
-        ClassRoutes.listing(under).classes());
-  }
-
-  private static Page page(CutPage page) {
-    return new Page(
-        page.getObjectsList().stream()
-            .map(each -> new Line(each.getId(), each.getVersion(), each.getState().toByteArray()))
-            .toList(),
-        page.getLast());
+        cut.holders());
   }
 
   private static Standing standing(Configuration held, Restores restores) {

@@ -45,6 +45,7 @@ record Access(Guard guard, Channel channel) {
       case GAME_SERVER -> guard.admit(channel, OWNERS);
       case READER -> guard.admit(channel, READERS);
       case OPERATOR -> logged(request, guard.admit(channel, OPERATORS));
+      case OPERATOR_STEP -> guard.admit(channel, OPERATORS);
     };
   }
 

@@ -24,6 +24,10 @@ final class Answers {
   static FullHttpResponse of(Object value) {
     return switch (value) {
       case Content content -> page(content);
+      case Binary binary ->
+          response(
+              HttpResponseStatus.OK,
+              new Content("application/x-protobuf", binary.message().toByteArray()));
       case Done _ -> response(HttpResponseStatus.OK, json(Map.of()));
       default -> response(HttpResponseStatus.OK, json(value));
     };

@@ -10,5 +10,7 @@ public enum Role {
   GAME_SERVER,
   /** A reader or an operator. */
   READER,
-  OPERATOR
+  OPERATOR,
+  /** One of the thousands of steps of an operator's action. Only its beginning is logged. */
+  OPERATOR_STEP
 }

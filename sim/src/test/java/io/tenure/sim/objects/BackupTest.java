@@ -9,9 +9,11 @@ import io.tenure.core.Node;
 import io.tenure.core.backup.Backups;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.Seats;
+import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.SavedObject;
@@ -69,19 +71,25 @@ class BackupTest {
     for (int round = 0; round < 4 || backups.isEmpty(); round++) {
       assertThat(round).as("tries at a backup").isLessThan(20);
       stage.world.runFor(Duration.ofMillis(random.nextInt(3_000)));
+      if (random.nextInt(3) == 0) {
+        addOrRetire();
+      }
       long began = stage.world.nowNanos();
+      Backups.Taken cut;
       try {
-        Backups.Taken cut = keeper.cut();
-        if (random.nextInt(3) == 0) {
-          addOrRetire();
-        }
-        Keeper.Backup backup = keeper.read(cut);
-        Couriers.assertAllItems(backup.objects());
-        couriers.assertCausal(backup.objects(), began);
-        backups.add(backup);
+        cut = keeper.cut();
       } catch (Refusal failed) {
         assertThat(failed.code()).as(failed.reason()).isEqualTo(ErrorCode.CONFLICT);
+        continue;
       }
+      if (random.nextInt(3) == 0) {
+        addOrRetire();
+      }
+      // Once the cut is made, none of these faults may fail the backup.
+      Keeper.Backup backup = keeper.read(cut);
+      Couriers.assertAllItems(backup.objects());
+      couriers.assertCausal(backup.objects(), began);
+      backups.add(backup);
     }
     // Sometimes long enough for the backup's escrows to be half or wholly forgotten.
     stage.run(random.nextInt(70));
@@ -219,7 +227,10 @@ class BackupTest {
   @Test
   void aDarkClusterIsNamed() {
     stage.darken("jpn");
-    assertThatThrownBy(keeper::cut).hasMessageContaining("cluster jpn");
+    stage.run(30);
+    long began = stage.world.nowNanos();
+    assertThatThrownBy(keeper::cut).hasMessageContaining("cluster jpn is dark");
+    assertThat(Duration.ofNanos(stage.world.nowNanos() - began)).isLessThan(Duration.ofSeconds(1));
   }
 
   @Test
@@ -240,10 +251,76 @@ class BackupTest {
   }
 
   @Test
-  void aBackupFailsIfAPrimaryForgetsTheCut() {
+  void aBackupOutlastsItsPrimariesAndALostHostAndThenLeavesNothingBehind() {
+    var couriers = new Couriers(stage, CLUSTERS, 1);
+    long began = stage.world.nowNanos();
     Backups.Taken cut = keeper.cut();
+    stage.run(3);
     stage.group.hosts("deu").forEach(Machine::restart);
-    assertThatThrownBy(() -> keeper.read(cut)).hasMessageContaining("changed its primary");
+    stage.group.hosts("jpn").getFirst().kill();
+    // Long enough for new primaries to sweep, and for deleted escrows to be forgotten.
+    stage.run(100);
+    Keeper.Backup backup = keeper.read(cut);
+
+    assertThat(stage.world.probe("backup_cut_inherited")).isPositive();
+    Couriers.assertAllItems(backup.objects());
+    couriers.assertCausal(backup.objects(), began);
+    stage.run(60);
+    assertThat(stage.records("deu")).noneMatch(key -> key.kind() == Key.Kind.BEFORE_IMAGE);
+  }
+
+  @Test
+  void aCutInTheMidstOfAHandoverHasEachObjectOnceAndAsItWasLast() {
+    List.of("left", "written", "deleted", "moved")
+        .forEach(id -> stage.put("jpn", "inventory", id, "old"));
+    stage.drop(ClusterRequest.KindCase.ADOPT, (_, _) -> true);
+    stage.retire("use", "jpn", "deu");
+    stage.put("deu", "inventory", "written", "new");
+    stage.await(stage.client("deu").delete(stage.hold("deu", "inventory", "deleted")));
+    stage.put("use", "inventory", "moved", "new");
+
+    Backups.Taken cut = keeper.cut();
+    stage.put("deu", "inventory", "left", "after the cut");
+    Keeper.Backup backup = keeper.read(cut);
+
+    assertThat(backup.homes()).containsEntry(new Couriers.Name("inventory", "left"), "jpn");
+    assertThat(states(backup))
+        .containsOnly(
+            Map.entry(new Couriers.Name("inventory", "left"), "old"),
+            Map.entry(new Couriers.Name("inventory", "written"), "new"),
+            Map.entry(new Couriers.Name("inventory", "moved"), "new"));
+  }
+
+  @Test
+  void anObjectThatIsForgottenWhileItsShardIsReadIsStillSaved() {
+    SimClient client = stage.client("use");
+    var escrows = new ArrayList<Holding>();
+    for (int i = 0; i < 40; i++) {
+      escrows.add(stage.await(client.mint("escrow")));
+      stage.await(client.write(escrows.getLast(), "sword"));
+    }
+    Backups.Taken cut = keeper.cut();
+    // Each shard's scan begins with its first page, and so will not meet later images.
+    keeper.afterFirstPage =
+        (source, className) -> {
+          if (source.cluster().equals("use") && className.equals("escrow") && !escrows.isEmpty()) {
+            escrows.forEach(escrow -> stage.await(client.delete(escrow)));
+            escrows.clear();
+            stage.run(100);
+          }
+        };
+    assertThat(keeper.read(cut).objects()).hasSize(40);
+  }
+
+  @Test
+  void strandedObjectsAreNamedAtOnce() {
+    stage.put("jpn", "inventory", "ann", "sword");
+    stage.darken("jpn");
+    stage.retire("use", "jpn", "use");
+    stage.run(30);
+    long began = stage.world.nowNanos();
+    assertThatThrownBy(keeper::cut).hasMessageContaining("stranded in cluster jpn");
+    assertThat(Duration.ofNanos(stage.world.nowNanos() - began)).isLessThan(Duration.ofSeconds(1));
   }
 
   private SimNetwork.Fault loseArrivals() {

@@ -10,6 +10,7 @@ import io.tenure.core.backup.Source;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.CutPage;
+import io.tenure.core.wire.CutRecord;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** An operator who takes and restores backups, by the same steps as the commands. */
@@ -30,6 +32,8 @@ final class Keeper {
 
   /** Runs before each call, so that the world can go on, or go wrong. */
   Runnable meanwhile = () -> {};
+
+  BiConsumer<Source, String> afterFirstPage = (_, _) -> {};
 
   record Backup(
       String name,
@@ -51,7 +55,6 @@ final class Keeper {
   }
 
   Backup read(Backups.Taken cut) {
-    long version = cut.configuration().getVersion();
     var backup =
         new Backup(
             "b" + cut.id(), cut.configuration().getEra(), new LinkedHashMap<>(), new HashMap<>());
@@ -65,7 +68,7 @@ final class Keeper {
       }
       return backup;
     } finally {
-      once(service -> service.backups().end(cut.id(), version));
+      once(service -> service.backups().end(cut.id(), cut.sources()));
     }
   }
 
@@ -105,18 +108,29 @@ final class Keeper {
 
   private void readShard(
       Backups.Taken cut, Source source, String className, int shard, Backup backup) {
-    boolean last = false;
-    for (int next = 1; !last; next++) {
-      int number = next;
-      once(service -> service.backups().keep(cut.id(), cut.configuration().getVersion()));
-      CutPage page = call(at -> at.backups().page(cut.id(), source, className, shard, number));
-      for (SavedObject object : page.getObjectsList()) {
+    var reading =
+        new Backups.Reading(
+            cut.id(), backup.era(), className, cut.holders().get(className), source, shard);
+    var seen = new HashMap<String, SavedObject>();
+    long next = 0;
+    do {
+      long token = next;
+      once(service -> service.backups().keep(cut.id(), cut.sources()));
+      CutPage page = call(at -> at.backups().page(reading, token));
+      for (CutRecord record : page.getRecordsList()) {
+        SavedObject object = record.getObject();
         var name = new Couriers.Name(className, object.getId());
-        assertThat(backup.objects().put(name, object)).as("%s is saved twice", name).isNull();
+        assertThat(backup.objects().put(name, object))
+            .as("%s is saved twice", name)
+            .isEqualTo(seen.put(object.getId(), object))
+            .isIn(null, object);
         backup.homes().put(name, source.cluster());
       }
-      last = page.getLast();
-    }
+      if (token == 0) {
+        afterFirstPage.accept(source, className);
+      }
+      next = page.getNext();
+    } while (next != 0);
   }
 
   /** Waits out passing refusals, for two minutes. */

@@ -109,6 +109,17 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public Async<Done> preserve(ByteString key, ByteString head, ByteString body) {
+    Refusal refusal = serving ? primary.whyCannotGrow(MemoryState.MEMORY_TIGHT) : ended();
+    if (refusal == null) {
+      refusal = primary.whyAMemberObjects();
+    }
+    return refusal != null
+        ? Async.refused(refusal)
+        : change(ShardEntry.Kind.PUT, key, head, body, false);
+  }
+
+  @Override
   public Async<Done> remove(ByteString key) {
     return change(ShardEntry.Kind.TOMBSTONE, key, ByteString.EMPTY, ByteString.EMPTY, false);
   }

@@ -182,6 +182,11 @@ final class Primary {
     if (breach != null) {
       return new Refusal(ErrorCode.RULES_UNMET, breach, 200);
     }
+    return whyAMemberObjects();
+  }
+
+  /** As a rule, because its disk is nearly full. */
+  @Nullable Refusal whyAMemberObjects() {
     String own = host.placementCheck().objection(replica.id.table());
     if (!own.isEmpty() && !term.getMembers(0).getLeaving()) {
       return objected(term.getMembers(0), own);

@@ -1,0 +1,130 @@
+package io.tenure.core.backup;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.wire.CutPage;
+import io.tenure.core.wire.CutRecord;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.SavedObject;
+import io.tenure.core.work.Work;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One pass over a shard as it was at a cut, a page at a time. It meets every record that held or
+ * carried an object at least once. Each page names the next by a token, so a reader who reaches the
+ * last has missed none.
+ */
+final class ShardReading {
+  private static final int KEYS_PER_STEP = 8;
+  private static final int BYTES_PER_PAGE = 512 << 10;
+
+  /** About what a key costs in time, as so many bytes of state. */
+  private static final int KEY_BYTES = 256;
+
+  private final Cut cut;
+  private final ServedShard served;
+  private final BeforeImages images;
+  private final List<ByteString> met = new ArrayList<>();
+
+  /** Begun once the changes from before this pass have committed, as it sees no others. */
+  private final Async<PrimaryHandle.Scan> scan;
+
+  private long token;
+  private long nextToken;
+  private Async<CutPage> page;
+  private long pageBytes;
+
+  /** The first page is empty. It tells the reader which host to ask for the others. */
+  ShardReading(Cut cut, ServedShard served, BeforeImages images, long token, Async<Done> flushed) {
+    this.cut = cut;
+    this.served = served;
+    this.images = images;
+    this.token = token;
+    scan = flushed.map(_ -> served.primary().scan());
+    CutPage first = draft().build();
+    page = scan.map(_ -> first);
+  }
+
+  /** The last page may be asked for again. */
+  boolean knows(long asked) {
+    return asked == token || asked == nextToken;
+  }
+
+  Async<CutPage> page(long asked) {
+    if (asked != token) {
+      token = asked;
+      page = fill(draft());
+    }
+    return page;
+  }
+
+  /** For an image that is taken after the scan began, which may therefore miss it. */
+  void meet(ByteString key) {
+    met.add(key);
+  }
+
+  private CutPage.Builder draft() {
+    nextToken = cut.ports.random().nextLong(1, 1L << 53);
+    pageBytes = 0;
+    return CutPage.newBuilder().setNext(nextToken).setProcess(cut.ports.self().incarnation());
+  }
+
+  private Async<CutPage> fill(CutPage.Builder draft) {
+    return cut.work
+        .run(Work.BULK, () -> Async.of(step(draft)))
+        .then(full -> full ? Async.of(draft.build()) : fill(draft));
+  }
+
+  /** True once the page is full. */
+  private boolean step(CutPage.Builder draft) {
+    cut.requireLive();
+    while (pageBytes < BYTES_PER_PAGE) {
+      if (met.isEmpty() && !met.addAll(scan.now().next(KEYS_PER_STEP))) {
+        draft.clearNext();
+        return true;
+      }
+      int bytes = KEY_BYTES + visit(met.removeLast(), draft);
+      pageBytes += bytes;
+      if (!cut.work.moved(bytes)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the bytes of state that it added. */
+  private int visit(ByteString found, CutPage.Builder draft) {
+    Key stored = Key.parse(found);
+    boolean isImage = images.isImage(stored);
+    Key key = isImage ? images.original(stored) : stored;
+    if (key.kind() != Key.Kind.HOME) {
+      return 0;
+    }
+    ByteString place = images.place(key);
+    if (!isImage && !place.equals(found)) {
+      return 0; // Its image is met too.
+    }
+    Head head = served.read(place, Head.getDefaultInstance());
+    if (head.getKind() != Head.Kind.HELD && head.getCarrying() != Head.Kind.HELD) {
+      return 0;
+    }
+    ByteString state = served.primary().body(place);
+    draft.addRecords(
+        CutRecord.newBuilder()
+            .setObject(
+                SavedObject.newBuilder()
+                    .setId(key.id())
+                    .setVersion(head.getVersion())
+                    .setState(state))
+            .setSeat(key.subject())
+            .setHolderSince(key.list())
+            .setCarriedTo(head.getKind() == Head.Kind.HELD ? 0 : head.getMovedTo())
+            .setGeneration(head.getGeneration()));
+    return state.size();
+  }
+}

@@ -1,0 +1,122 @@
+package io.tenure.core.backup;
+
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.CutPage;
+import io.tenure.core.wire.CutRecord;
+import io.tenure.core.wire.Head;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Keeps those of a page's records that were their objects at the cut. One that was moving, or being
+ * handed over, has a record in two clusters, and the later counts if it had arrived.
+ */
+final class Sieve {
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
+  private final Backups.Reading reading;
+  private final int table;
+  private final Map<Integer, List<Holder>> bySeat = new HashMap<>();
+
+  Sieve(ConfigView configView, ClusterRpc rpc, Backups.Reading reading, int table) {
+    this.configView = configView;
+    this.rpc = rpc;
+    this.reading = reading;
+    this.table = table;
+    for (Holder holder : reading.holders()) {
+      bySeat.computeIfAbsent(holder.seat(), _ -> new ArrayList<>()).add(holder);
+    }
+  }
+
+  Async<CutPage> sift(CutPage page) {
+    return Async.all(page.getRecordsList().stream().map(this::counts).toList())
+        .map(
+            counts -> {
+              if (!counts.contains(false)) {
+                return page;
+              }
+              CutPage.Builder kept = page.toBuilder().clearRecords();
+              for (int i = 0; i < counts.size(); i++) {
+                if (counts.get(i)) {
+                  kept.addRecords(page.getRecords(i));
+                }
+              }
+              return kept.build();
+            });
+  }
+
+  private Async<Boolean> counts(CutRecord record) {
+    List<Holder> holders = holders(record.getSeat());
+    for (int own = 0; own < holders.size(); own++) {
+      Holder holder = holders.get(own);
+      if (holder.since() == record.getHolderSince()) {
+        return latest(holders.subList(0, own), record.getObject().getId(), 0)
+            .then(later -> later.outranks(holder) ? Async.of(false) : isHere(record));
+      }
+    }
+    return Async.of(false); // Its list was finished, and it had yet to be cleared up.
+  }
+
+  /** A state that was carried for another seat is the object only if it had yet to arrive. */
+  private Async<Boolean> isHere(CutRecord record) {
+    int receiver = record.getCarriedTo();
+    if (receiver == 0) {
+      return Async.of(true);
+    }
+    if (configView.group().configuration().getEra() != reading.era()) {
+      throw Cut.broken("objects were given up or restored since the cut");
+    }
+    String id = record.getObject().getId();
+    // What a seat has lost may have been a later state.
+    if (configView.losses().mayHaveTaken(table, receiver, id)) {
+      return Async.of(false);
+    }
+    return latest(holders(receiver), id, 0)
+        .map(there -> there.head.getGeneration() < record.getGeneration());
+  }
+
+  /**
+   * What some holders had of a name.
+   *
+   * @param finishedBelow a name that they lacked, but an earlier list than this has, was forgotten
+   */
+  private record Found(Head head, int finishedBelow) {
+    boolean outranks(Holder earlier) {
+      return head.getKind() != Head.Kind.NONE || earlier.until() < finishedBelow;
+    }
+  }
+
+  /** Reads the holders in turn until one has a record, as an heir would. */
+  private Async<Found> latest(List<Holder> holders, String id, int finishedBelow) {
+    if (holders.isEmpty() || holders.getFirst().until() < finishedBelow) {
+      return Async.of(new Found(Head.getDefaultInstance(), finishedBelow));
+    }
+    Holder holder = holders.getFirst();
+    var request =
+        ClusterRpc.request(table, holder.seat(), id)
+            .setList(holder.since())
+            .setPriority(ClusterRequest.Priority.SWEEP)
+            .setGenerationAtCut(reading.cut());
+    return rpc.ask(holder.member(), request)
+        .then(
+            answer -> {
+              int finished = Math.max(finishedBelow, answer.getFinishedBelow());
+              return answer.getHead().getKind() == Head.Kind.NONE
+                  ? latest(holders.subList(1, holders.size()), id, finished)
+                  : Async.of(new Found(answer.getHead(), finished));
+            });
+  }
+
+  private List<Holder> holders(int seat) {
+    List<Holder> holders = bySeat.get(seat);
+    if (holders == null) {
+      throw Cut.broken("a record is of seat " + seat + ", which the cut does not have");
+    }
+    return holders;
+  }
+}
