@@ -44,3 +44,11 @@ finished would read on, and find the object alive there. So a purge leaves a mar
 lists are finished, answers carry the mark, and so does the gossiped fact that a list is drained.
 
 `MoveTest` mints, moves and deletes escrows and then finds no record in any cluster.
+
+## The mark was once false
+
+A purge checked that no list was unfinished, committed the mint's guard, and only then read which list was current.
+If a configuration came during that commit, the mark declared a list finished whose records had not been copied on. Were the holder then retired
+while dark, its heir skipped that list and **lost every `survive: cluster` object of the shard that was only there**.
+0.2.0 has the fault. One seed in 23,000 met it (905671, at commit 0552024), and showed it only as an object "on its way between clusters".
+The guard is now committed first, and the check and the purge share one turn. `MintTest` holds the commit up to force the race.

@@ -170,16 +170,26 @@ public final class LooseEnds {
   }
 
   private Async<Done> purge(SeatRecord record) {
+    return isForgettable(record.id(), record.head())
+        ? barMintingAgain(record).then(barred -> purgeIfLastTrace(record))
+        : Async.DONE;
+  }
+
+  /**
+   * A purge records that all lists before the current one are finished, and heirs then skip them.
+   * So nothing may be awaited between this check and the purge: a new list could come meanwhile.
+   */
+  private Async<Done> purgeIfLastTrace(SeatRecord record) {
     // Where records may have been lost, only a tombstone tells a deleted object from a lost one.
-    if (!isForgettable(record.id(), record.head()) || record.afterLoss()) {
+    if (record.afterLoss()) {
       return Async.DONE;
     }
     if (!configView.unfinished(record.chain()).isEmpty()
         || arrivals.isExpected(record.served(), record.id())) {
       throw Refusals.unavailable("an older copy of the object may still turn up");
     }
-    return barMintingAgain(record)
-        .then(barred -> record.purge())
+    return record
+        .purge()
         .map(
             purged -> {
               ports.probe().count("minted_id_forgotten");

@@ -12,6 +12,12 @@ import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.SessionRef;
+import com.google.protobuf.Message;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.sim.world.SimNetwork.Flight;
+import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +27,14 @@ class MintTest {
   private static final ByteString COINS = ByteString.copyFromUtf8("coins");
 
   private final Stage stage = Stage.of("a", "b", "c");
+
+  private static boolean isFromA(Flight flight) {
+    return flight.from().cluster().equals("a");
+  }
+
+  private static boolean isSweeping(Message body) {
+    return body instanceof ClusterRequest request && request.getPriority() != ClusterRequest.Priority.FOREGROUND;
+  }
 
   @AfterEach
   void noPromiseIsBroken() {
@@ -34,6 +48,35 @@ class MintTest {
       stage.run(1);
       assertThat(trips(() -> stage.client("a").mint("escrow"))).isZero();
     }
+  }
+
+  @Test
+  void forgettingAnIdJustAsTheStandbysChangeLosesNoOtherObject() {
+    var stage = Stage.of("a", "b", "c", "d");
+    List<String> names = List.of("p", "q", "r", "s", "t", "u");
+    names.forEach(name -> stage.put("a", "escrow", name, "coins"));
+    String heir = stage.keepers("a", "escrow").get(1);
+    String leaving = stage.keepers("a", "escrow").get(2);
+    stage.await(stage.client("a").delete(stage.await(stage.client("a").mint("escrow", COINS))));
+
+    // The forgetting begins after 30 s with a commit, which is held up until the list has changed.
+    stage.world.runFor(Duration.ofMillis(29_900));
+    var commits =
+        stage
+            .world
+            .network()
+            .hold(flight -> flight.body() instanceof ShardBatch && isFromA(flight));
+    stage.world.network().drop(flight -> isSweeping(flight.body()) && isFromA(flight));
+    stage.world.runFor(Duration.ofMillis(110));
+    stage.retire("a", leaving, heir);
+    commits.heal();
+    stage.run(2);
+
+    stage.darken("a");
+    stage.retire(heir, "a", heir);
+    stage.run(25);
+    assertThat(names).allSatisfy(n -> assertThat(stage.get(heir, "escrow", n)).isEqualTo("coins"));
+    stage.group.check();
   }
 
   @Test
