@@ -30,8 +30,13 @@ cluster. The other half of its runs keep a single seed in each, and start once e
 configuration. In both it meets blank hosts, under their own cluster's name.
 
 One seed in 100,000 got there all the same (756083, at commit 5e762f6). Of a new host's three seeds, two were
-blank and abstained, and the stranger had the third's address. The host joined the stranger's cluster. It had held
-nothing, and our cluster refused it by its id. A cluster of one that grows to three looks just the same, so this stands.
+blank and abstained, and the stranger had the third's address. That was first put down as undecidable, since a cluster of one that
+grows to three looks the same. It was a wrong guess: in a growing cluster the blank seeds name the same three addresses, and
+here they named hosts of ours. So a blank host now reports its own seeds. If the blank ones could have tipped the vote, it must be won a second time
+with their seeds added. Replacing the first vote would let a stranger's blank host outvote ours.
+
+The test for that found a second fault. A host polled its seeds for one cluster at a time, and a stranger that always
+answered first took every turn, so the right cluster was never considered. Each cluster is now polled by itself.
 
 The price is that a list of one live seed and one that never existed no longer admits a new host. It
 looks the same as a stranger beside a seed that is down.

@@ -155,6 +155,9 @@ final class Census {
             .setGroup(messenger.group())
             .setRelease(ports.release().number())
             .setFounder(founder);
+    if (identity.clusterId() == 0) {
+      contacts.seeds().forEach(seed -> report.addSeeds(seed.text()));
+    }
     if (withContacts) {
       contacts.all().forEach(address -> report.addContacts(address.text()));
     }

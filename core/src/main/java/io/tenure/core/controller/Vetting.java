@@ -3,7 +3,6 @@ package io.tenure.core.controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.HostQuery;
@@ -11,7 +10,10 @@ import io.tenure.core.wire.HostReport;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +21,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether a host with an empty folder may join the cluster that would have it. An address
  * may have passed to another group's cluster of the same name, so one seed's word is not enough:
- * more of the seeds must speak for that cluster than against it.
+ * more of the seeds must speak for that cluster than against it. Seeds that are blank themselves
+ * know nothing, but their own seeds may: where they could tip the vote, it must be won again with
+ * those added.
  */
 final class Vetting {
   private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
@@ -32,9 +36,12 @@ final class Vetting {
   private final Messenger messenger;
   private final Identity identity;
   private final List<Address> seeds;
+
+  /** Each by itself, or a stranger that always answers first would keep the right cluster out. */
+  private final Set<Long> beingPolled = new HashSet<>();
+
   private long patienceNanos = QUERY_NANOS;
   private long approved;
-  private boolean asking;
   private @Nullable String doubt;
 
   Vetting(Ports ports, Messenger messenger, Identity identity, List<Address> seeds) {
@@ -49,21 +56,16 @@ final class Vetting {
     if (identity.clusterId() != 0 || clusterId == approved) {
       return true;
     }
-    if (!asking) {
-      asking = true;
-      var applicant =
-          HostQuery.Applicant.newBuilder()
-              .setDisk(identity.disk())
-              .addAllSeeds(seeds.stream().map(Address::text).toList());
-      ask(leader, HostQuery.newBuilder().setApplicant(applicant).build())
-          .then(report -> new Tally(report).take().map(done -> approved = report.getClusterId()))
+    if (beingPolled.add(clusterId)) {
+      poll(leader, seeds)
+          .map(report -> approved = report.getClusterId())
           .whenDone(
               cluster -> {
-                asking = false;
+                beingPolled.remove(clusterId);
                 onApproval.run();
               },
               refusal -> {
-                asking = false;
+                beingPolled.remove(clusterId);
                 patienceNanos = Math.min(2 * patienceNanos, LONGEST_QUERY_NANOS);
               });
     }
@@ -75,29 +77,46 @@ final class Vetting {
     return doubt;
   }
 
+  /** The leader's report, if these seeds are for its cluster. */
+  private Async<HostReport> poll(Address leader, List<Address> voters) {
+    var applicant =
+        HostQuery.Applicant.newBuilder()
+            .setDisk(identity.disk())
+            .addAllSeeds(voters.stream().map(Address::text).toList());
+    return ask(leader, HostQuery.newBuilder().setApplicant(applicant).build())
+        .then(report -> new Tally(report, voters).take());
+  }
+
   private Async<HostReport> ask(Address address, HostQuery query) {
     return messenger.call(address, query, HostReport.class, patienceNanos);
   }
 
-  /** What the seeds say of one leader's cluster. A seed that is blank itself says nothing. */
+  /** What some seeds say of one leader's cluster. */
   private final class Tally {
     private final HostReport leader;
+    private final List<Address> voters;
     private final List<Address> elsewhere = new ArrayList<>();
     private final List<Address> silent = new ArrayList<>();
-    private final Async<Done> verdict = new Async<>();
+    private final Set<Address> widened;
+    private final Async<HostReport> verdict = new Async<>();
     private int agreeing;
-    private int open = seeds.size();
+    private int blank;
+    private int open;
+    private boolean decided;
 
-    Tally(HostReport leader) {
+    Tally(HostReport leader, List<Address> voters) {
       this.leader = leader;
+      this.voters = voters;
+      widened = new LinkedHashSet<>(voters);
+      open = voters.size();
     }
 
-    Async<Done> take() {
+    Async<HostReport> take() {
       // `cluster init` enrols a host's very folder. And a seedless host has only that to go by.
       if (leader.getAcquaintance().getFolder() || seeds.isEmpty() || inGroup(messenger.group())) {
-        return Async.DONE;
+        return Async.of(leader);
       }
-      for (Address seed : seeds) {
+      for (Address seed : voters) {
         ask(seed, HostQuery.getDefaultInstance())
             .whenDone(report -> answered(seed, report), silence -> missed(seed));
       }
@@ -114,6 +133,10 @@ final class Vetting {
         agreeing++;
       } else if (report.getGroup() != 0 || (namesake && report.getClusterId() != 0)) {
         elsewhere.add(seed);
+      } else if (namesake) {
+        blank++;
+        report.getSeedsList().stream().map(Address::new).forEach(widened::add);
+        widened.remove(ports.self().address());
       }
       closeOne();
     }
@@ -131,19 +154,27 @@ final class Vetting {
 
     private void closeOne() {
       open--;
-      if (agreeing > elsewhere.size() + silent.size() + open) {
-        verdict.complete(Done.DONE);
-      } else if (open == 0) {
+      int lead = agreeing - elsewhere.size() - silent.size() - open;
+      if (decided || (lead <= blank && open > 0)) {
+        return;
+      }
+      decided = true;
+      if (lead <= 0) {
         verdict.refuse(refusal());
+      } else if (lead > blank || widened.size() == voters.size()) {
+        verdict.complete(leader);
+      } else {
+        poll(new Address(leader.getAddress()), List.copyOf(widened)).forwardTo(verdict);
       }
     }
 
     private Refusal refusal() {
       String why =
-          "has found a cluster named %s at %s, but not most of its --join addresses lead there%s%s. Start the right hosts, or correct --join"
+          "has found a cluster named %s at %s, but not most of its --join addresses%s lead there%s%s. Start the right hosts, or correct --join"
               .formatted(
                   leader.getCluster(),
                   leader.getAddress(),
+                  voters.equals(seeds) ? "" : ", and of those of the blank hosts among them,",
                   elsewhere.isEmpty() ? "" : "; " + elsewhere + " lead elsewhere",
                   silent.isEmpty() ? "" : "; " + silent + " do not answer");
       if (!why.equals(doubt)) {

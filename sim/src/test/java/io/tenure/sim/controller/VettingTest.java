@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.port.Address;
 import io.tenure.sim.world.Machine;
+import io.tenure.core.wire.HostBeat;
+import io.tenure.sim.world.SimNetwork.Flight;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A host with an empty folder joins its own cluster, and no other of that name. */
@@ -42,6 +45,34 @@ class VettingTest {
   }
 
   @Test
+  void blankSeedsLeaveTheChoiceToTheirOwnSeedsAndNotToANamesakeBesideThem() {
+    displaceByNamesake(second);
+    var cut = rig.world.network().drop(flight -> flight.body() instanceof HostBeat && isNew(flight));
+    List<Address> blanks = Stream.of("n1", "n2").map(n -> rig.add(n, "r1").start().address()).toList();
+    rig.seeds.clear();
+    rig.seeds.addAll(blanks);
+    rig.seeds.add(second.address());
+    Machine<Rig.Host> fresh = rig.add("h6", "r1").start();
+    rig.world.runFor(ofSeconds(10));
+    assertThat(fresh.get().controller().clusterId())
+        .isIn(0L, third.get().controller().clusterId());
+
+    cut.heal();
+    rig.world.runUntil(() -> fresh.get().roster().admitted());
+    assertThat(fresh.get().controller().clusterId())
+        .isEqualTo(third.get().controller().clusterId());
+  }
+
+  @Test
+  void aClusterOfOneGrowsByTwoHostsThatNameEachOther() {
+    var lone = Rig.formed(1, 1, 1);
+    var added = List.of(lone.add("h2", "r2"), lone.add("h3", "r3"));
+    added.forEach(host -> lone.seeds.add(host.address()));
+    added.forEach(Machine::start);
+    lone.settle();
+  }
+
+  @Test
   void seedsThatAreDownOnTheRosterKeepNobodyOut() {
     second.powerOff();
     third.powerOff();
@@ -57,6 +88,10 @@ class VettingTest {
     wiped.disk().wipe();
     wiped.start();
     rig.settle();
+  }
+
+  private static boolean isNew(Flight flight) {
+    return flight.from().name().startsWith("n");
   }
 
   private void displaceByNamesake(Machine<Rig.Host> host) {
