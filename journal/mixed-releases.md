@@ -37,9 +37,10 @@ All on real processes on one busy machine, so the times say little.
 **A wrong guess.** A retirement between the releases sat 52 s on its last list, which looked like a fault of the mix.
 It is the minute's grace of owners that the load never releases: it ended after 61 s with an old heir too.
 
-**Not mended.** A retired cluster that stays on 0.2.0 does not see folded chains. Its `object show` said `NOT_FOUND`
+**Folded chains.** A retired cluster that stays on 0.2.0 does not see them. Its `object show` said `NOT_FOUND`
 of an object whose first home was folded. Holding the folding back for such a cluster would hold it back for ever
-once that was switched off, so the manual says to upgrade it.
+once that was switched off. Answering its look-ups for the folded seats too would fail while their holder was dark.
+So an older host is sent the configuration with every chain spelled out, when it asks, and a new host folds whatever it is given.
 
 The one thing that served only hosts of 0.1.0 was taking a plain answer to a bundle. It is gone, so such a host can
 no longer take part in a handover beside a new one. Two faults that reading found are in

@@ -1,5 +1,6 @@
 package io.tenure.core.config;
 
+import io.tenure.core.gossip.Folding;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -113,7 +114,8 @@ final class Acceptor {
   /** Commits a decided version, unless such a commit is under way. */
   Async<Done> learn(Configuration decided) {
     if (learning == null || learning.isDone()) {
-      learning = commit(VoteCommand.newBuilder().setLearn(decided)).map(answer -> Done.DONE);
+      Configuration legible = Folding.spelledFor(parts.controller().leastRelease(), decided);
+      learning = commit(VoteCommand.newBuilder().setLearn(legible)).map(answer -> Done.DONE);
     }
     return learning;
   }

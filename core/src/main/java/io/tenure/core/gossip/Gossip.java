@@ -9,6 +9,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -106,7 +107,7 @@ public final class Gossip {
     if (settings.forwardOnReceipt()) {
       for (ClusterCard card : knowledge.cards().all()) {
         if (card.getId() != controller.clusterId()) {
-          GossipNews addressed = news.toBuilder().setTo(card.getId()).build();
+          GossipNews addressed = address(news.toBuilder(), card.getId(), new Release(card.getRelease()));
           contacts.doors(card.getId()).stream()
               .limit(DOORS_TOLD)
               .forEach(door -> messenger.send(door, addressed));
@@ -148,6 +149,14 @@ public final class Gossip {
               }
               return reply;
             });
+  }
+
+  /** An older host sees the version on the packet, and asks for it in a form that it can read. */
+  private static GossipNews address(GossipNews.Builder news, long cluster, Release oldest) {
+    if (!Folding.isLegible(oldest, news.getConfiguration())) {
+      news.clearConfiguration();
+    }
+    return news.setTo(cluster).build();
   }
 
   private void compareWithNeighbour() {
@@ -220,7 +229,7 @@ public final class Gossip {
   }
 
   private void forward() {
-    GossipNews news = unsent.setGroup(held.get().getGroup()).setTo(controller.clusterId()).build();
+    GossipNews news = address(unsent.setGroup(held.get().getGroup()), controller.clusterId(), controller.leastRelease());
     unsent = GossipNews.newBuilder();
     if (news.getFactsCount() > 0 && !factsJustSent) {
       factsJustSent = true;

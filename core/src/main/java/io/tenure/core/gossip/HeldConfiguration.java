@@ -37,7 +37,7 @@ public final class HeldConfiguration {
   HeldConfiguration(Ports ports, Messenger messenger) {
     this.ports = ports;
     this.messenger = messenger;
-    newest = GossipFiles.load(ports.disk(), FILE).getConfiguration();
+    newest = Folding.fold(GossipFiles.load(ports.disk(), FILE).getConfiguration());
     hold(newest);
   }
 
@@ -64,7 +64,7 @@ public final class HeldConfiguration {
     boolean ours = newest.getVersion() == 0 || newest.getGroup() == decided.getGroup();
     if (ours && decided.getVersion() > newest.getVersion()) {
       boolean idle = newest.getVersion() == version();
-      newest = decided;
+      newest = Folding.fold(decided);
       if (idle) {
         sync();
       }

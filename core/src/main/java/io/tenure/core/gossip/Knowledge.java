@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.GossipDigest;
 import io.tenure.core.wire.GossipNews;
@@ -24,6 +25,7 @@ public final class Knowledge {
   private static final long SAVE_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
   private final Disk disk;
+  private final Release release;
   private final HeldConfiguration held;
   private final DrainedFacts facts = new DrainedFacts();
   private final Cards cards = new Cards();
@@ -33,6 +35,7 @@ public final class Knowledge {
 
   public Knowledge(Ports ports, Messenger messenger) {
     disk = ports.disk();
+    release = ports.release();
     held = new HeldConfiguration(ports, messenger);
     save = new Coalesced(ports.scheduler(), SAVE_DELAY_NANOS, this::save);
     held.onChange(this::follow);
@@ -80,6 +83,7 @@ public final class Knowledge {
     return GossipDigest.newBuilder()
         .setGroup(held.get().getGroup())
         .setVersion(held.version())
+        .setRelease(release.number())
         .setSettled(settled)
         .setFactsHash(facts.hash())
         .setCardsHash(cards.hash());
@@ -89,7 +93,7 @@ public final class Knowledge {
   GossipNews.Builder newsFor(GossipDigest theirs) {
     GossipNews.Builder news = news();
     if (held.version() > theirs.getVersion()) {
-      news.setConfiguration(held.get());
+      news.setConfiguration(Folding.spelledFor(new Release(theirs.getRelease()), held.get()));
     }
     if (settled > theirs.getSettled()) {
       news.setSettled(settled);

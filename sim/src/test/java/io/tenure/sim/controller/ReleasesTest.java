@@ -10,7 +10,13 @@ import io.tenure.core.port.Release;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
+import com.google.protobuf.Message;
+import io.tenure.core.gossip.Folding;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.GossipNews;
+import io.tenure.core.wire.GossipReply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -42,6 +48,34 @@ class ReleasesTest {
       assertThat(host.get().controller().clusterRuns(Release.V0_3)).isTrue();
       assertThat(host.get().group().groupRuns(Release.V0_3)).isTrue();
     }
+  }
+
+  @Test
+  void anOldHostOfASpareIsSentTheChainsOfRetiredSeatsSpelledOut() {
+    found("spare/h2");
+    Machine<Node> old = group.host("spare/h2");
+    var received = new ArrayList<Configuration>();
+    world
+        .network()
+        .watch(
+            flight -> {
+              Message body = flight.body() instanceof GossipReply r ? r.getNews() : flight.body();
+              if (flight.to() == old && body instanceof GossipNews news) {
+                received.add(news.getConfiguration());
+              }
+            });
+    group.change("a", new Change.Retire(List.of("c"), false, "a"));
+    world.runFor(Duration.ofSeconds(30));
+    group.change("a", new Change.ApplyClasses(List.of(SimGroup.INVENTORY, SimGroup.ESCROW)));
+    world.runFor(Duration.ofSeconds(30));
+
+    Configuration latest = group.configurations().latest();
+    assertThat(latest.getFoldedList()).isNotEmpty();
+    assertThat(old.get().group().configuration().getVersion()).isEqualTo(latest.getVersion());
+    assertThat(received).allMatch(sent -> sent.getFoldedCount() == 0);
+    Configuration spelled = Folding.spelledFor(Release.V0_2, latest);
+    assertThat(spelled.getChainsList()).filteredOn(c -> c.getTable() > 0).hasSize(2 * 3);
+    assertThat(Folding.fold(spelled)).isEqualTo(latest);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tenure.core.config.change;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.gossip.Folding;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
@@ -211,17 +212,11 @@ public final class NextConfiguration {
       next.removeHistory(0);
     }
     List<ListChain> chains = new Chains(seated, world).reconciled();
-    next.clearChains();
-    if (next.getUpgradedVersion() != 0) {
-      Folding.store(chains, next);
-    } else {
-      next.addAllChains(chains);
-    }
-    return next.setTimestampMs(timestamp)
+    next.clearChains().addAllChains(chains).setTimestampMs(timestamp)
         .setAuthor(entry.getAuthor())
         .setComment(entry.getComment())
-        .addHistory(entry.setVersion(next.getVersion()).setTimestampMs(timestamp))
-        .build();
+        .addHistory(entry.setVersion(next.getVersion()).setTimestampMs(timestamp));
+    return Folding.fold(next.build());
   }
 
   private static void requireNothingStranded(Configuration next, Surroundings world) {
