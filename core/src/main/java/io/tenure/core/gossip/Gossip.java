@@ -107,7 +107,8 @@ public final class Gossip {
     if (settings.forwardOnReceipt()) {
       for (ClusterCard card : knowledge.cards().all()) {
         if (card.getId() != controller.clusterId()) {
-          GossipNews addressed = address(news.toBuilder(), card.getId(), new Release(card.getRelease()));
+          GossipNews addressed =
+              address(news.toBuilder(), card.getId(), new Release(card.getRelease()));
           contacts.doors(card.getId()).stream()
               .limit(DOORS_TOLD)
               .forEach(door -> messenger.send(door, addressed));
@@ -229,7 +230,11 @@ public final class Gossip {
   }
 
   private void forward() {
-    GossipNews news = address(unsent.setGroup(held.get().getGroup()), controller.clusterId(), controller.leastRelease());
+    GossipNews news =
+        address(
+            unsent.setGroup(held.get().getGroup()),
+            controller.clusterId(),
+            controller.leastRelease());
     unsent = GossipNews.newBuilder();
     if (news.getFactsCount() > 0 && !factsJustSent) {
       factsJustSent = true;

@@ -4,8 +4,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.port.Address;
-import io.tenure.sim.world.Machine;
 import io.tenure.core.wire.HostBeat;
+import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork.Flight;
 import java.util.List;
 import java.util.stream.Stream;
@@ -47,15 +47,16 @@ class VettingTest {
   @Test
   void blankSeedsLeaveTheChoiceToTheirOwnSeedsAndNotToANamesakeBesideThem() {
     displaceByNamesake(second);
-    var cut = rig.world.network().drop(flight -> flight.body() instanceof HostBeat && isNew(flight));
-    List<Address> blanks = Stream.of("n1", "n2").map(n -> rig.add(n, "r1").start().address()).toList();
+    var cut =
+        rig.world.network().drop(flight -> flight.body() instanceof HostBeat && isNew(flight));
+    List<Address> blanks =
+        Stream.of("n1", "n2").map(n -> rig.add(n, "r1").start().address()).toList();
     rig.seeds.clear();
     rig.seeds.addAll(blanks);
     rig.seeds.add(second.address());
     Machine<Rig.Host> fresh = rig.add("h6", "r1").start();
     rig.world.runFor(ofSeconds(10));
-    assertThat(fresh.get().controller().clusterId())
-        .isIn(0L, third.get().controller().clusterId());
+    assertThat(fresh.get().controller().clusterId()).isIn(0L, third.get().controller().clusterId());
 
     cut.heal();
     rig.world.runUntil(() -> fresh.get().roster().admitted());

@@ -3,18 +3,18 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.ShardBatch;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.SessionRef;
-import com.google.protobuf.Message;
-import io.tenure.core.wire.ClusterRequest;
-import io.tenure.core.wire.ShardBatch;
 import io.tenure.sim.world.SimNetwork.Flight;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +33,8 @@ class MintTest {
   }
 
   private static boolean isSweeping(Message body) {
-    return body instanceof ClusterRequest request && request.getPriority() != ClusterRequest.Priority.FOREGROUND;
+    return body instanceof ClusterRequest request
+        && request.getPriority() != ClusterRequest.Priority.FOREGROUND;
   }
 
   @AfterEach

@@ -2,8 +2,8 @@ package io.tenure.core.config.change;
 
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.ChainIndex;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.core.gossip.Folding;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
@@ -212,7 +212,9 @@ public final class NextConfiguration {
       next.removeHistory(0);
     }
     List<ListChain> chains = new Chains(seated, world).reconciled();
-    next.clearChains().addAllChains(chains).setTimestampMs(timestamp)
+    next.clearChains()
+        .addAllChains(chains)
+        .setTimestampMs(timestamp)
         .setAuthor(entry.getAuthor())
         .setComment(entry.getComment())
         .addHistory(entry.setVersion(next.getVersion()).setTimestampMs(timestamp));
