@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from suite.bench import Bench, Json
 from suite.sections import (
+    backup,
     bulk,
     change,
     cycles,
@@ -44,6 +45,7 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "empty-retirement": bulk.empty_retirement,
     "large-retirement": bulk.retirement,
     "import": bulk.imports,
+    "backup": backup.under_load,
     "placer": interfaces.placer,
     "rack-killed": repair.killed,
     "rack-silent": repair.silent,

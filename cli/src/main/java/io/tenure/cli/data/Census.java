@@ -10,8 +10,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -44,15 +46,30 @@ final class Census {
     this.found = found;
   }
 
+  /** Reads no further than the first object. */
+  static boolean isEmpty(HostClient host, String className) {
+    var found = new AtomicBoolean();
+    var census = new Census(host, className, false, _ -> found.set(true));
+    census.run(false, _ -> {}, found::get);
+    if (!found.get()) {
+      census.requireWhole();
+    }
+    return !found.get();
+  }
+
   /**
    * Reads the class.
    *
    * @param withDirectory also look for names that only the directory knows, as stranded ones may be
    */
   void run(boolean withDirectory, Consumer<String> progress) {
+    run(withDirectory, progress, () -> false);
+  }
+
+  private void run(boolean withDirectory, Consumer<String> progress, BooleanSupplier enough) {
     int shards = sources().shards();
     var workers = new Workers(RANGES_AT_ONCE);
-    for (long next = 0; next < shards; ) {
+    for (long next = 0; next < shards && !enough.getAsBoolean(); ) {
       long from = Math.ceilDiv(next * Pages.HASH_END, shards);
       long width = Math.min(width(), shards - next);
       next += width;

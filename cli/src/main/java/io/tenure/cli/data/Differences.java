@@ -17,11 +17,22 @@ import java.util.function.Consumer;
 record Differences(String className, long unchanged, long changed, long broughtBack, long deleted) {
   /** Only checksums are kept, and of one class at a time, so that a large backup fits in memory. */
   static Differences of(
-      HostClient host, BackupFolder folder, List<ClassSize> parts, String className, boolean live) {
+      HostClient host,
+      BackupFolder folder,
+      List<ClassSize> parts,
+      Selection selection,
+      String className,
+      boolean live) {
     var saved = new Long2LongOpenHashMap();
     for (ClassSize part : parts) {
       if (part.className().equals(className)) {
-        folder.read(part, line -> saved.put(sum(line.id()), sum(line.state())));
+        folder.read(
+            part,
+            line -> {
+              if (selection.has(className, line.id())) {
+                saved.put(sum(line.id()), sum(line.state()));
+              }
+            });
       }
     }
     var unchanged = new LongAdder();
@@ -30,6 +41,9 @@ record Differences(String className, long unchanged, long changed, long broughtB
     if (live) {
       Consumer<ObjectInfo> compare =
           object -> {
+            if (!selection.has(className, object.id())) {
+              return;
+            }
             long id = sum(object.id());
             long state = sum(Base64.getDecoder().decode(Objects.requireNonNull(object.state())));
             (!saved.containsKey(id) ? deleted : saved.get(id) == state ? unchanged : changed)

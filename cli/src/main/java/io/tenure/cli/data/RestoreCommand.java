@@ -6,20 +6,18 @@ import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.backup.Restores;
-import io.tenure.core.backup.Source;
 import io.tenure.host.api.BackupRoutes;
+import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +32,9 @@ import picocli.CommandLine.Parameters;
     description = "Makes the group's objects those of a backup. Ends every game server's session.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class RestoreCommand implements Subcommand, Runnable {
-  private static final int BATCH_OBJECTS = 256;
-  private static final int BATCH_BYTES = 512 << 10;
-  private static final int CALLS_AT_ONCE = 16;
+  private static final String PART_WARNING =
+      "Restoring only part of a backup can duplicate or lose the items that its objects have traded with others since";
+  private static final int NAMES_SHOWN = 5;
 
   @Mixin HostOption host;
   @Mixin Output out;
@@ -58,12 +56,36 @@ public final class RestoreCommand implements Subcommand, Runnable {
       description = "Where to put the objects of clusters that this group has never had.")
   @Nullable String home;
 
+  @Option(
+      names = "--class",
+      paramLabel = "CLASS",
+      split = ",",
+      description = "Restore only these classes.")
+  List<String> classes = List.of();
+
+  @Option(
+      names = "--ids",
+      paramLabel = "FILE",
+      description = "Restore only these objects: a CLASS/ID on each line.")
+  @Nullable Path ids;
+
+  @Option(
+      names = "--force",
+      description = "Go on with --class or --ids, although that can duplicate items.")
+  boolean force;
+
+  @Option(
+      names = "--rules",
+      description = "Give the classes their saved rules too, in place of the present ones.")
+  boolean rules;
+
   private HostClient named;
   private BackupFolder folder;
   private BackupFolder.Manifest manifest;
-  private final LongAdder restored = new LongAdder();
+  private Selection selection;
 
-  private record Preview(String taken, List<String> newClasses, List<Differences> classes) {}
+  private record Preview(
+      String taken, List<String> newClasses, List<String> otherRules, List<Differences> classes) {}
 
   private record Report(String taken, long objects) {}
 
@@ -72,43 +94,122 @@ public final class RestoreCommand implements Subcommand, Runnable {
     named = host.client();
     folder = new BackupFolder(dir);
     manifest = folder.open();
-    var checks = new Workers(Runtime.getRuntime().availableProcessors());
-    manifest.parts().forEach(part -> checks.run(() -> folder.read(part, _ -> {})));
-    checks.finish();
+    selection = Selection.of(classes, ids, manifest.classes().keySet());
+    if (!selection.isAll() && !force && !dryRun) {
+      throw CommandFailure.refused(PART_WARNING + ". --force does it all the same");
+    }
+    long objects = checkAndCount();
 
     var standing = Backoff.retrying(() -> named.get("/v1/restore", BackupRoutes.Standing.class));
     Map<String, String> homes = homes(standing.homes());
     // A minted id must not be put in two homes under one name.
-    String name = homes.containsValue(home) ? folder.id() + "-" + home : folder.id();
-    Set<String> live = named.get("/v1/classes", ClassRoutes.Listing.class).classes().keySet();
-    var missing = new TreeMap<>(manifest.classes());
-    missing.keySet().removeAll(live);
+    String name = folder.id() + (homes.containsValue(home) ? "-" + home : "") + selection.suffix();
+    Map<String, ClassEntry> live = named.get("/v1/classes", ClassRoutes.Listing.class).classes();
+    var differing = new TreeMap<>(manifest.classes());
+    differing
+        .entrySet()
+        .removeIf(
+            each ->
+                !selection.touches(each.getKey())
+                    || each.getValue().equals(live.get(each.getKey())));
+    List<String> otherRules = differing.keySet().stream().filter(live::containsKey).toList();
+    if (!otherRules.isEmpty()) {
+      out.progress(
+          "The saved rules of %s differ from the present ones, which %s"
+              .formatted(otherRules, rules ? "they replace" : "stay unless you give --rules"));
+    }
+    if (!selection.isAll()) {
+      out.progress(PART_WARNING);
+    }
     if (dryRun) {
-      preview(live, missing.keySet());
+      preview(live.keySet(), otherRules);
       return;
     }
-    if (!overwrite && !name.equals(standing.backup())) {
-      requireEmpty(standing, live);
+    if (!rules) {
+      otherRules.forEach(differing::remove);
     }
-    if (!missing.isEmpty()) {
-      var apply = new ClassRoutes.Apply(missing, null, null, "for a restore", false);
+    restore(name, standing.backup(), differing, homes, objects);
+    out.print(
+        new Report(manifest.taken(), objects),
+        () ->
+            "%d objects restored, as of %s. The group is open"
+                .formatted(objects, manifest.taken()));
+  }
+
+  /** Checks every file, and returns how many of its objects are selected. */
+  private long checkAndCount() {
+    var objects = new LongAdder();
+    Set<String> unsaved = new ConcurrentSkipListSet<>();
+    selection
+        .ids()
+        .forEach((className, listed) -> listed.forEach(id -> unsaved.add(className + "/" + id)));
+    var checks = new Workers(Runtime.getRuntime().availableProcessors());
+    for (ClassSize part : manifest.parts()) {
+      Consumer<BackupRoutes.Line> count =
+          line -> {
+            if (selection.has(part.className(), line.id())) {
+              objects.increment();
+              unsaved.remove(part.className() + "/" + line.id());
+            }
+          };
+      checks.run(() -> folder.read(part, count));
+    }
+    checks.finish();
+    if (!unsaved.isEmpty()) {
+      out.progress(
+          "%d listed objects are not in the backup, so restoring deletes them: %s"
+              .formatted(unsaved.size(), unsaved.stream().limit(NAMES_SHOWN).toList()));
+    }
+    return objects.sum();
+  }
+
+  private void restore(
+      String name,
+      @Nullable String unfinished,
+      Map<String, ClassEntry> toApply,
+      Map<String, String> homes,
+      long objects) {
+    // The group is looked at once more while it is closed, under a name that cannot rewrite it.
+    String look = name + "-if-empty";
+    boolean ours = name.equals(unfinished) || look.equals(unfinished);
+    if (unfinished != null && !ours && !(overwrite && selection.isAll())) {
+      throw CommandFailure.refused(
+          "the restore of backup %s is unfinished; run that again, or replace it with a whole backup and --overwrite"
+              .formatted(unfinished));
+    }
+    boolean mustBeEmpty = !overwrite && !name.equals(unfinished);
+    if (mustBeEmpty && !ours) {
+      occupiedClass().ifPresent(RestoreCommand::refuseToOverwrite);
+    }
+    if (!toApply.isEmpty()) {
+      var apply = new ClassRoutes.Apply(toApply, force, null, "for a restore", false);
       Pending.await(out::progress, () -> named.post("/v1/classes", apply, Map.class));
     }
-    var begin = new BackupRoutes.Begin(name, manifest.era());
-    Pending.begin(out::progress, () -> named.post("/v1/restore", begin, Map.class));
+    var steps = new Restoration(named, folder, parts(), selection, out::progress);
+    steps.close(new BackupRoutes.Begin(mustBeEmpty ? look : name, manifest.era(), unfinished));
     out.progress("The group is closed to game servers");
+    Optional<String> occupied = Optional.empty();
     try {
-      restore(name, homes);
+      Restores.Plan plan = steps.plan(mustBeEmpty ? look : name);
+      if (mustBeEmpty) {
+        occupied = occupiedClass();
+      }
+      if (occupied.isEmpty()) {
+        if (mustBeEmpty) {
+          steps.close(new BackupRoutes.Begin(name, manifest.era(), look));
+          plan = steps.plan(name);
+        }
+        if (!plan.loaded()) {
+          steps.rewrite(plan, homes, objects);
+        }
+      }
+      steps.open(plan);
     } catch (CommandFailure failure) {
       throw CommandFailure.refused(
           failure.getMessage()
               + "\nThe group stays closed to game servers until this command is run again");
     }
-    out.print(
-        new Report(manifest.taken(), manifest.objects()),
-        () ->
-            "%d objects restored, as of %s. The group is open"
-                .formatted(manifest.objects(), manifest.taken()));
+    occupied.ifPresent(RestoreCommand::refuseToOverwrite);
   }
 
   /** For each cluster with objects in the backup, the name to put them under. */
@@ -130,18 +231,24 @@ public final class RestoreCommand implements Subcommand, Runnable {
   }
 
   private List<ClassSize> parts() {
-    return manifest.parts().stream().filter(part -> part.objects() > 0).toList();
+    return manifest.parts().stream()
+        .filter(part -> part.objects() > 0 && selection.touches(part.className()))
+        .toList();
   }
 
-  private void preview(Set<String> live, Set<String> missing) {
-    var classes = new TreeSet<>(live);
-    classes.addAll(missing);
+  private void preview(Set<String> live, List<String> otherRules) {
+    var touched = new TreeSet<>(live);
+    touched.addAll(manifest.classes().keySet());
+    touched.removeIf(each -> !selection.touches(each));
+    List<String> missing = touched.stream().filter(each -> !live.contains(each)).toList();
     List<Differences> all =
-        classes.stream()
-            .map(each -> Differences.of(named, folder, parts(), each, live.contains(each)))
+        touched.stream()
+            .map(
+                each ->
+                    Differences.of(named, folder, parts(), selection, each, live.contains(each)))
             .toList();
     out.print(
-        new Preview(manifest.taken(), List.copyOf(missing), all),
+        new Preview(manifest.taken(), missing, otherRules, all),
         () ->
             "The backup of %s is whole.\n%s%sEvery session would end. This was a dry run: nothing changed"
                 .formatted(
@@ -150,110 +257,16 @@ public final class RestoreCommand implements Subcommand, Runnable {
                     missing.isEmpty() ? "" : "These classes would be added: " + missing + "\n"));
   }
 
-  private void requireEmpty(BackupRoutes.Standing standing, Set<String> classes) {
-    if (standing.backup() != null) {
-      throw CommandFailure.refused(
-          "the restore of backup %s is unfinished; run that again, or replace it with --overwrite"
-              .formatted(standing.backup()));
-    }
-    for (String className : classes) {
-      var found = new AtomicBoolean();
-      Runnable stopIfFound =
-          () -> {
-            if (found.get()) {
-              throw CommandFailure.refused(
-                  "the group has %s objects. --dry-run says what would change, and --overwrite does it"
-                      .formatted(className));
-            }
-          };
-      var census = new Census(named, className, false, _ -> found.set(true));
-      census.run(false, _ -> stopIfFound.run());
-      stopIfFound.run();
-      census.requireWhole();
-    }
+  /** One of the classes to restore that has an object. */
+  private Optional<String> occupiedClass() {
+    return named.get("/v1/classes", ClassRoutes.Listing.class).classes().keySet().stream()
+        .filter(className -> selection.touches(className) && !Census.isEmpty(named, className))
+        .findFirst();
   }
 
-  private void restore(String name, Map<String, String> homes) {
-    String path = "/v1/restore/plan/" + HostClient.encode(name);
-    Restores.Plan plan = Pending.await(out::progress, () -> named.get(path, Restores.Plan.class));
-    if (!plan.loaded()) {
-      var ticker = new Ticker(out::progress);
-      sideBySide(
-          homes.keySet(),
-          cluster -> load(plan, cluster, Objects.requireNonNull(homes.get(cluster)), ticker));
-      out.progress("Deleting the objects that the backup does not have");
-      sideBySide(plan.sources(), source -> clear(plan, source));
-    }
-    var finish = new BackupRoutes.Finish(plan.restore());
-    Pending.await(out::progress, () -> named.post("/v1/restore/finish", finish, Map.class));
-  }
-
-  private static <T> void sideBySide(Collection<T> clusters, Consumer<T> work) {
-    var workers = new Workers(Math.max(1, clusters.size()));
-    clusters.forEach(cluster -> workers.run(() -> work.accept(cluster)));
-    workers.finish();
-  }
-
-  private void load(Restores.Plan plan, String cluster, String to, Ticker ticker) {
-    var entrances = new Entrances(named, to);
-    var workers = new Workers(CALLS_AT_ONCE);
-    for (ClassSize part : parts()) {
-      if (part.cluster().equals(cluster)) {
-        inBatches(
-            part,
-            lines -> {
-              var put = new BackupRoutes.Put(plan.restore(), part.className(), to, lines);
-              workers.run(
-                  () -> {
-                    post(entrances, "objects", put, Map.class);
-                    restored.add(lines.size());
-                  });
-              ticker.accept(restored.sum() + " of " + manifest.objects() + " objects restored");
-            });
-      }
-    }
-    workers.finish();
-  }
-
-  private void inBatches(ClassSize part, Consumer<List<BackupRoutes.Line>> each) {
-    var batch = new ArrayList<BackupRoutes.Line>();
-    var bytes = new LongAdder();
-    folder.read(
-        part,
-        line -> {
-          if (!batch.isEmpty()
-              && (batch.size() == BATCH_OBJECTS
-                  || bytes.sum() + line.state().length > BATCH_BYTES)) {
-            each.accept(List.copyOf(batch));
-            batch.clear();
-            bytes.reset();
-          }
-          batch.add(line);
-          bytes.add(line.state().length);
-        });
-    each.accept(batch);
-  }
-
-  private void clear(Restores.Plan plan, Source source) {
-    var entrances = new Entrances(named, source.cluster());
-    var workers = new Workers(CALLS_AT_ONCE);
-    for (String className : plan.classes()) {
-      for (int shard = 0; shard < source.shards(); shard++) {
-        var step = new BackupRoutes.Clear(plan.restore(), source, className, shard);
-        workers.run(
-            () -> {
-              boolean more = true;
-              while (more) {
-                more = post(entrances, "clear", step, BackupRoutes.Cleared.class).more();
-              }
-            });
-      }
-    }
-    workers.finish();
-  }
-
-  private <T> T post(Entrances entrances, String step, Object body, Class<T> answer) {
-    return Pending.await(
-        out::progress, () -> entrances.call(at -> at.post("/v1/restore/" + step, body, answer)));
+  private static void refuseToOverwrite(String className) {
+    throw CommandFailure.refused(
+        "the group has %s objects. --dry-run says what would change, and --overwrite does it"
+            .formatted(className));
   }
 }

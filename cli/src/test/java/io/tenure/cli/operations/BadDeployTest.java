@@ -1,10 +1,12 @@
 package io.tenure.cli.operations;
 
 import static io.tenure.cli.Waiting.until;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
+import io.tenure.cli.HostClient;
 import io.tenure.cli.lab.Lab;
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
@@ -12,12 +14,16 @@ import io.tenure.client.Tenure;
 import io.tenure.client.TenureException;
 import io.tenure.examples.Inventory;
 import io.tenure.examples.Trades;
+import io.tenure.host.api.BackupRoutes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -45,6 +51,7 @@ class BadDeployTest {
       clusters: {aus: {hosts: 3}}
       joined: [aus]
       shards: 2
+      settings: {session-ttl: 4s}
       java-options: [-XX:TieredStopAtLevel=1]
       classes:
         inventory: {survive: rack}
@@ -82,6 +89,7 @@ class BadDeployTest {
           .containsPattern("inventory +\\d+ +\\d+ +0 +1\n");
       assertThat(use.load("inventory", "since")).isEqualTo("sword");
       assertDamageIsRefused(operator, Path.of(backup));
+      assertPartIsRestoredOnlyByForce(operator, use, backup);
       try (Tenure tenure = use.connect()) {
         Owned held = tenure.activate("inventory", "p1", Claim.WAIT);
         assertThat(operator.run("restore --overwrite", backup)).contains("The group is open");
@@ -96,6 +104,7 @@ class BadDeployTest {
     try (Lab lab = lab("empty", EMPTY)) {
       var operator = new Terminal(lab.host("aus/h1"));
       assertThat(operator.refused("restore " + backup)).contains("--home");
+      assertAnObjectMadeJustInTimeIsKept(lab, backup);
       operator.run("restore --home aus", backup);
       assertEveryItemOnce(new Players(lab, "aus"));
     }
@@ -145,6 +154,40 @@ class BadDeployTest {
 
   private static String item(Owned player) {
     return Inventory.of(player.state()).items().getFirst();
+  }
+
+  private void assertPartIsRestoredOnlyByForce(Terminal operator, Players use, String backup)
+      throws IOException {
+    Path ids =
+        Files.writeString(folder.resolve("ids"), "\uFEFFinventory/p0\r\n\r\ninventory/typo\r\n");
+    String command = "restore --overwrite --ids " + ids + " " + backup;
+    assertThat(operator.refused(command)).contains("duplicate", "--force");
+    assertThat(operator.badInput("restore --class nope " + backup)).contains("no class 'nope'");
+    assertThat(operator.run(command + " --dry-run"))
+        .containsPattern("inventory +0 +1 +0 +0\n")
+        .contains("inventory/typo");
+    assertThat(operator.run(command + " --force")).contains("1 objects restored");
+    assertThat(use.load("inventory", "p0")).contains("item");
+    assertThat(use.load("inventory", "p2")).isEqualTo("wiped");
+  }
+
+  /** As if a run had found the group empty, and a game server had saved before it was closed. */
+  private static void assertAnObjectMadeJustInTimeIsKept(Lab lab, String backup) throws Exception {
+    var operator = new Terminal(lab.host("aus/h1"));
+    var players = new Players(lab, "aus");
+    players.save("inventory", "early", "sword");
+    var sums = new TreeMap<String, String>();
+    Files.readAllLines(Path.of(backup, "SHA256SUMS"))
+        .forEach(line -> sums.put(line.substring(66), line.substring(0, 64)));
+    byte[] id = MessageDigest.getInstance("SHA-256").digest(sums.toString().getBytes(UTF_8));
+    var look =
+        new BackupRoutes.Begin(HexFormat.of().formatHex(id, 0, 8) + "-aus-if-empty", 0, null);
+    until(() -> new HostClient(lab.host("aus/h1").http()).post("/v1/restore", look, Map.class));
+
+    assertThat(operator.refused("restore --home aus " + backup)).contains("has inventory objects");
+    try (Tenure tenure = players.connect()) {
+      tenure.activate("inventory", "early", Claim.WAIT).delete();
+    }
   }
 
   private static void assertDamageIsRefused(Terminal operator, Path backup) throws IOException {

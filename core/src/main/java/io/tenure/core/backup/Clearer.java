@@ -61,7 +61,16 @@ final class Clearer {
         (served, request) ->
             rewriter
                 .enter(served, request.getClearRest())
-                .then(entered -> advance(served, request.getClearRest()))
+                .then(
+                    entered ->
+                        request.hasHash()
+                            ? advance(served, request.getClearRest())
+                            : clear(
+                                    served,
+                                    request.getSubject(),
+                                    request.getId(),
+                                    request.getClearRest())
+                                .map(done -> false))
                 .map(more -> ClusterAnswer.newBuilder().setMore(more).build()));
   }
 
@@ -105,17 +114,17 @@ final class Clearer {
                 .getHolderSince()) {
       return Async.DONE;
     }
+    return clear(served, key.subject(), key.id(), restore);
+  }
+
+  private Async<Done> clear(ServedShard served, int seat, String id, long restore) {
     return records
         .inBackground(
-            served,
-            key.subject(),
-            key.id(),
-            null,
-            record -> clear(record, restore).map(done -> record.head()))
+            served, seat, id, null, record -> clear(record, restore).map(done -> record.head()))
         .then(
             head ->
                 head.getCarrying() == Head.Kind.HELD
-                    ? rewriter.deleteCarried(restore, served.table(), key.id(), head)
+                    ? rewriter.deleteCarried(restore, served.table(), id, head)
                     : Async.DONE);
   }
 

@@ -6,12 +6,14 @@ import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Restore;
@@ -21,9 +23,11 @@ import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps of a restore, from any host: {@link #begin}, {@link #plan}, {@link #put} for every
@@ -77,14 +81,20 @@ public final class Restores {
    *
    * @param backup stands for all that will be put, and where
    * @param era the backup's own, which the group's will exceed
+   * @param replacing the unfinished restore that this one may take the place of
    */
-  public Async<Done> begin(String backup, int era, String author) {
+  public Async<Done> begin(String backup, int era, @Nullable String replacing, String author) {
     Configuration present = group.configuration();
     Restore restore = present.getRestore();
     if (present.hasRestore()
         && restore.getBackup().equals(backup)
         && (restore.getLoaded() || restore.getSince() == present.getVersion())) {
       return Async.DONE;
+    }
+    String unfinished = restore.getBackup();
+    if (present.hasRestore() && !unfinished.equals(backup) && !unfinished.equals(replacing)) {
+      throw new Refusal(
+          ErrorCode.CONFLICT, "the restore of backup " + unfinished + " has begun meanwhile");
     }
     musters.requireAtRest();
     return count()
@@ -158,6 +168,30 @@ public final class Restores {
                         .setHash(Source.hashIn(shard, source.shards()))
                         .setClearRest(restore)))
         .map(ClusterAnswer::getMore)
+        .recover(Restores::awaitRules);
+  }
+
+  /** The same for single objects, at every seat that may have a record of them. */
+  public Async<Done> clear(long restore, String className, List<String> ids) {
+    ids.forEach(Refusals::checkId);
+    return group
+        .catchUp(restore)
+        .then(
+            caughtUp -> {
+              int table = configView.objectClass(className).getTable();
+              var cleared = new ArrayList<Async<ClusterAnswer>>();
+              for (ListChain chain : configView.chains(table)) {
+                for (String id : ids) {
+                  cleared.add(
+                      rpc.askHolder(
+                          ClusterRpc.request(table, chain.getSubject(), id)
+                              .setPriority(ClusterRequest.Priority.SWEEP)
+                              .setClearRest(restore)));
+                }
+              }
+              return Async.all(cleared);
+            })
+        .map(all -> Done.DONE)
         .recover(Restores::awaitRules);
   }
 

@@ -59,14 +59,17 @@ public final class BackupRoutes implements RouteSet {
    */
   public record Standing(@Nullable String backup, Map<String, String> homes) {}
 
-  /** Names a backup. */
-  public record Begin(String backup, int era) {}
+  /** Names a backup, and the unfinished restore that it is to replace, if any. */
+  public record Begin(String backup, int era, @Nullable String replacing) {}
 
   /** Objects that were saved in one cluster. */
   public record Put(long restore, String className, String home, List<Line> objects) {}
 
   /** Asks for a step of a shard's sweep. */
   public record Clear(long restore, Source source, String className, int shard) {}
+
+  /** Asks for the same sweep, of these objects alone. */
+  public record ClearIds(long restore, String className, List<String> ids) {}
 
   /** Whether the shard needs another step. */
   public record Cleared(boolean more) {}
@@ -103,7 +106,8 @@ public final class BackupRoutes implements RouteSet {
         "/v1/restore",
         Role.OPERATOR,
         Begin.class,
-        (call, body) -> restores.begin(body.backup(), body.era(), call.principal()));
+        (call, body) ->
+            restores.begin(body.backup(), body.era(), body.replacing(), call.principal()));
     router.get(
         "/v1/restore/plan/{backup}", Role.OPERATOR, call -> restores.plan(call.path("backup")));
     router.post(
@@ -116,6 +120,11 @@ public final class BackupRoutes implements RouteSet {
             restores
                 .clear(body.restore(), body.source(), body.className(), body.shard())
                 .map(Cleared::new));
+    router.post(
+        "/v1/restore/clear-ids",
+        Role.OPERATOR_STEP,
+        ClearIds.class,
+        (_, body) -> restores.clear(body.restore(), body.className(), batch(body.ids())));
     router.post(
         "/v1/restore/finish",
         Role.OPERATOR,
@@ -142,12 +151,16 @@ public final class BackupRoutes implements RouteSet {
     return new Standing(held.hasRestore() ? held.getRestore().getBackup() : null, homes);
   }
 
-  private static Async<Done> put(Restores restores, Put body) {
-    if (body.objects().size() > MAX_BATCH) {
+  private static <T> List<T> batch(List<T> objects) {
+    if (objects.size() > MAX_BATCH) {
       throw new Refusal(ErrorCode.TOO_LARGE, "a batch is at most " + MAX_BATCH + " objects");
     }
+    return objects;
+  }
+
+  private static Async<Done> put(Restores restores, Put body) {
     var objects = new ArrayList<SavedObject>();
-    for (Line line : body.objects()) {
+    for (Line line : batch(body.objects())) {
       Refusals.checkId(line.id());
       if (line.version() < 0 || line.version() > 1L << 62) {
         throw new Refusal(ErrorCode.INVALID, "a version is between 0 and 2^62");

@@ -138,6 +138,40 @@ class BackupTest {
   }
 
   @Test
+  void aRestoreOfSomeIdsLeavesTheOthersAsTheyAre() {
+    stage.put("deu", "inventory", "ann", "sword");
+    stage.put("deu", "inventory", "bob", "shield");
+    Holding minted = stage.await(stage.client("use").mint("escrow"));
+    stage.await(stage.client("use").write(minted, "offer"));
+    stage.await(stage.client("use").release(minted));
+    Keeper.Backup backup = keeper.backup();
+    List.of("ann", "bob", "since", "also")
+        .forEach(id -> stage.put("jpn", "inventory", id, "later"));
+    stage.put("jpn", "escrow", minted.id(), "later");
+    var escrow = new Couriers.Name("escrow", minted.id());
+    var ann = new Couriers.Name("inventory", "ann");
+
+    keeper.restore(backup, List.of(ann, escrow, new Couriers.Name("inventory", "since")));
+
+    assertThat(states(keeper.backup()))
+        .containsOnly(
+            Map.entry(ann, "sword"),
+            Map.entry(escrow, "offer"),
+            Map.entry(new Couriers.Name("inventory", "bob"), "later"),
+            Map.entry(new Couriers.Name("inventory", "also"), "later"));
+    assertThat(stage.get("jpn", "escrow", minted.id())).isEqualTo("offer");
+    assertThat(stage.get("use", "inventory", "bob")).isEqualTo("later");
+  }
+
+  @Test
+  void anUnfinishedRestoreIsNotReplacedUnawares() {
+    Keeper.Backup first = keeper.backup();
+    Keeper.Backup second = keeper.backup();
+    keeper.close(first);
+    assertThatThrownBy(() -> keeper.close(second)).hasMessageContaining("has begun meanwhile");
+  }
+
+  @Test
   void noGameServerIsServedUntilTheRestoreIsWhole() {
     stage.put("deu", "inventory", "ann", "sword");
     stage.put("deu", "inventory", "bob", "shield");

@@ -74,7 +74,7 @@ final class Keeper {
 
   /** Returns the restore's number. */
   long close(Backup backup) {
-    call(service -> service.restores().begin(backup.name(), backup.era(), "keeper"));
+    call(service -> service.restores().begin(backup.name(), backup.era(), null, "keeper"));
     return call(service -> service.restores().plan(backup.name())).restore();
   }
 
@@ -91,6 +91,17 @@ final class Keeper {
         }
       }
     }
+    call(service -> service.restores().finish(restore, "keeper"));
+  }
+
+  /** Restores these objects alone. */
+  void restore(Backup backup, List<Couriers.Name> names) {
+    long restore = close(backup);
+    names.stream()
+        .filter(backup.objects()::containsKey)
+        .forEach(name -> put(restore, backup, name));
+    names.forEach(
+        name -> call(at -> at.restores().clear(restore, name.className(), List.of(name.id()))));
     call(service -> service.restores().finish(restore, "keeper"));
   }
 

@@ -1,0 +1,159 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.HostClient;
+import io.tenure.core.backup.Restores;
+import io.tenure.core.backup.Source;
+import io.tenure.host.api.BackupRoutes;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** The steps of a restore. Each is safe to repeat, from any machine. */
+final class Restoration {
+  private static final int BATCH_OBJECTS = 256;
+  private static final int BATCH_BYTES = 512 << 10;
+  private static final int CALLS_AT_ONCE = 16;
+
+  /** Each is asked about at every seat. */
+  private static final int BATCH_IDS = 32;
+
+  private final HostClient named;
+  private final BackupFolder folder;
+  private final List<ClassSize> parts;
+  private final Selection selection;
+  private final Consumer<String> progress;
+  private final LongAdder restored = new LongAdder();
+
+  Restoration(
+      HostClient named,
+      BackupFolder folder,
+      List<ClassSize> parts,
+      Selection selection,
+      Consumer<String> progress) {
+    this.named = named;
+    this.folder = folder;
+    this.parts = parts;
+    this.selection = selection;
+    this.progress = progress;
+  }
+
+  /** Closes the group to game servers. */
+  void close(BackupRoutes.Begin begin) {
+    Pending.begin(progress, () -> named.post("/v1/restore", begin, Map.class));
+  }
+
+  /** Returns once every owner must have stopped. */
+  Restores.Plan plan(String name) {
+    String path = "/v1/restore/plan/" + HostClient.encode(name);
+    return Pending.await(progress, () -> named.get(path, Restores.Plan.class));
+  }
+
+  /**
+   * Makes the selected objects those of the backup.
+   *
+   * @param homes for each cluster of the backup, where its objects go
+   * @param objects how many there are to put
+   */
+  void rewrite(Restores.Plan plan, Map<String, String> homes, long objects) {
+    var ticker = new Ticker(progress);
+    Runnable tick = () -> ticker.accept(restored.sum() + " of " + objects + " objects restored");
+    sideBySide(
+        homes.keySet(),
+        cluster -> load(plan, cluster, Objects.requireNonNull(homes.get(cluster)), tick));
+    progress.accept("Deleting the objects that the backup does not have");
+    sideBySide(plan.sources(), source -> clear(plan, source));
+    selection.ids().forEach((className, ids) -> clear(plan, className, List.copyOf(ids)));
+  }
+
+  void open(Restores.Plan plan) {
+    var finish = new BackupRoutes.Finish(plan.restore());
+    Pending.await(progress, () -> named.post("/v1/restore/finish", finish, Map.class));
+  }
+
+  private static <T> void sideBySide(Collection<T> clusters, Consumer<T> work) {
+    var workers = new Workers(Math.max(1, clusters.size()));
+    clusters.forEach(cluster -> workers.run(() -> work.accept(cluster)));
+    workers.finish();
+  }
+
+  private void load(Restores.Plan plan, String cluster, String to, Runnable tick) {
+    var entrances = new Entrances(named, to);
+    var workers = new Workers(CALLS_AT_ONCE);
+    for (ClassSize part : parts) {
+      if (part.cluster().equals(cluster)) {
+        inBatches(
+            part,
+            lines -> {
+              var put = new BackupRoutes.Put(plan.restore(), part.className(), to, lines);
+              workers.run(
+                  () -> {
+                    post(entrances, "objects", put, Map.class);
+                    restored.add(lines.size());
+                  });
+              tick.run();
+            });
+      }
+    }
+    workers.finish();
+  }
+
+  private void inBatches(ClassSize part, Consumer<List<BackupRoutes.Line>> each) {
+    var batch = new ArrayList<BackupRoutes.Line>();
+    var bytes = new LongAdder();
+    folder.read(
+        part,
+        line -> {
+          if (!selection.has(part.className(), line.id())) {
+            return;
+          }
+          if (!batch.isEmpty()
+              && (batch.size() == BATCH_OBJECTS
+                  || bytes.sum() + line.state().length > BATCH_BYTES)) {
+            each.accept(List.copyOf(batch));
+            batch.clear();
+            bytes.reset();
+          }
+          batch.add(line);
+          bytes.add(line.state().length);
+        });
+    each.accept(batch);
+  }
+
+  private void clear(Restores.Plan plan, Source source) {
+    var entrances = new Entrances(named, source.cluster());
+    var workers = new Workers(CALLS_AT_ONCE);
+    for (String className : plan.classes().stream().filter(selection::hasWhole).toList()) {
+      for (int shard = 0; shard < source.shards(); shard++) {
+        var step = new BackupRoutes.Clear(plan.restore(), source, className, shard);
+        workers.run(
+            () -> {
+              boolean more = true;
+              while (more) {
+                more = post(entrances, "clear", step, BackupRoutes.Cleared.class).more();
+              }
+            });
+      }
+    }
+    workers.finish();
+  }
+
+  private void clear(Restores.Plan plan, String className, List<String> ids) {
+    var entrances = new Entrances(named, null);
+    var workers = new Workers(CALLS_AT_ONCE);
+    for (int from = 0; from < ids.size(); from += BATCH_IDS) {
+      List<String> batch = ids.subList(from, Math.min(ids.size(), from + BATCH_IDS));
+      var step = new BackupRoutes.ClearIds(plan.restore(), className, batch);
+      workers.run(() -> post(entrances, "clear-ids", step, Map.class));
+    }
+    workers.finish();
+  }
+
+  private <T> T post(Entrances entrances, String step, Object body, Class<T> answer) {
+    return Pending.await(
+        progress, () -> entrances.call(at -> at.post("/v1/restore/" + step, body, answer)));
+  }
+}
