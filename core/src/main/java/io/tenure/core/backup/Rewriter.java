@@ -170,7 +170,6 @@ final class Rewriter {
                     served,
                     request.getSubject(),
                     request.getId(),
-                    null,
                     record -> rewrite(record, rewrite)));
   }
 

@@ -5,6 +5,7 @@ import io.tenure.core.gossip.Places;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
+import io.tenure.core.record.KeyBatch;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -16,7 +17,10 @@ import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.Parcel;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,7 @@ public final class Acceptor {
 
   public void serve(ClusterRpc rpc) {
     rpc.serve(ClusterRequest.KindCase.DIRECTORY, this::answer);
+    rpc.serveParcels(ClusterRequest.KindCase.DIRECTORY, this::learnAll);
   }
 
   static Refusal outbid() {
@@ -72,6 +77,38 @@ public final class Acceptor {
     return pinned.then(done -> served.withKeyLock(key, () -> vote(served, key, request)));
   }
 
+  /** Takes a parcel of decisions. */
+  private Async<Set<String>> learnAll(ServedShard served, ClusterRequest request) {
+    KeeperList current = ConfigView.current(configView.chain(served.table(), request.getSubject()));
+    return served
+        .pin(current.getInPlaceSince())
+        .then(
+            pinned ->
+                served.withFreeKeys(
+                    batch -> {
+                      // The request names one of the items, and all are of one shard.
+                      requireUpToDate(served, request);
+                      return learnAll(batch, request, Places.keyIndex(current));
+                    }));
+  }
+
+  private static Async<Set<String>> learnAll(KeyBatch batch, ClusterRequest request, int list) {
+    var left = new HashSet<String>();
+    for (Parcel.Item item : request.getParcel().getItemsList()) {
+      ByteString key = key(request, list, item.getId());
+      DirectoryEntry before = batch.takeAndRead(key, DirectoryEntry.getDefaultInstance());
+      if (before == null) {
+        left.add(item.getId());
+        continue;
+      }
+      DirectoryEntry after = next(before, request.getDirectory(), item.getEntry());
+      if (!after.equals(before)) {
+        batch.note(key, after);
+      }
+    }
+    return batch.commit().map(committed -> left);
+  }
+
   private void requireUpToDate(ServedShard served, ClusterRequest request) {
     KeeperList current = ConfigView.current(configView.chain(served.table(), request.getSubject()));
     // A proposer that knows of a lost shard leaves that keeper's answer out of its quorums.
@@ -102,7 +139,7 @@ public final class Acceptor {
       Keeping.recall(configView, request.getSubject(), before.getOldestList());
       throw outbid();
     }
-    DirectoryEntry after = next(before, call);
+    DirectoryEntry after = next(before, call, call.getEntry());
     var answer = ClusterAnswer.newBuilder().setEntry(after).build();
     if (!after.equals(before)) {
       return served.primary().note(key, after.toByteString()).map(done -> answer);
@@ -145,11 +182,15 @@ public final class Acceptor {
   }
 
   private static ByteString key(ClusterRequest request, int list) {
-    return new Key(Key.Kind.DIRECTORY, request.getSubject(), list, request.getId()).bytes();
+    return key(request, list, request.getId());
   }
 
-  private static DirectoryEntry next(DirectoryEntry entry, DirectoryCall call) {
-    DirectoryEntry offered = call.getEntry();
+  private static ByteString key(ClusterRequest request, int list, String name) {
+    return new Key(Key.Kind.DIRECTORY, request.getSubject(), list, name).bytes();
+  }
+
+  private static DirectoryEntry next(
+      DirectoryEntry entry, DirectoryCall call, DirectoryEntry offered) {
     DirectoryEntry.Builder next = raiseHint(entry.toBuilder(), offered);
     if (entry.getDecided()) {
       return next.build();

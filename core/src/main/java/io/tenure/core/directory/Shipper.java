@@ -5,15 +5,22 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
+import io.tenure.core.record.Parcels;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.Scanned;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.core.wire.Parcel;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Passes one entry of a superseded list on to the keepers that take its {@link Places}. */
+/** Passes the entries of a superseded list on to the keepers that take its {@link Places}. */
 public final class Shipper {
   private final Probe probe;
   private final ConfigView configView;
@@ -33,10 +40,7 @@ public final class Shipper {
    */
   public Async<Done> ship(Key key, DirectoryEntry entry, int list) {
     String name = key.id();
-    Places places = Places.after(configView.chain(ShardId.DIRECTORY, key.subject()), list);
-    if (places == null) {
-      throw Refusals.superseded();
-    }
+    Places places = places(key, list);
     if (Carrier.isChosen(entry)) {
       return deliver(name, entry, places);
     }
@@ -48,28 +52,65 @@ public final class Shipper {
         .then(chosen -> chosen.getFirstHome() == 0 ? Async.DONE : deliver(name, chosen, places));
   }
 
+  /**
+   * Ships those of a slot's entries that were chosen when they were scanned, since a choice never
+   * changes. Gives the names that are left.
+   */
+  public Async<Set<String>> shipAll(List<Scanned> entries, int list) {
+    Key first = entries.getFirst().key();
+    Places places = places(first, list);
+    var undecided = new HashSet<String>();
+    var decisions = Parcel.newBuilder();
+    for (Scanned scanned : entries) {
+      DirectoryEntry entry = scanned.head(DirectoryEntry.getDefaultInstance());
+      if (Carrier.isChosen(entry)) {
+        probe.count("directory_entry_shipped");
+        decisions.addItems(
+            Parcel.Item.newBuilder().setId(scanned.key().id()).setEntry(decision(entry)));
+      } else {
+        undecided.add(scanned.key().id());
+      }
+    }
+    if (decisions.getItemsCount() == 0) {
+      return Async.of(undecided);
+    }
+    var slot = new Slot(configView, rpc, first.id());
+    Parcel parcel = decisions.build();
+    return tellEnough(places, members -> slot.tellAll(members, parcel))
+        .map(receipts -> Parcels.union(List.of(undecided, Parcels.union(receipts))));
+  }
+
+  private Places places(Key key, int list) {
+    Places places = Places.after(configView.chain(ShardId.DIRECTORY, key.subject()), list);
+    if (places == null) {
+      throw Refusals.superseded();
+    }
+    return places;
+  }
+
+  private static DirectoryEntry.Builder decision(DirectoryEntry chosen) {
+    return chosen.toBuilder().clearPromised().clearBallot().setDecided(true);
+  }
+
   private Async<Done> deliver(String name, DirectoryEntry chosen, Places places) {
     probe.count("directory_entry_shipped");
     var slot = new Slot(configView, rpc, name);
-    var decision = chosen.toBuilder().clearPromised().clearBallot().setDecided(true);
-    List<Integer> newcomers = places.newcomers();
-    if (!places.newcomersSuffice() || newcomers.stream().anyMatch(rpc::seemsDark)) {
-      return deliverToMajority(slot, decision, places);
-    }
-    return Async.all(slot.tellInBackground(newcomers, decision))
-        .handle(
-            told -> Async.DONE,
-            refusal ->
-                refusal.code() == ErrorCode.OVERLOADED
-                    ? Async.refused(refusal)
-                    : deliverToMajority(slot, decision, places));
+    return tellEnough(places, members -> slot.tellInBackground(members, decision(chosen)))
+        .map(told -> Done.DONE);
   }
 
-  private static Async<Done> deliverToMajority(
-      Slot slot, DirectoryEntry.Builder decision, Places places) {
-    return Async.first(
-            Places.majority(places.to()),
-            slot.tellInBackground(places.to().getMembersList(), decision))
-        .map(told -> Done.DONE);
+  /** The answers of all the newcomers, or else of a majority of the later list. */
+  private <T> Async<List<T>> tellEnough(
+      Places places, Function<List<Integer>, List<Async<T>>> tell) {
+    Supplier<Async<List<T>>> majority =
+        () -> Async.first(Places.majority(places.to()), tell.apply(places.to().getMembersList()));
+    List<Integer> newcomers = places.newcomers();
+    if (!places.newcomersSuffice() || newcomers.stream().anyMatch(rpc::seemsDark)) {
+      return majority.get();
+    }
+    return Async.all(tell.apply(newcomers))
+        .recover(
+            refusal ->
+                refusal.code() == ErrorCode.OVERLOADED ? Async.refused(refusal) : majority.get());
   }
 }

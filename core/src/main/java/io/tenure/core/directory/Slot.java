@@ -14,11 +14,13 @@ import io.tenure.core.wire.DirectoryCall.Step;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.Parcel;
 import io.tenure.protocol.Ids;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The clusters that keep one name's entry under one configuration, and the calls to them. */
@@ -93,6 +95,15 @@ final class Slot {
 
   List<Async<DirectoryEntry>> tellInBackground(List<Integer> members, DirectoryEntry.Builder news) {
     return inBackground(members, DirectoryCall.newBuilder().setStep(Step.LEARN).setEntry(news));
+  }
+
+  /** Tells of many names of this slot. Each member gives those that it has not taken. */
+  List<Async<Set<String>>> tellAll(List<Integer> members, Parcel decisions) {
+    ClusterRequest.Builder request =
+        request(DirectoryCall.newBuilder().setStep(Step.LEARN))
+            .setPriority(ClusterRequest.Priority.SWEEP)
+            .setParcel(decisions);
+    return members.stream().map(member -> rpc.sendParcel(member, request)).toList();
   }
 
   private List<Async<DirectoryEntry>> inBackground(

@@ -14,6 +14,7 @@ import io.tenure.core.directory.Acceptor;
 import io.tenure.core.directory.Carrier;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.directory.Shipper;
+import io.tenure.core.handover.Bequests;
 import io.tenure.core.handover.BulkHandover;
 import io.tenure.core.handover.Chores;
 import io.tenure.core.handover.HandoverTally;
@@ -82,10 +83,9 @@ public final class ObjectService {
     var servedShards = new ServedShards(ports, messenger, controller, group, shards);
     var pace = new Pace(ports.scheduler(), work, Work.HANDOVER);
     var intake = new Intake(work, ports.probe());
-    var rpc =
-        new ClusterRpc(ports.scheduler(), messenger, configView, servedShards, work, intake::admit);
-    var records =
-        new SeatRecords(configView, rpc, new Heir(ports.probe(), settings, configView, rpc));
+    var rpc = new ClusterRpc(ports, messenger, configView, servedShards, work, intake::admit);
+    var heir = new Heir(ports.probe(), settings, configView, rpc);
+    var records = new SeatRecords(configView, rpc, heir);
     new Standby(configView).serve(rpc);
     new StateRepair(ports, configView, servedShards, rpc).serve(shards);
 
@@ -125,7 +125,9 @@ public final class ObjectService {
     var looseEnds = new LooseEnds(ports, configView, rpc, sessions, records, arrivals);
     var carrier = new Carrier(configView, rpc, directory);
     var shipper = new Shipper(ports.probe(), configView, rpc, directory);
-    var chores = new Chores(configView, rpc, sessions, records, carrier, shipper, looseEnds);
+    var bequests = new Bequests(settings, configView, rpc, records, owners, heir);
+    var chores =
+        new Chores(configView, rpc, bequests, sessions, records, carrier, shipper, looseEnds);
     var notices = new Notices(new Pace(ports.scheduler(), work, Work.URGENT), records, owners);
     tally = new HandoverTally(ports.scheduler(), messenger, controller, configView);
     bulkHandover =

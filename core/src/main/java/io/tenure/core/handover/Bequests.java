@@ -1,44 +1,65 @@
 package io.tenure.core.handover;
 
+import io.tenure.core.Settings;
+import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
+import io.tenure.core.record.Parcels;
+import io.tenure.core.record.RecordBatch;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.Scanned;
+import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Bequest;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
-import io.tenure.core.wire.Recall;
-import io.tenure.protocol.wire.Empty;
-import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.Parcel;
+import io.tenure.protocol.wire.IfOwned;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
- * Has a seat's present holder adopt the records of a superseded list. A retired holder puts the
- * {@link Heir}'s recall to itself and sends the answer along. So the rules of handover stand once,
- * and the heir holds no key's lock across a round trip.
+ * Has a seat's present holder adopt the records of a superseded list. A retired holder sends its
+ * free records unasked, in parcels. For any other the {@link Heir} is only invited to recall it.
  */
-final class Bequests {
+public final class Bequests {
   private record Taker(int table, int seat, int list) {}
 
+  private final Settings settings;
   private final ConfigView configView;
   private final ClusterRpc rpc;
   private final SeatRecords records;
+  private final Owners owners;
+  private final Heir heir;
 
   /**
-   * The lists whose holder took the last record that it was offered. A record that was sent cannot
-   * be trusted again if that holder is abandoned, so a silent one is only invited to ask.
+   * The lists whose holder took the last parcel that it was offered. A record that was sent cannot
+   * be trusted again if that holder is abandoned, so any other is sent an empty parcel first.
    */
   private final Set<Taker> taking = new HashSet<>();
 
-  Bequests(ConfigView configView, ClusterRpc rpc, SeatRecords records) {
+  public Bequests(
+      Settings settings,
+      ConfigView configView,
+      ClusterRpc rpc,
+      SeatRecords records,
+      Owners owners,
+      Heir heir) {
+    this.settings = settings;
     this.configView = configView;
     this.rpc = rpc;
     this.records = records;
+    this.owners = owners;
+    this.heir = heir;
     configView
         .group()
         .onChange(
@@ -46,66 +67,114 @@ final class Bequests {
                 taking.removeIf(
                     t ->
                         configView.findChain(t.table, t.seat) == null
-                            || currentList(t.table, t.seat) != t.list));
+                            || current(t.table, t.seat).getIndex() != t.list));
     rpc.serve(ClusterRequest.KindCase.ADOPT, this::adopt);
+    rpc.serveParcels(ClusterRequest.KindCase.ADOPT, this::adoptAll);
+  }
+
+  /** Gives the ids that are left. The present holder has each of the others, or a later record. */
+  Async<Set<String>> bequeathAll(ServedShard served, List<Scanned> lot, Duty duty) {
+    KeeperList to = current(served.table(), duty.subject());
+    var taker = new Taker(served.table(), duty.subject(), to.getIndex());
+    ClusterRequest.Builder request = invitation(served, lot.getFirst().key(), duty);
+    Parcel.Builder parcel = Parcel.newBuilder();
+    Supplier<Async<Set<String>>> send =
+        () -> {
+          Async<Set<String>> sent =
+              rpc.sendParcel(ConfigView.holder(to), request.setParcel(parcel));
+          sent.whenDone(left -> taking.add(taker), refusal -> taking.remove(taker));
+          return sent;
+        };
+    return (taking.contains(taker) ? Async.DONE : send.get())
+        // Once the shard is pinned, no primary of it will grant or move these records again.
+        .then(answered -> served.pin(configView.version()))
+        .then(pinned -> pack(served, lot, duty, taker, parcel))
+        .then(kept -> send.get().map(left -> Parcels.union(List.of(kept, left))));
   }
 
   /** Completes once the seat's present holder has the record, or a later one. */
-  Async<Done> bequeath(ServedShard served, Key key, Duty duty, int bytes) {
-    var taker =
-        new Taker(served.table(), key.subject(), currentList(served.table(), key.subject()));
-    var request = ClusterRpc.request(taker.table, taker.seat, key.id()).setList(taker.list);
-    Async<ClusterRequest.Builder> ready =
-        taking.contains(taker) && isFreeAndUnread(served, key)
-            ? withBequest(request, duty)
-            : Async.of(request.setToFetch(bytes));
-    Async<ClusterAnswer> adopted =
-        ready.then(
-            whole ->
-                rpc.askHolder(
-                    whole
-                        .setPriority(ClusterRequest.Priority.SWEEP)
-                        .setAdopt(Empty.getDefaultInstance())));
-    adopted.whenDone(
-        done -> taking.add(taker),
-        refusal -> {
-          if (refusal.code() != ErrorCode.OWNED) {
-            taking.remove(taker);
-          }
-        });
-    return adopted.map(done -> Done.DONE);
+  Async<Done> invite(ServedShard served, Key key, Duty duty, int bytes) {
+    // Until its owners may have been outwaited, the heir would only come back to be refused.
+    boolean ownersCount =
+        key.kind() == Key.Kind.HOME
+            && Heir.standingLeftNanos(configView, settings, configView.seat(duty.member())) > 0;
+    return (ownersCount ? records.left(served, key, this::requireFree) : Async.DONE)
+        .then(free -> rpc.askHolder(invitation(served, key, duty).setToFetch(bytes)))
+        .map(adopted -> Done.DONE);
   }
 
-  /** An heir that has read the record most likely has it, so its state is not sent again. */
-  private static boolean isFreeAndUnread(ServedShard served, Key key) {
-    if (key.kind() != Key.Kind.HOME) {
+  private Async<Done> requireFree(SeatRecord record) {
+    Refusal owned = owners.obstacle(record, IfOwned.WAIT);
+    return owned == null ? Async.DONE : Async.refused(owned);
+  }
+
+  private ClusterRequest.Builder invitation(ServedShard served, Key key, Duty duty) {
+    return ClusterRpc.request(served.table(), key.subject(), key.id())
+        .setList(current(served.table(), key.subject()).getIndex())
+        .setPriority(ClusterRequest.Priority.SWEEP)
+        .setAdopt(Bequest.newBuilder().setHolderSince(duty.holderSince()));
+  }
+
+  /** Does what a recall would for each free record. Gives the ids of those that stay out. */
+  private Async<Set<String>> pack(
+      ServedShard served, List<Scanned> lot, Duty duty, Taker taker, Parcel.Builder parcel) {
+    KeeperList from = ConfigView.list(configView.chain(taker.table, taker.seat), duty.index());
+    if (from == null || current(taker.table, taker.seat).getIndex() != taker.list) {
+      throw Refusals.superseded();
+    }
+    configView.losses().requireMemory(duty.member(), from, served);
+    return records.inBatch(
+        served,
+        batch -> {
+          lot.forEach(each -> batch.offer(each.key(), record -> pack(batch, record, parcel)));
+          return batch.commit();
+        });
+  }
+
+  private boolean pack(RecordBatch batch, SeatRecord record, Parcel.Builder parcel) {
+    if (record.head().getKind() == Head.Kind.NONE || owners.of(record) != null) {
       return false;
     }
-    Head head = served.read(key.bytes(), Head.getDefaultInstance());
-    return !head.getOwned() && head.getReadByCount() == 0;
-  }
-
-  private Async<ClusterRequest.Builder> withBequest(ClusterRequest.Builder request, Duty duty) {
-    return rpc.ask(
-            duty.member(), request.clone().setRecall(Recall.newBuilder().setIndex(duty.index())))
-        .map(
-            answer ->
-                request.setBequest(
-                    Bequest.newBuilder().setHolderSince(duty.holderSince()).setAnswer(answer)));
+    Parcel.Item.Builder item = Parcel.Item.newBuilder().setId(record.id());
+    Head given = Predecessor.given(record);
+    // An heir that has read the record most likely has it, so its state is not sent again.
+    if (given.getReadByCount() > record.head().getReadByCount()) {
+      item.setHead(given).setBody(record.body());
+      batch.changeAtHome(record, given);
+    }
+    parcel.addItems(item);
+    return true;
   }
 
   private Async<ClusterAnswer> adopt(ServedShard served, ClusterRequest request) {
-    // The old holder has noted whom it gave the record to, so no other may take it.
-    boolean meantForUs = request.getList() == currentList(served.table(), request.getSubject());
     return records.inBackground(
-        served,
-        request.getSubject(),
-        request.getId(),
-        meantForUs && request.hasBequest() ? request.getBequest() : null,
-        inherited -> Async.of(ClusterRpc.DONE));
+        served, request.getSubject(), request.getId(), inherited -> Async.of(ClusterRpc.DONE));
   }
 
-  private int currentList(int table, int seat) {
-    return ConfigView.current(configView.chain(table, seat)).getIndex();
+  private Async<Set<String>> adoptAll(ServedShard served, ClusterRequest request) {
+    int seat = request.getSubject();
+    int since = records.holderSince(served, seat);
+    // The old holder has noted whom it gave the records to, so no other may take them.
+    if (request.getList() != current(served.table(), seat).getIndex()) {
+      throw Refusals.superseded();
+    }
+    int from = request.getAdopt().getHolderSince();
+    return records.inBatch(
+        served,
+        batch -> {
+          for (Parcel.Item item : request.getParcel().getItemsList()) {
+            batch.offer(
+                new Key(Key.Kind.HOME, seat, since, item.getId()),
+                record ->
+                    record.head().getKind() == Head.Kind.NONE
+                        ? item.hasHead() && heir.accept(batch, record, from, item)
+                        : !record.head().getUnconfirmed());
+          }
+          return batch.commit();
+        });
+  }
+
+  private KeeperList current(int table, int seat) {
+    return ConfigView.current(configView.chain(table, seat));
   }
 }

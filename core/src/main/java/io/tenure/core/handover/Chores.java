@@ -1,12 +1,14 @@
 package io.tenure.core.handover;
 
-import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Carrier;
 import io.tenure.core.directory.Keeping;
 import io.tenure.core.directory.Shipper;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
+import io.tenure.core.record.KeyBatch;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.Scanned;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -16,12 +18,15 @@ import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 
 /** What a sweep does with each record that it meets. */
 public final class Chores {
   private final ConfigView configView;
+  private final ClusterRpc rpc;
   private final Bequests bequests;
   private final Sessions sessions;
   private final SeatRecords records;
@@ -32,13 +37,15 @@ public final class Chores {
   public Chores(
       ConfigView configView,
       ClusterRpc rpc,
+      Bequests bequests,
       Sessions sessions,
       SeatRecords records,
       Carrier carrier,
       Shipper shipper,
       LooseEnds looseEnds) {
     this.configView = configView;
-    bequests = new Bequests(configView, rpc, records);
+    this.rpc = rpc;
+    this.bequests = bequests;
     this.sessions = sessions;
     this.records = records;
     this.carrier = carrier;
@@ -50,13 +57,27 @@ public final class Chores {
   Pass.Chore passOn(ServedShard served, List<Cohort> cohorts) {
     return new Pass.Chore() {
       @Override
-      public boolean concerns(Key key) {
-        return Cohort.covering(cohorts, key) != null;
+      public boolean concerns(Scanned record) {
+        return Cohort.covering(cohorts, record.key()) != null;
       }
 
       @Override
-      public int bytes(Key key) {
-        return key.kind() == Key.Kind.DIRECTORY ? 0 : served.primary().body(key.bytes()).size();
+      public boolean movesStates() {
+        return true;
+      }
+
+      @Override
+      public Async<Set<String>> runAll(List<Scanned> lot) {
+        Duty duty = Cohort.covering(cohorts, lot.getFirst().key());
+        if (duty == null || !rpc.takesParcels()) {
+          return Pass.Chore.super.runAll(lot);
+        }
+        return switch (duty.role()) {
+          case RECOMMIT -> recommitAll(served, lot, duty);
+          case BEQUEATH -> bequests.bequeathAll(served, lot, duty);
+          case SHIP -> shipper.shipAll(lot, duty.index());
+          case STAND_IN, CARRY -> Pass.Chore.super.runAll(lot);
+        };
       }
 
       @Override
@@ -67,7 +88,7 @@ public final class Chores {
         }
         return switch (duty.role()) {
           case RECOMMIT -> recommit(served, key, duty);
-          case BEQUEATH, STAND_IN -> bequests.bequeath(served, key, duty, bytes);
+          case BEQUEATH, STAND_IN -> bequests.invite(served, key, duty, bytes);
           case SHIP -> shipper.ship(key, entry(served, key), duty.index());
           case CARRY -> carrier.carry(key.id(), entry(served, key));
         };
@@ -79,30 +100,59 @@ public final class Chores {
   Pass.Chore tidy(ServedShard served) {
     return new Pass.Chore() {
       @Override
-      public boolean concerns(Key key) {
-        return key.kind() == Key.Kind.HOME || isGarbage(served, key);
+      public boolean concerns(Scanned record) {
+        Key key = record.key();
+        if (isGarbage(served, key)) {
+          return true;
+        }
+        if (key.kind() == Key.Kind.HOME) {
+          looseEnds.note(served, key.subject(), key.id(), record.head(Head.getDefaultInstance()));
+        }
+        return false;
+      }
+
+      @Override
+      public Async<Set<String>> runAll(List<Scanned> lot) {
+        return letGo(served, lot.getFirst().key())
+            .then(closed -> served.withFreeKeys(batch -> removeAll(served, batch, lot)));
       }
 
       @Override
       public Async<Done> run(Key key, int bytes) {
-        ByteString stored = key.bytes();
-        if (isGarbage(served, key)) {
-          return served
-              .pin(configView.version())
-              .then(
-                  pinned ->
-                      key.kind() == Key.Kind.DIRECTORY
-                          ? Keeping.close(configView, served, key)
-                          : Async.DONE)
-              .then(closed -> served.withKeyLock(stored, () -> removeIfStillGarbage(served, key)));
-        }
-        if (key.kind() == Key.Kind.HOME) {
-          looseEnds.note(
-              served, key.subject(), key.id(), served.read(stored, Head.getDefaultInstance()));
-        }
-        return Async.DONE;
+        return letGo(served, key)
+            .then(
+                closed -> served.withKeyLock(key.bytes(), () -> removeIfStillGarbage(served, key)));
       }
     };
+  }
+
+  /** Must be done before any record of the key's list is removed. */
+  private Async<Done> letGo(ServedShard served, Key key) {
+    if (!isGarbage(served, key)) {
+      throw Refusals.superseded();
+    }
+    return served
+        .pin(configView.version())
+        .then(
+            pinned ->
+                key.kind() == Key.Kind.DIRECTORY
+                    ? Keeping.close(configView, served, key)
+                    : Async.DONE);
+  }
+
+  private Async<Set<String>> removeAll(ServedShard served, KeyBatch batch, List<Scanned> lot) {
+    var left = new HashSet<String>();
+    // A list's records are garbage together, and a session that has ended stays so.
+    if (isGarbage(served, lot.getFirst().key())) {
+      for (Scanned record : lot) {
+        if (batch.take(record.front().key())) {
+          batch.remove(record.front().key());
+        } else {
+          left.add(record.key().id());
+        }
+      }
+    }
+    return batch.commit().map(removed -> left);
   }
 
   private static DirectoryEntry entry(ServedShard served, Key key) {
@@ -129,12 +179,34 @@ public final class Chores {
         served,
         key.subject(),
         key.id(),
-        null,
         record -> {
           Head head = record.head();
-          boolean behind = head.getKind() != Head.Kind.NONE && head.getList() <= duty.index();
-          return behind ? record.changeHead(head.toBuilder()) : Async.DONE;
+          return isBehind(head, duty) ? record.changeHead(head.toBuilder()) : Async.DONE;
         });
+  }
+
+  private Async<Set<String>> recommitAll(ServedShard served, List<Scanned> lot, Duty duty) {
+    return records.inBatch(
+        served,
+        batch -> {
+          for (Scanned each : lot) {
+            batch.offer(
+                each.key(),
+                record -> {
+                  Head head = record.head();
+                  if (isBehind(head, duty)) {
+                    batch.changeHead(record, head.toBuilder());
+                    return true;
+                  }
+                  return head.getKind() != Head.Kind.NONE && !head.getUnconfirmed();
+                });
+          }
+          return batch.commit();
+        });
+  }
+
+  private static boolean isBehind(Head head, Duty duty) {
+    return head.getKind() != Head.Kind.NONE && head.getList() <= duty.index();
   }
 
   private boolean isPassedOn(ServedShard served, Key key, ToIntFunction<KeeperList> keyedBy) {

@@ -4,20 +4,22 @@ import io.tenure.core.Settings;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.RecordBatch;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.Bequest;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.Recall;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.IfOwned;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -25,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A new holder taking one name over. It reads the earlier lists, newest first, until one has a
@@ -55,6 +58,31 @@ public final class Heir implements SeatRecords.Inheritance {
     return new Reading(missing, terms).next();
   }
 
+  /**
+   * Takes a record that an earlier holder has sent unasked, if that is the first whom it would ask.
+   *
+   * @param holderSince that holder's first list
+   */
+  boolean accept(RecordBatch batch, SeatRecord missing, int holderSince, Parcel.Item sent) {
+    var reading = new Reading(missing, SeatRecords.Terms.of(IfOwned.FAIL));
+    KeeperList first = reading.nextList();
+    if (first == null || first.getHolderSince() != holderSince || reading.skippedAbandoned) {
+      return false;
+    }
+    batch.change(missing, inherited(sent.getHead()), sent.getBody());
+    probe.count("handover_bequest_taken");
+    probe.count("handover_inherited");
+    return true;
+  }
+
+  private static Head.Builder inherited(Head found) {
+    Head.Builder inherited = found.toBuilder().clearOwned().clearSession().clearRequest();
+    if (found.getKind() == Head.Kind.HELD) {
+      inherited.setGeneration(found.getGeneration() + 1).clearGrant().clearCreated();
+    }
+    return inherited;
+  }
+
   private final class Reading {
     private final SeatRecord record;
     private final SeatRecords.Terms terms;
@@ -77,6 +105,11 @@ public final class Heir implements SeatRecords.Inheritance {
     }
 
     Async<Done> next() {
+      KeeperList list = nextList();
+      return list == null ? Async.DONE : read(list).then(this::take);
+    }
+
+    @Nullable KeeperList nextList() {
       while (earlier.hasNext()) {
         KeeperList list = earlier.next();
         if (list.getIndex() < finishedBelow) {
@@ -88,10 +121,10 @@ public final class Heir implements SeatRecords.Inheritance {
           // Standbys keep no note of who read them, so what they have may be outdated.
           break;
         } else if (!without.contains(list.getHolderSince())) {
-          return read(list).then(this::take);
+          return list;
         }
       }
-      return Async.DONE;
+      return null;
     }
 
     private boolean isGivenUp(KeeperList list) {
@@ -103,12 +136,6 @@ public final class Heir implements SeatRecords.Inheritance {
     }
 
     private Async<ClusterAnswer> read(KeeperList list) {
-      Bequest bequest = terms.bequest();
-      if (bequest != null && bequest.getHolderSince() == list.getHolderSince()) {
-        probe.count("handover_bequest_taken");
-        without.add(list.getHolderSince());
-        return Async.of(bequest.getAnswer());
-      }
       Seat holder = configView.seat(ConfigView.holder(list));
       // Only a seat's first holder grants, so a later one has no owners to outwait.
       long leftNanos =
@@ -172,11 +199,8 @@ public final class Heir implements SeatRecords.Inheritance {
         return Async.DONE;
       }
       probe.count("handover_inherited");
-      Head.Builder inherited = found.toBuilder().clearOwned().clearSession().clearRequest();
-      if (found.getKind() == Head.Kind.HELD) {
-        inherited.setGeneration(found.getGeneration() + 1).clearGrant().clearCreated();
-      }
-      return record.change(terms.onward().apply(inherited.build()).toBuilder(), answer.getBody());
+      return record.change(
+          terms.onward().apply(inherited(found).build()).toBuilder(), answer.getBody());
     }
 
     private ClusterRequest.Builder request() {

@@ -3,6 +3,7 @@ package io.tenure.core.handover;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Pace;
+import io.tenure.core.record.Scanned;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -29,15 +30,13 @@ public final class Notices {
     var chore =
         new Pass.Chore() {
           @Override
-          public boolean concerns(Key key) {
-            return duty.covers(key);
+          public boolean concerns(Scanned record) {
+            return duty.covers(record.key()) && record.head(Head.getDefaultInstance()).getOwned();
           }
 
           @Override
           public Async<Done> run(Key key, int bytes) {
-            return served.read(key.bytes(), Head.getDefaultInstance()).getOwned()
-                ? tell(served, key)
-                : Async.DONE;
+            return tell(served, key);
           }
         };
     return new Pass(pace, served, chore, () -> true).run();

@@ -1,41 +1,55 @@
 package io.tenure.core.handover;
 
-import com.google.protobuf.ByteString;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Pace;
+import io.tenure.core.record.Scanned;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
- * Does a chore for the keys of a shard, a batch at a time, at the host's {@link Pace}. Run again,
- * it goes on with the keys whose chores failed.
+ * Does a chore for the records of a shard, at the host's {@link Pace}. It gathers the records of
+ * each list into lots, and does each lot in one step. What that leaves is done a key at a time. Run
+ * again, it goes on with the records whose chores failed.
  */
 final class Pass {
   /** What a pass is for. */
   interface Chore {
-    boolean concerns(Key key);
+    boolean concerns(Scanned record);
 
-    /** How much state doing it moves. */
-    default int bytes(Key key) {
-      return 0;
+    /** Whether doing it reads and sends each record's state. */
+    default boolean movesStates() {
+      return false;
+    }
+
+    /** Does it for records of one list together, and gives the ids that must be done alone. */
+    default Async<Set<String>> runAll(List<Scanned> lot) {
+      return Async.of(lot.stream().map(record -> record.key().id()).collect(Collectors.toSet()));
     }
 
     Async<?> run(Key key, int bytes);
   }
 
-  private static final int KEYS_SCANNED = 128;
+  /** A step asks for so many at a time, until its slice of the thread is used up. */
+  private static final int KEYS_PER_READ = 32;
+
+  /** What reading a key costs, as so many bytes of state. */
+  private static final int KEY_BYTES = 128;
+
   private static final int BATCH_OF_OBJECTS = 32;
   private static final int BATCH_OF_NAMES = 128;
 
   /** A host may serve only a few shards, which must fill the link to a distant cluster. */
-  private static final int MOST_BATCHES_AT_ONCE = 4;
+  private static final int MOST_STEPS_AT_ONCE = 4;
 
   /** A run ends after this many failures: whatever they wait for holds up the rest too. */
   private static final int MAX_FAILED = 1024;
@@ -45,8 +59,9 @@ final class Pass {
   private final Chore chore;
   private final BooleanSupplier wanted;
   private final int batch;
-  private final ArrayDeque<Key> met = new ArrayDeque<>(0);
-  private final List<Key> failed = new ArrayList<>();
+  private final Lots lots = new Lots(this::bytes);
+  private final ArrayDeque<Scanned> alone = new ArrayDeque<>(0);
+  private final List<Scanned> failed = new ArrayList<>();
   private boolean scanned;
   private int running;
 
@@ -58,9 +73,9 @@ final class Pass {
     batch = served.table() == ShardId.DIRECTORY ? BATCH_OF_NAMES : BATCH_OF_OBJECTS;
   }
 
-  /** True once every key's chore has succeeded. */
+  /** True once every record's chore has succeeded. */
   Async<Boolean> run() {
-    met.addAll(failed);
+    failed.forEach(lots::add);
     failed.clear();
     var result = new Async<Boolean>();
     next(result);
@@ -69,7 +84,7 @@ final class Pass {
 
   private void next(Async<Boolean> result) {
     boolean stopped = !wanted.getAsBoolean() || failed.size() >= MAX_FAILED;
-    if (result.isDone() || stopped || (scanned && met.isEmpty())) {
+    if (result.isDone() || stopped || (scanned && lots.isEmpty() && alone.isEmpty())) {
       if (running == 0) {
         result.complete(!stopped && failed.isEmpty());
       }
@@ -85,34 +100,73 @@ final class Pass {
             result::refuse);
   }
 
-  private Async<List<Done>> step(Async<Boolean> result) {
-    for (int seen = 0; !scanned && met.size() < batch && seen < KEYS_SCANNED; ) {
-      List<ByteString> keys = scan.next(batch);
-      keys.stream().map(Key::parse).filter(chore::concerns).forEach(met::add);
-      seen += keys.size();
-      scanned = keys.isEmpty();
+  private Async<?> step(Async<Boolean> result) {
+    Async<?> started;
+    if (!alone.isEmpty()) {
+      started = runSomeAlone();
+    } else if (lots.hasFull() || (scanned && !lots.isEmpty())) {
+      started = runTogether(lots.take());
+    } else {
+      scanSome();
+      return Async.DONE;
     }
+    if (running < MOST_STEPS_AT_ONCE) {
+      next(result);
+    }
+    return started;
+  }
+
+  private void scanSome() {
+    boolean inTime = true;
+    while (inTime && !scanned && !lots.hasFull()) {
+      List<Store.Front> fronts = scan.fronts(KEYS_PER_READ);
+      for (Store.Front front : fronts) {
+        Scanned record = Scanned.of(front);
+        if (chore.concerns(record)) {
+          lots.add(record);
+        }
+      }
+      scanned = fronts.isEmpty();
+      inTime = pace.moved((long) KEY_BYTES * fronts.size());
+    }
+  }
+
+  private Async<Done> runTogether(List<Scanned> lot) {
+    pace.moved(lot.stream().mapToLong(this::bytes).sum());
+    return Async.attempt(() -> chore.runAll(lot))
+        .handle(
+            left -> {
+              lot.stream().filter(record -> left.contains(record.key().id())).forEach(alone::add);
+              return left.size() < lot.size() ? Async.of(advanced()) : Async.DONE;
+            },
+            refusal -> putOff(lot));
+  }
+
+  private Async<List<Done>> runSomeAlone() {
     var started = new ArrayList<Async<Done>>();
-    if (scanned || met.size() >= batch) {
-      int bytes = 0;
-      while (!met.isEmpty() && started.size() < batch && bytes < Pace.STEP_BYTES) {
-        Key key = met.remove();
-        Async<Integer> size = Async.attempt(() -> Async.of(chore.bytes(key)));
-        bytes += size.recover(unreadable -> Async.of(0)).now();
-        started.add(
-            size.then(known -> chore.run(key, known).map(done -> Done.DONE))
-                .recover(refusal -> putOff(key)));
-      }
-      pace.moved(bytes);
-      if (running < MOST_BATCHES_AT_ONCE) {
-        next(result);
-      }
+    int bytes = 0;
+    while (!alone.isEmpty() && started.size() < batch && bytes < Pace.STEP_BYTES) {
+      Scanned record = alone.remove();
+      bytes += bytes(record);
+      started.add(
+          Async.attempt(() -> chore.run(record.key(), bytes(record)).map(done -> advanced()))
+              .recover(refusal -> putOff(List.of(record))));
     }
+    pace.moved(bytes);
     return Async.all(started);
   }
 
-  private Async<Done> putOff(Key key) {
-    failed.add(key);
+  private Done advanced() {
+    pace.advanced();
+    return Done.DONE;
+  }
+
+  private int bytes(Scanned record) {
+    return chore.movesStates() ? record.front().bytes() : 0;
+  }
+
+  private Async<Done> putOff(List<Scanned> records) {
+    failed.addAll(records);
     return Async.DONE;
   }
 }

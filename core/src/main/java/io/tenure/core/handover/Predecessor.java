@@ -71,12 +71,17 @@ public final class Predecessor {
         return record.served().refuse(owned);
       }
     }
+    return record.changeAtHome(given(record));
+  }
+
+  /** The head, once the seat's present holder has been given the record. */
+  static Head given(SeatRecord record) {
     int reader = ConfigView.current(record.chain()).getHolderSince();
-    Head.Builder given = head.toBuilder().clearOwned();
-    if (!head.getReadByList().contains(reader)) {
+    Head.Builder given = record.head().toBuilder().clearOwned();
+    if (!given.getReadByList().contains(reader)) {
       given.addReadBy(reader);
     }
-    return record.changeAtHome(given.build());
+    return given.build();
   }
 
   private Async<ClusterAnswer> asStandby(ServedShard served, ClusterRequest request) {

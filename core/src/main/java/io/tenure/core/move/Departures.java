@@ -151,7 +151,7 @@ public final class Departures {
                     served,
                     request.getSubject(),
                     request.getId(),
-                    new SeatRecords.Terms(ifOwned, null, head -> straightOn(head, request)),
+                    new SeatRecords.Terms(ifOwned, head -> straightOn(head, request)),
                     record -> decide(record, request.getFetch(), ifOwned))
                 .map(answer -> answer.setContended(waited).build()));
   }

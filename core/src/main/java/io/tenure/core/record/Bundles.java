@@ -33,6 +33,9 @@ final class Bundles {
   /** A bundle or its answer is closed once it is this large. */
   private static final int FULL_BYTES = 256 << 10;
 
+  /** What the commit of a parcel's item costs later, as so many bytes of state. */
+  private static final int ITEM_BYTES = 256;
+
   private record Destination(int seat, int table, int shard, ClusterRequest.Priority priority) {}
 
   private record Rider(ClusterRequest request, Async<ClusterAnswer> result) {}
@@ -55,11 +58,16 @@ final class Bundles {
     this.carrier = carrier;
   }
 
+  /** How many shards a seat's cluster last said that it has; until then, as many as this one. */
+  int shardsOf(int seat) {
+    return shardsBySeat.getOrDefault(seat, servedShards.shardCount());
+  }
+
   Async<ClusterAnswer> send(ClusterRequest request) {
     if (gathered.isEmpty()) {
       scheduler.soon(this::flush);
     }
-    int shards = shardsBySeat.getOrDefault(request.getToSeat(), servedShards.shardCount());
+    int shards = shardsOf(request.getToSeat());
     int shard = Ids.shard(Ids.hash(request.getId()), shards);
     var to = new Destination(request.getToSeat(), request.getTable(), shard, request.getPriority());
     var rider = new Rider(request, new Async<>());
@@ -81,7 +89,7 @@ final class Bundles {
         new Slices<ClusterRequest, ClusterOutcome>(
             work,
             kind,
-            request -> request.getSerializedSize() + request.getToFetch(),
+            Bundles::weight,
             request ->
                 isFor(served, request)
                     ? Refusals.outcome(
@@ -91,6 +99,12 @@ final class Bundles {
         .run(requests, TimeUnit.MILLISECONDS.toNanos(bundle.getTimeoutMs() / 2))
         .then(Async::all)
         .map(this::answer);
+  }
+
+  private static int weight(ClusterRequest request) {
+    return request.getSerializedSize()
+        + request.getToFetch()
+        + ITEM_BYTES * request.getParcel().getItemsCount();
   }
 
   private boolean isFor(ServedShard served, ClusterRequest request) {

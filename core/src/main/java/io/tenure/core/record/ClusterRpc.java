@@ -2,6 +2,8 @@ package io.tenure.core.record;
 
 import io.tenure.core.config.Group;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
@@ -15,8 +17,8 @@ import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +39,17 @@ public final class ClusterRpc {
   private final Group group;
   private final ServedShards servedShards;
   private final Bundles bundles;
+  private final Parcels parcels;
   private final ContactWatch contactWatch;
-  private final Map<
-          ClusterRequest.KindCase, BiFunction<ServedShard, ClusterRequest, Async<ClusterAnswer>>>
-      handlers = new EnumMap<>(ClusterRequest.KindCase.class);
+  private final Map<ClusterRequest.KindCase, Handler> handlers =
+      new EnumMap<>(ClusterRequest.KindCase.class);
+  private final Map<ClusterRequest.KindCase, Handler> parcelHandlers =
+      new EnumMap<>(ClusterRequest.KindCase.class);
+
+  /** Does one kind of cluster request, at the shard of its name. */
+  public interface Handler {
+    Async<ClusterAnswer> answer(ServedShard served, ClusterRequest request);
+  }
 
   /** Starts a cluster request from another host when this one has time for it, or refuses it. */
   public interface Gate {
@@ -48,18 +57,19 @@ public final class ClusterRpc {
   }
 
   public ClusterRpc(
-      Scheduler scheduler,
+      Ports ports,
       Messenger messenger,
       ConfigView configView,
       ServedShards servedShards,
       WorkScheduler work,
       Gate gate) {
-    this.scheduler = scheduler;
+    scheduler = ports.scheduler();
     this.messenger = messenger;
     this.configView = configView;
     this.group = configView.group();
     this.servedShards = servedShards;
     bundles = new Bundles(scheduler, work, servedShards, this::carry);
+    parcels = new Parcels(ports.probe(), servedShards, bundles);
     contactWatch = new ContactWatch(scheduler, messenger, group, servedShards::isSetAside);
     messenger.serve(
         ClusterRequest.class,
@@ -78,10 +88,23 @@ public final class ClusterRpc {
   }
 
   /** The handler runs under the sender's configuration or a later one. */
-  public void serve(
-      ClusterRequest.KindCase kind,
-      BiFunction<ServedShard, ClusterRequest, Async<ClusterAnswer>> handler) {
+  public void serve(ClusterRequest.KindCase kind, Handler handler) {
     handlers.put(kind, handler);
+  }
+
+  /** The same, for requests of that kind that bring a parcel. */
+  public void serveParcels(ClusterRequest.KindCase kind, Parcels.Handler handler) {
+    parcelHandlers.put(kind, (served, request) -> parcels.open(served, request, handler));
+  }
+
+  /** A host of release 0.2 would overlook a parcel, and act on its request alone. */
+  public boolean takesParcels() {
+    return group.groupRuns(Release.V0_3);
+  }
+
+  /** Sends a background request with its parcel, and gives the ids that were not taken. */
+  public Async<Set<String>> sendParcel(int seatId, ClusterRequest.Builder draft) {
+    return Async.attempt(() -> parcels.send(addressed(seatId, draft)));
   }
 
   /** Asks the cluster that holds the cluster request's seat now. */
@@ -97,20 +120,22 @@ public final class ClusterRpc {
   public Async<ClusterAnswer> ask(int seatId, ClusterRequest.Builder draft) {
     return Async.attempt(
         () -> {
-          Seat seat = configView.seat(seatId);
-          long roundTripMs = TimeUnit.NANOSECONDS.toMillis(group.roundTripNanos(seat));
-          int waitMs =
-              draft.getPriority() == ClusterRequest.Priority.SWEEP
-                  ? Bundles.PATIENCE_MS
-                  : draft.getFetch().getClaim().getWaitMs();
-          ClusterRequest request =
-              draft
-                  .setToSeat(seatId)
-                  .setVersion(configView.version())
-                  .setTimeoutMs((int) (WORK_MS + 2 * roundTripMs) + waitMs)
-                  .build();
+          ClusterRequest request = addressed(seatId, draft);
           return isBackground(request) ? bundles.send(request) : carry(request);
         });
+  }
+
+  private ClusterRequest addressed(int seatId, ClusterRequest.Builder draft) {
+    long roundTripMs = TimeUnit.NANOSECONDS.toMillis(group.roundTripNanos(configView.seat(seatId)));
+    int waitMs =
+        draft.getPriority() == ClusterRequest.Priority.SWEEP
+            ? Bundles.PATIENCE_MS
+            : draft.getFetch().getClaim().getWaitMs();
+    return draft
+        .setToSeat(seatId)
+        .setVersion(configView.version())
+        .setTimeoutMs((int) (WORK_MS + 2 * roundTripMs) + waitMs)
+        .build();
   }
 
   public boolean seemsDark(int seat) {
@@ -189,11 +214,11 @@ public final class ClusterRpc {
   }
 
   private Async<ClusterAnswer> handle(ServedShard served, ClusterRequest request) {
-    var handler = handlers.get(request.getKindCase());
+    var handler = (request.hasParcel() ? parcelHandlers : handlers).get(request.getKindCase());
     if (handler == null) {
       throw misdirected();
     }
-    return handler.apply(served, request);
+    return handler.answer(served, request);
   }
 
   private static Refusal misdirected() {

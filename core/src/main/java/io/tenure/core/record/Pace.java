@@ -49,10 +49,10 @@ public final class Pace {
     return result;
   }
 
-  /** Inside a step: pays for the state that it moves. */
-  public void moved(long bytes) {
-    work.moved(bytes);
+  /** Inside a step: pays for the state that it moves. Returns whether the step may go on. */
+  public boolean moved(long bytes) {
     stepBytes += bytes;
+    return work.moved(bytes);
   }
 
   /** Something that a step set out to do is done for good. A step may end with nothing done. */
@@ -68,9 +68,12 @@ public final class Pace {
     long beganNanos = scheduler.nowNanos();
     stepBytes = 0;
     Async<T> outcome = Async.attempt(step);
-    long weight = Math.max(1, stepBytes / STEP_BYTES);
-    open += weight;
-    outcome.always(() -> leave(weight, scheduler.nowNanos() - beganNanos));
+    // A step that waits for nobody shows nothing about the queues.
+    if (!outcome.isDone()) {
+      long weight = Math.max(1, stepBytes / STEP_BYTES);
+      open += weight;
+      outcome.always(() -> leave(weight, scheduler.nowNanos() - beganNanos));
+    }
     starting = false;
     startNext();
     return outcome;

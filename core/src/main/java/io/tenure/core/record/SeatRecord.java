@@ -62,6 +62,10 @@ public final class SeatRecord {
     return served;
   }
 
+  ByteString keyBytes() {
+    return keyBytes;
+  }
+
   public int seat() {
     return key.subject();
   }
@@ -194,7 +198,8 @@ public final class SeatRecord {
     return confirmationUnsaved ? Async.attempt(() -> changeAtHome(head)) : Async.DONE;
   }
 
-  private Head number(Head.Builder draft) {
+  /** The draft as the record's next change. */
+  Head number(Head.Builder draft) {
     KeeperList list = list();
     boolean hasStandbys = list.getMembersCount() > 1;
     if (hasStandbys && ConfigView.standbys(list).stream().allMatch(rpc::seemsDark)) {
@@ -235,18 +240,21 @@ public final class SeatRecord {
         });
   }
 
-  private Done committed(Head next) {
+  Done committed(Head next) {
     head = next;
     confirmationUnsaved = false;
     return Done.DONE;
   }
 
+  /** A reserved id is minted without a word to the standbys, so they must take it to exist. */
+  static Head forStandbys(Head head) {
+    return head.getReserved()
+        ? head.toBuilder().setKind(Head.Kind.HELD).clearReserved().build()
+        : head;
+  }
+
   private ClusterRequest.Builder copy(Head original, ByteString body) {
-    // A reserved id is minted without a word to the standbys, so they must take it to exist.
-    Head copied =
-        original.getReserved()
-            ? original.toBuilder().setKind(Head.Kind.HELD).clearReserved().build()
-            : original;
+    Head copied = forStandbys(original);
     return request()
         .setCopy(
             StandbyCopy.newBuilder().setHead(copied).setBody(body).setStamp(served.nextStamp()));

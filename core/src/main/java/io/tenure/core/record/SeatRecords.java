@@ -5,7 +5,6 @@ import io.tenure.core.record.SeatRecord.Purpose;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.Bequest;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
@@ -14,7 +13,6 @@ import io.tenure.protocol.wire.IfOwned;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Gives work its turn on a {@link SeatRecord}. */
 public final class SeatRecords {
@@ -27,12 +25,11 @@ public final class SeatRecords {
    * How to inherit a record, if it is missing.
    *
    * @param ifOwned what to do about an owner that a retired holder still has
-   * @param bequest what such a holder has sent unasked
    * @param onward a change that the turn would make next, which can then share the commit
    */
-  public record Terms(IfOwned ifOwned, @Nullable Bequest bequest, UnaryOperator<Head> onward) {
+  public record Terms(IfOwned ifOwned, UnaryOperator<Head> onward) {
     public static Terms of(IfOwned ifOwned) {
-      return new Terms(ifOwned, null, UnaryOperator.identity());
+      return new Terms(ifOwned, UnaryOperator.identity());
     }
   }
 
@@ -75,13 +72,25 @@ public final class SeatRecords {
 
   /** The true record, for a sweep. */
   public <T> Async<T> inBackground(
-      ServedShard served,
-      int seat,
-      String id,
-      @Nullable Bequest bequest,
-      Function<SeatRecord, Async<T>> work) {
-    var terms = new Terms(IfOwned.FAIL, bequest, UnaryOperator.identity());
-    return current(served, seat, id, terms, Purpose.BACKGROUND, work);
+      ServedShard served, int seat, String id, Function<SeatRecord, Async<T>> work) {
+    return current(served, seat, id, Terms.of(IfOwned.FAIL), Purpose.BACKGROUND, work);
+  }
+
+  /** One turn on many records of a seat, just as they lie here. */
+  public <T> Async<T> inBatch(ServedShard served, Function<RecordBatch, Async<T>> work) {
+    return served.withFreeKeys(
+        keys -> work.apply(new RecordBatch(configView, rpc, served, keys, changeListener)));
+  }
+
+  /**
+   * The list that this cluster's keys of a seat's records name; refuses unless it is the holder.
+   */
+  public int holderSince(ServedShard served, int seat) {
+    KeeperList list = ConfigView.current(configView.chain(served.table(), seat));
+    if (!configView.isOurs(ConfigView.holder(list))) {
+      throw Refusals.superseded();
+    }
+    return list.getHolderSince();
   }
 
   private <T> Async<T> current(
@@ -91,18 +100,15 @@ public final class SeatRecords {
       Terms terms,
       Purpose purpose,
       Function<SeatRecord, Async<T>> work) {
-    KeeperList list = ConfigView.current(configView.chain(served.table(), seat));
-    if (!configView.isOurs(ConfigView.holder(list))) {
-      throw Refusals.superseded();
-    }
+    int since = holderSince(served, seat);
     return inTurn(
         served,
-        new Key(Key.Kind.HOME, seat, list.getHolderSince(), id),
+        new Key(Key.Kind.HOME, seat, since, id),
         purpose,
         record -> {
           boolean missing = record.head().getKind() == Head.Kind.NONE;
           Async<Done> ready =
-              missing && list.getHolderSince() > 0
+              missing && since > 0
                   ? Refusals.harmless(inheritance.inherit(record, terms))
                   : record.settle();
           return ready.then(

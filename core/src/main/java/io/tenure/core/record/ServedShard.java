@@ -15,6 +15,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -89,9 +90,12 @@ public final class ServedShard {
   }
 
   /** The head under a key, or {@code absent}, which also gives its type. */
-  @SuppressWarnings("unchecked") // A message's parser yields its own type.
   public <M extends Message> M read(ByteString key, M absent) {
-    ByteString head = primary().head(key);
+    return parse(primary().head(key), absent);
+  }
+
+  @SuppressWarnings("unchecked") // A message's parser yields its own type.
+  static <M extends Message> M parse(@Nullable ByteString head, M absent) {
     try {
       return head == null ? absent : (M) absent.getParserForType().parseFrom(head);
     } catch (InvalidProtocolBufferException e) {
@@ -108,6 +112,22 @@ public final class ServedShard {
           result.always(() -> unlock(key));
           return result;
         });
+  }
+
+  /** Runs work on many keys at once, and keeps those that it takes until its result is in. */
+  public <T> Async<T> withFreeKeys(Function<KeyBatch, Async<T>> work) {
+    var batch = new KeyBatch(this);
+    Async<T> result = Async.attempt(() -> work.apply(batch));
+    result.always(batch::release);
+    return result;
+  }
+
+  boolean lockIfFree(ByteString key) {
+    if (locks.containsKey(key)) {
+      return false;
+    }
+    locks.put(key, null);
+    return true;
   }
 
   /** Runs the work when the key is free. It must throw no refusal, and must {@link #unlock}. */
@@ -133,9 +153,13 @@ public final class ServedShard {
     Async<Done> pause = beforeChange(key, null);
     return toldAfter(
         pause,
-        head.getKind() == Head.Kind.HELD || !body.isEmpty()
+        holdsState(head, body)
             ? primary().save(key, head.toByteString(), body)
             : primary().note(key, head.toByteString()));
+  }
+
+  static boolean holdsState(Head head, ByteString body) {
+    return head.getKind() == Head.Kind.HELD || !body.isEmpty();
   }
 
   /** Commits a new head for an object's record. */
@@ -157,12 +181,12 @@ public final class ServedShard {
     return witness != null && witness.needs(image);
   }
 
-  private Async<Done> beforeChange(ByteString key, @Nullable Head amended) {
+  Async<Done> beforeChange(ByteString key, @Nullable Head amended) {
     return witness == null ? Async.DONE : witness.beforeChange(key, amended);
   }
 
   /** A change that was refused at once changed nothing, and its caller may rely on hearing so. */
-  private static Async<Done> toldAfter(Async<Done> pause, Async<Done> change) {
+  static Async<Done> toldAfter(Async<Done> pause, Async<Done> change) {
     return pause.isDone() || change.isDone() ? change : pause.then(over -> change);
   }
 

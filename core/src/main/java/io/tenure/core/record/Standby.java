@@ -6,11 +6,14 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.SendStamp;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.core.wire.StandbyCopy;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** This cluster as the keeper of other clusters' {@code survive: cluster} records. */
 public final class Standby {
@@ -25,6 +28,7 @@ public final class Standby {
 
   public void serve(ClusterRpc rpc) {
     rpc.serve(ClusterRequest.KindCase.COPY, this::keep);
+    rpc.serveParcels(ClusterRequest.KindCase.COPY, this::keepAll);
     rpc.serve(ClusterRequest.KindCase.PURGE, this::purge);
     rpc.serve(
         ClusterRequest.KindCase.CHECK_OPEN,
@@ -46,8 +50,7 @@ public final class Standby {
         () -> {
           requireOpen(served, request);
           Head kept = served.read(key, Head.getDefaultInstance());
-          if (kept.getSequence() > copy.getHead().getSequence()
-              || (kept.getKind() == Head.Kind.NONE && mayBePurged(served, request))) {
+          if (isOvertaken(served, request, request.getId(), kept, copy.getHead())) {
             throw Refusals.unavailable("the copy was overtaken on its way");
           }
           // A repeat is committed again: the first try may have reached too few replicas to count.
@@ -57,12 +60,36 @@ public final class Standby {
         });
   }
 
+  private Async<Set<String>> keepAll(ServedShard served, ClusterRequest request) {
+    return served.withFreeKeys(
+        batch -> {
+          requireOpen(served, request);
+          var left = new HashSet<String>();
+          for (Parcel.Item item : request.getParcel().getItemsList()) {
+            ByteString key = key(request, item.getId());
+            Head kept = batch.takeAndRead(key, Head.getDefaultInstance());
+            if (kept == null || isOvertaken(served, request, item.getId(), kept, item.getHead())) {
+              left.add(item.getId());
+            } else {
+              batch.put(key, item.getHead(), item.getBody());
+            }
+          }
+          return batch.commit().map(committed -> requireOpen(served, request)).map(open -> left);
+        });
+  }
+
+  private boolean isOvertaken(
+      ServedShard served, ClusterRequest request, String id, Head kept, Head copy) {
+    return kept.getSequence() > copy.getSequence()
+        || (kept.getKind() == Head.Kind.NONE && mayBePurged(served, request, id));
+  }
+
   /**
    * With no tombstone left to outrank it, a late copy is told by having been sent before a purge.
    */
-  private boolean mayBePurged(ServedShard served, ClusterRequest request) {
+  private boolean mayBePurged(ServedShard served, ClusterRequest request, String id) {
     ShardMark mark = served.mark(ServedShard.seatMark(request.getSubject()));
-    return configView.minted(request.getId()).isPresent()
+    return configView.minted(id).isPresent()
         && mark.getFinishedBelow() == request.getList()
         && precedesPurge(mark.getPurgesList(), request.getCopy().getStamp());
   }
@@ -116,6 +143,10 @@ public final class Standby {
   }
 
   private static ByteString key(ClusterRequest request) {
-    return new Key(Key.Kind.COPY, request.getSubject(), request.getList(), request.getId()).bytes();
+    return key(request, request.getId());
+  }
+
+  private static ByteString key(ClusterRequest request, String id) {
+    return new Key(Key.Kind.COPY, request.getSubject(), request.getList(), id).bytes();
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.core.shard;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import java.util.List;
 import java.util.function.Supplier;
@@ -67,6 +68,15 @@ public interface PrimaryHandle {
   Async<Done> remove(ByteString key);
 
   /**
+   * Commits changes to different keys, for which no player waits. They are refused together, but
+   * after {@code UNKNOWN} only the first few may turn out to have committed.
+   *
+   * @param changes without their positions; at least one
+   * @param save whether they need the class's rules to be met, as {@link #save} does
+   */
+  Async<Done> changeAll(List<ShardEntry.Builder> changes, boolean save);
+
+  /**
    * Runs the work. No player waits for the changes that it asks for at once, so each member may
    * hold their sync back for two milliseconds, to share it with others.
    */
@@ -91,8 +101,5 @@ public interface PrimaryHandle {
   Scan scan();
 
   /** A pass over the shard's keys, which may be spread over time. */
-  interface Scan {
-    /** About {@code limit} more keys; empty at the end. */
-    List<ByteString> next(int limit);
-  }
+  interface Scan extends Store.Keys {}
 }

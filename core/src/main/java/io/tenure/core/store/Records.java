@@ -125,8 +125,8 @@ final class Records {
       private int left = index.size();
 
       @Override
-      public List<ByteString> next(int limit) {
-        var keys = new ArrayList<ByteString>();
+      public List<Store.Front> fronts(int limit) {
+        var keys = new ArrayList<Store.Front>();
         int number = Math.min(left, index.size());
         while (number > 0 && keys.size() < Math.max(limit, 1)) {
           Row row = index.get(--number);
@@ -135,7 +135,7 @@ final class Records {
             if (front == null) {
               throw damaged();
             }
-            keys.add(front.getKey());
+            keys.add(new Store.Front(front.getKey(), front.getHead(), row.bodyBytes()));
           }
         }
         // Only now, so that a call that meets damage can be made again and miss nothing.

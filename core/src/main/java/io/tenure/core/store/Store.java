@@ -162,7 +162,19 @@ public interface Store {
 
   /** A pass over a replica's keys, which may be spread over time. */
   interface Keys {
-    /** About {@code limit} more keys; empty only at the end. */
-    List<ByteString> next(int limit);
+    /** About {@code limit} more records, as they are now; empty only at the end. */
+    List<Front> fronts(int limit);
+
+    /** The same, for the keys alone. */
+    default List<ByteString> next(int limit) {
+      return fronts(limit).stream().map(Front::key).toList();
+    }
   }
+
+  /**
+   * A record without its body.
+   *
+   * @param bytes about how large the whole record is
+   */
+  record Front(ByteString key, ByteString head, int bytes) {}
 }

@@ -1,7 +1,6 @@
 package io.tenure.core.shard.replication;
 
 import io.tenure.core.port.Scheduler;
-import io.tenure.core.wire.ShardEntry;
 import java.time.Duration;
 
 /**
@@ -46,8 +45,8 @@ final class Arrears {
     slowUntilNanos = scheduler.nowNanos();
   }
 
-  static long workOf(ShardEntry entry) {
-    return (long) ENTRY_BYTES + entry.getSerializedSize();
+  static long workOf(int changeBytes) {
+    return (long) ENTRY_BYTES + changeBytes;
   }
 
   void owe(long work) {

@@ -125,6 +125,38 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public Async<Done> changeAll(List<ShardEntry.Builder> changes, boolean save) {
+    return Async.attempt(
+        () -> {
+          requireRoomFor(changes, save);
+          var entries = new ArrayList<ShardEntry>(changes.size());
+          var wholes = new ArrayList<ShardEntry>(changes.size());
+          for (ShardEntry.Builder change : changes) {
+            ShardEntry entry =
+                change.setPosition(primary.tail().last() + 1 + entries.size()).build();
+            entries.add(entry);
+            wholes.add(asSentToIncomplete(entry));
+          }
+          return primary.appendAll(entries, wholes, save);
+        });
+  }
+
+  private void requireRoomFor(List<ShardEntry.Builder> changes, boolean save) {
+    Store.Replica disk = disk();
+    Refusal unmet = save ? primary.whyCannotSave() : null;
+    if (unmet != null) {
+      throw unmet;
+    }
+    Refusal full = primary.whyCannotGrow(MemoryState.MEMORY_FULL);
+    if (full != null && changes.stream().anyMatch(change -> disk.position(change.getKey()) == 0)) {
+      throw full;
+    }
+    if (primary.tail().full()) {
+      throw primary.overloaded();
+    }
+  }
+
+  @Override
   public <T> T patiently(Supplier<T> work) {
     patient = true;
     try {
@@ -175,7 +207,7 @@ final class LiveHandle implements PrimaryHandle {
       if (!serving) {
         throw ended();
       }
-      return keys.next(limit);
+      return keys.fronts(limit);
     };
   }
 
@@ -205,15 +237,20 @@ final class LiveHandle implements PrimaryHandle {
     if (!patient) {
       primary.hurryNext();
     }
-    if (kind == ShardEntry.Kind.HEAD && primary.needsBody(key)) {
-      // Alone, the head would outrank the record that is being copied, and hide its body.
-      return Async.attempt(() -> primary.append(entry, withBody(entry), save));
+    ShardEntry whole;
+    try {
+      whole = asSentToIncomplete(entry);
+    } catch (Refusal damaged) {
+      return Async.refused(damaged);
     }
-    return primary.append(entry, entry, save);
+    return primary.append(entry, whole, save);
   }
 
-  private ShardEntry withBody(ShardEntry entry) {
-    return entry.toBuilder().setKind(ShardEntry.Kind.PUT).setBody(body(entry.getKey())).build();
+  /** Alone, a head would outrank the record that is being copied, and hide its body. */
+  private ShardEntry asSentToIncomplete(ShardEntry entry) {
+    return entry.getKind() == ShardEntry.Kind.HEAD && primary.needsBody(entry.getKey())
+        ? entry.toBuilder().setKind(ShardEntry.Kind.PUT).setBody(body(entry.getKey())).build()
+        : entry;
   }
 
   /** After the handle the disk may belong to another term, or be gone. */

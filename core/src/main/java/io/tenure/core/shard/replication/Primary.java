@@ -231,13 +231,28 @@ final class Primary {
   Async<Done> append(ShardEntry entry, ShardEntry whole, boolean save) {
     replica.disk().append(entry);
     Async<Done> result = tail.add(entry, whole, save);
-    long work = Arrears.workOf(whole);
+    send(Arrears.workOf(whole.getSerializedSize()));
+    return result;
+  }
+
+  /** Entries that one caller waits for count as one change, of their joint size. */
+  Async<Done> appendAll(List<ShardEntry> entries, List<ShardEntry> wholes, boolean save) {
+    int bytes = 0;
+    for (int i = 0; i < entries.size(); i++) {
+      replica.disk().append(entries.get(i));
+      bytes += wholes.get(i).getSerializedSize();
+    }
+    Async<Done> result = tail.addAll(entries, wholes, bytes, save);
+    send(Arrears.workOf(bytes));
+    return result;
+  }
+
+  private void send(long work) {
     for (BackupProgress backup : backups) {
       backup.owe(work);
     }
     syncSoon();
     host.outbox().owe(work);
-    return result;
   }
 
   /** How long a further change would wait for the slowest member. */

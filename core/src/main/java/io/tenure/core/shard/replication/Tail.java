@@ -51,11 +51,11 @@ final class Tail {
     private final boolean save;
     private @Nullable Async<Done> result;
 
-    private Change(ShardEntry entry, ShardEntry whole, boolean save) {
+    private Change(ShardEntry entry, ShardEntry whole, int size, boolean save) {
       this.entry = entry;
       this.whole = whole;
       this.save = save;
-      size = whole.getSerializedSize();
+      this.size = size;
     }
 
     /** Whether a caller waits to hear that it has its full number of copies, within the rules. */
@@ -91,7 +91,18 @@ final class Tail {
   }
 
   Async<Done> add(ShardEntry entry, ShardEntry whole, boolean save) {
-    var change = new Change(entry, whole, save);
+    return await(new Change(entry, whole, whole.getSerializedSize(), save));
+  }
+
+  /** The caller waits for the last entry, which is charged for all. */
+  Async<Done> addAll(List<ShardEntry> entries, List<ShardEntry> wholes, int bytes, boolean save) {
+    for (int i = 0; i < entries.size() - 1; i++) {
+      changes.add(new Change(entries.get(i), wholes.get(i), 0, false));
+    }
+    return await(new Change(entries.getLast(), wholes.getLast(), bytes, save));
+  }
+
+  private Async<Done> await(Change change) {
     var result = new Async<Done>();
     change.result = result;
     changes.add(change);
@@ -104,7 +115,7 @@ final class Tail {
   void makeWhole(List<ShardEntry> entries) {
     for (ShardEntry whole : entries) {
       if (whole.getPosition() > last()) {
-        changes.add(new Change(whole, whole, false));
+        changes.add(new Change(whole, whole, 0, false));
       } else {
         at(whole.getPosition()).whole = whole;
       }
@@ -115,7 +126,7 @@ final class Tail {
   void extendTo(long position) {
     while (last() < position) {
       changes.add(
-          new Change(ShardEntry.getDefaultInstance(), ShardEntry.getDefaultInstance(), false));
+          new Change(ShardEntry.getDefaultInstance(), ShardEntry.getDefaultInstance(), 0, false));
     }
   }
 

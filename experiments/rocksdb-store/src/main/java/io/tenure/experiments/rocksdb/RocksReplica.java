@@ -174,9 +174,10 @@ final class RocksReplica implements Store.Replica {
   public Store.Keys keys() {
     Iterator<ShardEntry> left = heads(RocksReplica::isLive).iterator();
     return limit -> {
-      var keys = new ArrayList<ByteString>();
+      var keys = new ArrayList<Store.Front>();
       while (left.hasNext() && keys.size() < limit) {
-        keys.add(left.next().getKey());
+        ShardEntry entry = left.next();
+        keys.add(new Store.Front(entry.getKey(), entry.getHead(), body(entry.getKey()).size()));
       }
       return keys;
     };

@@ -1,0 +1,94 @@
+package io.tenure.core.record;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.ShardEntry;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes to many keys of one shard that share a commit. A batch waits for no lock, since it holds
+ * others meanwhile: a key that is in use is left to be done alone.
+ */
+public final class KeyBatch {
+  private final ServedShard served;
+  private final List<ByteString> locked = new ArrayList<>();
+  private List<ShardEntry.Builder> changes = new ArrayList<>();
+  private final List<Async<Done>> pauses = new ArrayList<>(0);
+  private boolean savesState;
+
+  KeyBatch(ServedShard served) {
+    this.served = served;
+  }
+
+  /** Whether the key is now the batch's. Only then may it be changed. */
+  public boolean take(ByteString key) {
+    return served.lockIfFree(key) && locked.add(key);
+  }
+
+  /** Takes the key and reads its head. Null if it is in use, or damaged. */
+  public <M extends Message> @Nullable M takeAndRead(ByteString key, M absent) {
+    try {
+      return take(key) ? served.read(key, absent) : null;
+    } catch (Refusal unreadable) {
+      return null;
+    }
+  }
+
+  /** For a record that is no object's. */
+  public void note(ByteString key, Message head) {
+    add(ShardEntry.Kind.PUT, key).setHead(head.toByteString());
+  }
+
+  public void remove(ByteString key) {
+    tellWitness(key, null);
+    add(ShardEntry.Kind.TOMBSTONE, key);
+  }
+
+  void put(ByteString key, Head head, ByteString body) {
+    tellWitness(key, null);
+    savesState |= ServedShard.holdsState(head, body);
+    add(ShardEntry.Kind.PUT, key).setHead(head.toByteString()).setBody(body);
+  }
+
+  void amend(ByteString key, Head head) {
+    tellWitness(key, head);
+    add(ShardEntry.Kind.HEAD, key).setHead(head.toByteString());
+  }
+
+  /** Commits the changes since the last commit. Call it before giving up the thread. */
+  public Async<Done> commit() {
+    if (changes.isEmpty()) {
+      return Async.DONE;
+    }
+    Async<Done> committed =
+        ServedShard.toldAfter(
+            Async.all(List.copyOf(pauses)).map(_ -> Done.DONE),
+            served.primary().changeAll(changes, savesState));
+    changes = new ArrayList<>();
+    savesState = false;
+    return committed;
+  }
+
+  void release() {
+    locked.forEach(served::unlock);
+  }
+
+  private ShardEntry.Builder add(ShardEntry.Kind kind, ByteString key) {
+    ShardEntry.Builder change = ShardEntry.newBuilder().setKind(kind).setKey(key);
+    changes.add(change);
+    return change;
+  }
+
+  private void tellWitness(ByteString key, @Nullable Head amended) {
+    Async<Done> wait = served.beforeChange(key, amended);
+    if (!wait.isDone()) {
+      pauses.add(wait);
+    }
+  }
+}
