@@ -7,16 +7,22 @@ import io.tenure.host.api.CatalogRoutes.Outcome;
 import io.tenure.host.api.CatalogRoutes.Outcomes;
 import io.tenure.host.api.CatalogRoutes.Result;
 import io.tenure.host.api.CatalogRoutes.Saved;
+import io.tenure.protocol.Ids;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Sends objects to the hosts of their homes in paced batches, and counts what became of them. */
+/**
+ * Sends objects to the hosts of their homes in paced batches, and counts what became of them. It
+ * sorts a window of lines by hash first, so that a batch is for few shards and travels in few
+ * parcels.
+ */
 final class Loader {
   private static final int BATCH_OBJECTS = 256;
   private static final int BATCH_CHARACTERS = 1 << 20;
@@ -27,17 +33,28 @@ final class Loader {
   private static final int FEWEST_AT_ONCE = 32;
 
   private static final int AT_ONCE_FOR_A_HOST = 4;
-  private static final int MOST_AT_ONCE = 256;
+  private static final int MOST_AT_ONCE = 512;
+  private static final int WINDOW_OBJECTS = 64 << 10;
   private static final int EXAMPLES = 10;
 
   private final Homes homes;
   private final String path;
   private final long perSecond;
   private final Workers workers;
-  private final TreeSet<Long> openLines = new TreeSet<>();
+
+  /** One window is sent while the next is read. */
+  private final Workers sorter = new Workers(1);
+
+  /** A small heap gets small windows: two of them, and the batches under way, must fit. */
+  private final long windowCharacters = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  /** The first line of each window that is not done, with how many of its objects are not. */
+  private final TreeMap<Long, Integer> openLines = new TreeMap<>();
+
   private final Map<Result, Long> counts = new EnumMap<>(Result.class);
   private final List<String> kept = new ArrayList<>();
-  private final Map<@Nullable String, Filling> byHome = new HashMap<>();
+  private List<Hashed> window = new ArrayList<>();
+  private long characters;
   private long lastLine;
   private long nextNanos = System.nanoTime();
 
@@ -47,13 +64,10 @@ final class Loader {
   /** A batch that has yet to be sent. */
   private static final class Filling {
     final List<Saved> objects = new ArrayList<>();
-    final long firstLine;
     int characters;
-
-    Filling(long firstLine) {
-      this.firstLine = firstLine;
-    }
   }
+
+  private record Hashed(long hash, Saved object) {}
 
   Loader(Homes homes, String className, boolean verify, long perSecond) {
     this.homes = homes;
@@ -65,17 +79,20 @@ final class Loader {
   }
 
   void add(Saved object, long line) {
-    Filling batch = byHome.computeIfAbsent(object.home(), _ -> open(line));
-    batch.objects.add(object);
-    batch.characters += object.state().length();
-    if (batch.objects.size() == BATCH_OBJECTS || batch.characters >= BATCH_CHARACTERS) {
-      byHome.remove(object.home());
-      flush(batch);
+    if (window.isEmpty()) {
+      open(line);
+    }
+    window.add(new Hashed(Ids.hash(object.id()), object));
+    characters += object.state().length();
+    // At a low rate a window is a second's worth, so that a run that stops has little to repeat.
+    if (window.size() >= Math.min(WINDOW_OBJECTS, perSecond) || characters >= windowCharacters) {
+      closeWindow();
     }
   }
 
   Tally finish() {
-    byHome.values().forEach(this::flush);
+    closeWindow();
+    sorter.finish();
     workers.finish();
     return tally();
   }
@@ -87,20 +104,48 @@ final class Loader {
 
   /** Every line before this one is done. */
   synchronized long firstOpenLine() {
-    return openLines.isEmpty() ? lastLine : openLines.first();
+    return openLines.isEmpty() ? lastLine : openLines.firstKey();
   }
 
-  private synchronized Filling open(long line) {
+  private synchronized void open(long line) {
     lastLine = line;
-    openLines.add(line);
-    return new Filling(line);
+    openLines.putIfAbsent(line, 0);
   }
 
-  private void flush(Filling batch) {
+  private void closeWindow() {
+    List<Hashed> full = window;
+    long firstLine = lastLine;
+    window = new ArrayList<>();
+    characters = 0;
+    if (!full.isEmpty()) {
+      synchronized (this) {
+        openLines.merge(firstLine, full.size(), Integer::sum);
+      }
+      sorter.run(() -> flush(full, firstLine));
+    }
+  }
+
+  private void flush(List<Hashed> lines, long firstLine) {
+    lines.sort(Comparator.comparingLong(Hashed::hash));
+    var byHome = new HashMap<@Nullable String, Filling>();
+    for (Hashed line : lines) {
+      Saved object = line.object();
+      Filling batch = byHome.computeIfAbsent(object.home(), _ -> new Filling());
+      batch.objects.add(object);
+      batch.characters += object.state().length();
+      if (batch.objects.size() == BATCH_OBJECTS || batch.characters >= BATCH_CHARACTERS) {
+        byHome.remove(object.home());
+        flush(batch, firstLine);
+      }
+    }
+    byHome.values().forEach(batch -> flush(batch, firstLine));
+  }
+
+  private void flush(Filling batch, long firstLine) {
     Entrances entrances = homes.entrances(batch.objects.getFirst().home());
     LockSupport.parkNanos(nextNanos - System.nanoTime());
     nextNanos = System.nanoTime() + batch.objects.size() * 1_000_000_000L / perSecond;
-    workers.run(() -> send(entrances, batch.objects, batch.firstLine));
+    workers.run(() -> send(entrances, batch.objects, firstLine));
   }
 
   private void send(Entrances entrances, List<Saved> objects, long firstLine) {
@@ -124,7 +169,8 @@ final class Loader {
       left = again;
     }
     synchronized (this) {
-      openLines.remove(firstLine);
+      openLines.merge(
+          firstLine, -objects.size(), (open, done) -> open + done == 0 ? null : open + done);
     }
   }
 

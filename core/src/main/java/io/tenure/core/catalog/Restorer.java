@@ -56,7 +56,7 @@ public final class Restorer {
     Refusals.checkId(id);
     Refusals.checkState(state.size());
     int table = configView.objectClass(className).getTable();
-    int seat = home == null ? configView.ownSeat() : seatOf(home);
+    int seat = seatOf(home);
     if (configView.minted(id).isPresent()) {
       return Async.of(RestoreOutcome.RESTORE_KEPT);
     }
@@ -76,24 +76,6 @@ public final class Restorer {
   }
 
   /**
-   * Like {@link #restore}, for an object that is most likely at its home already. Asking there
-   * first saves the round among the directory's keepers.
-   */
-  public Async<RestoreOutcome> verify(
-      String className, @Nullable String home, String id, long version, ByteString state) {
-    Refusals.checkId(id);
-    int table = configView.objectClass(className).getTable();
-    int seat = home == null ? configView.ownSeat() : seatOf(home);
-    return rpc.askHolder(
-            ClusterRpc.request(table, seat, id).setPeek(Peek.newBuilder().setState(true)))
-        .then(
-            found ->
-                found.getHead().getKind() == Head.Kind.HELD && found.getBody().equals(state)
-                    ? Async.of(RestoreOutcome.RESTORE_IDENTICAL)
-                    : restore(className, home, id, version, state));
-  }
-
-  /**
    * The name's first home is stranded, but a record of it anywhere else shows that it is in use.
    */
   private Async<RestoreOutcome> keptIfItLeft(int table, String id, Refusal stranded) {
@@ -106,7 +88,11 @@ public final class Restorer {
                     : Async.refused(Survey.unlessInDoubt(stranded, sightings.doubt())));
   }
 
-  private int seatOf(String cluster) {
+  /** A null cluster is this one. */
+  int seatOf(@Nullable String cluster) {
+    if (cluster == null) {
+      return configView.ownSeat();
+    }
     return Seats.joined(configView.group().configuration()).stream()
         .filter(seat -> seat.getCluster().equals(cluster))
         .map(Seat::getId)
@@ -118,17 +104,25 @@ public final class Restorer {
                     "cluster " + cluster + " is not joined; name a home that is, with --home"));
   }
 
+  static Head.Builder fresh(long version) {
+    return Head.newBuilder().setKind(Head.Kind.HELD).setGeneration(1).setVersion(version);
+  }
+
+  static boolean isUnused(SeatRecord record) {
+    return record.head().getKind() == Head.Kind.NONE && !record.afterLoss();
+  }
+
+  static boolean hasState(SeatRecord record, ByteString state) {
+    return record.head().getKind() == Head.Kind.HELD && record.body().equals(state);
+  }
+
   private static Async<RestoreOutcome> create(SeatRecord record, Contents contents) {
-    Head head = record.head();
-    if (head.getKind() == Head.Kind.NONE && !record.afterLoss()) {
-      var fresh =
-          Head.newBuilder()
-              .setKind(Head.Kind.HELD)
-              .setGeneration(1)
-              .setVersion(contents.getVersion());
-      return record.change(fresh, contents.getState()).map(done -> RestoreOutcome.RESTORE_CREATED);
+    if (isUnused(record)) {
+      return record
+          .change(fresh(contents.getVersion()), contents.getState())
+          .map(done -> RestoreOutcome.RESTORE_CREATED);
     }
-    boolean same = head.getKind() == Head.Kind.HELD && record.body().equals(contents.getState());
+    boolean same = hasState(record, contents.getState());
     return record
         .served()
         .confirm()

@@ -38,7 +38,7 @@ public final class Acceptor {
 
   public void serve(ClusterRpc rpc) {
     rpc.serve(ClusterRequest.KindCase.DIRECTORY, this::answer);
-    rpc.serveParcels(ClusterRequest.KindCase.DIRECTORY, this::learnAll);
+    rpc.serveParcels(ClusterRequest.KindCase.DIRECTORY, this::answerAll);
   }
 
   static Refusal outbid() {
@@ -77,8 +77,8 @@ public final class Acceptor {
     return pinned.then(done -> served.withKeyLock(key, () -> vote(served, key, request)));
   }
 
-  /** Takes a parcel of decisions. */
-  private Async<Set<String>> learnAll(ServedShard served, ClusterRequest request) {
+  /** Takes a parcel of decisions, or of fast ballots. Gives the names that it did not agree to. */
+  private Async<Set<String>> answerAll(ServedShard served, ClusterRequest request) {
     KeeperList current = ConfigView.current(configView.chain(served.table(), request.getSubject()));
     return served
         .pin(current.getInPlaceSince())
@@ -88,11 +88,11 @@ public final class Acceptor {
                     batch -> {
                       // The request names one of the items, and all are of one shard.
                       requireUpToDate(served, request);
-                      return learnAll(batch, request, Places.keyIndex(current));
+                      return voteAll(batch, request, Places.keyIndex(current));
                     }));
   }
 
-  private static Async<Set<String>> learnAll(KeyBatch batch, ClusterRequest request, int list) {
+  private static Async<Set<String>> voteAll(KeyBatch batch, ClusterRequest request, int list) {
     var left = new HashSet<String>();
     for (Parcel.Item item : request.getParcel().getItemsList()) {
       ByteString key = key(request, list, item.getId());
@@ -105,8 +105,12 @@ public final class Acceptor {
       if (!after.equals(before)) {
         batch.note(key, after);
       }
+      boolean counts = after.getDecided() || after.getBallot() == FAST_BALLOT;
+      if (!counts || after.getFirstHome() != item.getEntry().getFirstHome()) {
+        left.add(item.getId());
+      }
     }
-    return batch.commit().map(committed -> left);
+    return batch.commitOrConfirm().map(committed -> left);
   }
 
   private void requireUpToDate(ServedShard served, ClusterRequest request) {

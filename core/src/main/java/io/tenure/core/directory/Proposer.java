@@ -164,7 +164,7 @@ final class Proposer {
   }
 
   /** The least size at which any two fast quorums and a majority share a member: 4 of 5. */
-  private static int fastQuorum(KeeperList list) {
+  static int fastQuorum(KeeperList list) {
     return (2 * list.getMembersCount() - Places.majority(list)) / 2 + 1;
   }
 }

@@ -11,6 +11,8 @@ import io.tenure.core.record.Scanned;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ClusterRequest.Priority;
+import io.tenure.core.wire.DirectoryCall.Step;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Parcel;
 import io.tenure.protocol.wire.ErrorCode;
@@ -76,7 +78,7 @@ public final class Shipper {
     }
     var slot = new Slot(configView, rpc, first.id());
     Parcel parcel = decisions.build();
-    return tellEnough(places, members -> slot.tellAll(members, parcel))
+    return tellEnough(places, members -> slot.sendAll(members, Step.LEARN, parcel, Priority.SWEEP))
         .map(receipts -> Parcels.union(List.of(undecided, Parcels.union(receipts))));
   }
 

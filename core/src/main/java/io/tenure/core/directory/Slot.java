@@ -97,12 +97,11 @@ final class Slot {
     return inBackground(members, DirectoryCall.newBuilder().setStep(Step.LEARN).setEntry(news));
   }
 
-  /** Tells of many names of this slot. Each member gives those that it has not taken. */
-  List<Async<Set<String>>> tellAll(List<Integer> members, Parcel decisions) {
+  /** One step for many names of this slot. Each member gives those that it did not agree to. */
+  List<Async<Set<String>>> sendAll(
+      List<Integer> members, Step step, Parcel entries, ClusterRequest.Priority priority) {
     ClusterRequest.Builder request =
-        request(DirectoryCall.newBuilder().setStep(Step.LEARN))
-            .setPriority(ClusterRequest.Priority.SWEEP)
-            .setParcel(decisions);
+        request(DirectoryCall.newBuilder().setStep(step)).setPriority(priority).setParcel(entries);
     return members.stream().map(member -> rpc.sendParcel(member, request)).toList();
   }
 

@@ -3,6 +3,7 @@ package io.tenure.core.gateway;
 import io.tenure.core.Settings;
 import io.tenure.core.backup.BackupService;
 import io.tenure.core.backup.ClosableSessions;
+import io.tenure.core.catalog.Importer;
 import io.tenure.core.catalog.Inspector;
 import io.tenure.core.catalog.Pages;
 import io.tenure.core.catalog.Placements;
@@ -62,6 +63,7 @@ public final class ObjectService {
   private final Inspector inspector;
   private final Pages pages;
   private final Restorer restorer;
+  private final Importer importer;
   private final BackupService backupService;
   private final HandoverTally tally;
   private final BulkHandover bulkHandover;
@@ -145,6 +147,7 @@ public final class ObjectService {
     inspector = new Inspector(configView, directory, survey);
     pages = new Pages(ports, configView, servedShards, rpc);
     restorer = new Restorer(configView, rpc, records, directory, survey);
+    importer = new Importer(work, configView, rpc, records, restorer);
 
     backupService =
         new BackupService(
@@ -207,6 +210,10 @@ public final class ObjectService {
 
   public Restorer restorer() {
     return restorer;
+  }
+
+  public Importer importer() {
+    return importer;
   }
 
   /** This cluster's part in the handovers under way. Known to the controller's leader only. */

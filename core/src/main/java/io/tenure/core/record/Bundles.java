@@ -6,6 +6,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterOutcome;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.ClusterRequestOrBuilder;
 import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
@@ -80,15 +81,13 @@ final class Bundles {
       ServedShard served,
       ClusterRequest bundle,
       Function<ClusterRequest, Async<ClusterAnswer>> handler) {
-    // A follow-up's sender holds a key's lock, for which a client may be waiting.
-    Work kind = bundle.getPriority() == ClusterRequest.Priority.SWEEP ? Work.HANDOVER : Work.URGENT;
     List<ClusterRequest> requests =
         new ArrayList<>(List.of(bundle.toBuilder().clearRiders().build()));
     requests.addAll(bundle.getRidersList());
     var slices =
         new Slices<ClusterRequest, ClusterOutcome>(
             work,
-            kind,
+            kindOf(bundle),
             Bundles::weight,
             request ->
                 isFor(served, request)
@@ -99,6 +98,20 @@ final class Bundles {
         .run(requests, TimeUnit.MILLISECONDS.toNanos(bundle.getTimeoutMs() / 2))
         .then(Async::all)
         .map(this::answer);
+  }
+
+  /** Whether the request waits until its receiver has time. */
+  static boolean isPatient(ClusterRequestOrBuilder request) {
+    return kindOf(request) != Work.URGENT;
+  }
+
+  private static Work kindOf(ClusterRequestOrBuilder request) {
+    return switch (request.getPriority()) {
+      case SWEEP -> Work.HANDOVER;
+      case IMPORT -> Work.BULK;
+      // A follow-up's sender holds a key's lock, for which a client may be waiting.
+      case FOLLOW_UP, FOREGROUND, UNRECOGNIZED -> Work.URGENT;
+    };
   }
 
   private static int weight(ClusterRequest request) {
@@ -150,7 +163,8 @@ final class Bundles {
             answer -> {
               long began = scheduler.nowNanos();
               handOut(riders, answer);
-              work.charge(Work.HANDOVER, scheduler.nowNanos() - began);
+              work.charge(
+                  isPatient(bundle) ? kindOf(bundle) : Work.HANDOVER, scheduler.nowNanos() - began);
             },
             refusal -> riders.forEach(rider -> rider.result().refuse(refusal)));
   }

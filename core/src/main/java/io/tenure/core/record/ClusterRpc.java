@@ -128,9 +128,7 @@ public final class ClusterRpc {
   private ClusterRequest addressed(int seatId, ClusterRequest.Builder draft) {
     long roundTripMs = TimeUnit.NANOSECONDS.toMillis(group.roundTripNanos(configView.seat(seatId)));
     int waitMs =
-        draft.getPriority() == ClusterRequest.Priority.SWEEP
-            ? Bundles.PATIENCE_MS
-            : draft.getFetch().getClaim().getWaitMs();
+        Bundles.isPatient(draft) ? Bundles.PATIENCE_MS : draft.getFetch().getClaim().getWaitMs();
     return draft
         .setToSeat(seatId)
         .setVersion(configView.version())
@@ -199,7 +197,7 @@ public final class ClusterRpc {
     ClusterRequest onward = request.toBuilder().setForwarded(true).build();
     int timeoutMs = request.getTimeoutMs();
     // A sweep may wait long and is in no hurry, so watching it would cost more than it saves.
-    return request.getPriority() == ClusterRequest.Priority.SWEEP
+    return Bundles.isPatient(request)
         ? servedShards.forwardUnwatched(
             shard, request.getForwarded(), onward, ClusterAnswer.class, timeoutMs)
         : servedShards.forward(

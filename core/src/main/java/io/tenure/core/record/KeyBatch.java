@@ -75,6 +75,11 @@ public final class KeyBatch {
     return committed;
   }
 
+  /** As {@link #commit}, and with no change it confirms what was read. */
+  public Async<Done> commitOrConfirm() {
+    return changes.isEmpty() ? served.confirm() : commit();
+  }
+
   void release() {
     locked.forEach(served::unlock);
   }

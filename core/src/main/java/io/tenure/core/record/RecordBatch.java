@@ -84,7 +84,16 @@ public final class RecordBatch {
 
   /** Gives the ids that are left. Every other change is then everywhere that it must be. */
   public Async<Set<String>> commit() {
-    return keys.commit()
+    return finish(keys.commit());
+  }
+
+  /** As {@link #commit}, and with no change it confirms what was read. */
+  public Async<Set<String>> commitOrConfirm() {
+    return finish(keys.commitOrConfirm());
+  }
+
+  private Async<Set<String>> finish(Async<Done> committed) {
+    return committed
         .then(
             atHome -> {
               for (Change change : changes) {

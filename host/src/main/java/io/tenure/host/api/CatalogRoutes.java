@@ -1,15 +1,13 @@
 package io.tenure.host.api;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
-import io.tenure.core.catalog.Restorer;
+import io.tenure.core.catalog.Importer;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.PageRequest;
 import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.core.work.Memory;
-import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.host.http.Call;
@@ -17,8 +15,10 @@ import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Looking up, listing and importing objects. */
@@ -36,6 +36,11 @@ public final class CatalogRoutes implements RouteSet {
       if (version != null && (version < 0 || version > 1L << 53)) {
         throw new IllegalArgumentException("version must be between 0 and 2^53");
       }
+    }
+
+    Importer.Line line() {
+      return new Importer.Line(
+          id, UnsafeByteOperations.unsafeWrap(bytes()), version == null ? 1 : version, home);
     }
 
     public byte[] bytes() {
@@ -120,32 +125,39 @@ public final class CatalogRoutes implements RouteSet {
     if (batch.objects().size() > MAX_BATCH) {
       throw new Refusal(ErrorCode.TOO_LARGE, "a batch is at most " + MAX_BATCH + " objects");
     }
-    boolean verify = call.flag("verify");
-    var slices =
-        new Slices<Saved, Outcome>(
-            node.work(),
+    return node.work()
+        .run(
             Work.BULK,
-            object -> object.state().length(),
-            object -> load(node.objects().restorer(), call.path("class"), verify, object));
-    return slices
-        .run(batch.objects(), WorkScheduler.NO_DEADLINE)
-        .then(Async::all)
+            batch.bytes(),
+            WorkScheduler.NO_DEADLINE,
+            () -> load(node.objects().importer(), call, batch.objects()))
         .map(Outcomes::new);
   }
 
-  private static Async<Outcome> load(
-      Restorer restorer, String className, boolean verify, Saved object) {
-    long version = object.version() == null ? 1 : object.version();
-    return Async.attempt(
-            () -> {
-              ByteString state = UnsafeByteOperations.unsafeWrap(object.bytes());
-              return verify
-                  ? restorer.verify(className, object.home(), object.id(), version, state)
-                  : restorer.restore(className, object.home(), object.id(), version, state);
-            })
-        .handle(
-            outcome -> Async.of(new Outcome(result(outcome), null, null)),
-            refusal -> Async.of(new Outcome(Result.REFUSED, refusal.code(), refusal.reason())));
+  private static Async<List<Outcome>> load(Importer importer, Call call, List<Saved> objects) {
+    var lines = new ArrayList<Importer.Line>();
+    var malformed = new TreeMap<Integer, Refusal>();
+    for (int i = 0; i < objects.size(); i++) {
+      try {
+        lines.add(objects.get(i).line());
+      } catch (Refusal refusal) {
+        malformed.put(i, refusal);
+      }
+    }
+    return importer
+        .load(call.path("class"), lines, call.flag("verify"))
+        .then(
+            started -> {
+              var all = new ArrayList<>(started);
+              malformed.forEach((i, refusal) -> all.add(i, Async.refused(refusal)));
+              return Async.all(all.stream().map(CatalogRoutes::outcome).toList());
+            });
+  }
+
+  private static Async<Outcome> outcome(Async<RestoreOutcome> restored) {
+    return restored.handle(
+        outcome -> Async.of(new Outcome(result(outcome), null, null)),
+        refusal -> Async.of(new Outcome(Result.REFUSED, refusal.code(), refusal.reason())));
   }
 
   private static Result result(RestoreOutcome outcome) {
