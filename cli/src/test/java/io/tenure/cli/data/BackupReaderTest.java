@@ -1,0 +1,57 @@
+package io.tenure.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Files of several chunks, which are parsed side by side. */
+class BackupReaderTest {
+  private static final int LINES = 5_000;
+
+  @TempDir Path folder;
+
+  static Stream<Arguments> savedFiles() {
+    return Stream.of(
+        Arguments.of("", "\n", StandardCharsets.UTF_8),
+        Arguments.of("\uFEFF", "\r\n", StandardCharsets.UTF_8),
+        Arguments.of("", "\r", StandardCharsets.UTF_8),
+        Arguments.of("\uFEFF", "\r\n", StandardCharsets.UTF_16LE),
+        Arguments.of("", "\n", StandardCharsets.UTF_16BE));
+  }
+
+  @ParameterizedTest
+  @MethodSource("savedFiles")
+  void objectsComeInOrderWithTheirLinesUpToTheFirstFault(String mark, String end, Charset charset)
+      throws IOException {
+    var text = new StringBuilder(mark);
+    for (int line = 1; line <= LINES; line++) {
+      String state = line % 4_000 == 0 ? "?" : "AAAA".repeat(250);
+      text.append("{\"id\": \"%d\", \"state\": \"%s\"}%s".formatted(line, state, end));
+    }
+    Path file = Files.writeString(folder.resolve("big.jsonl"), text, charset);
+    var lines = new ArrayList<Long>();
+
+    assertThatThrownBy(
+            () ->
+                BackupReader.read(
+                    file,
+                    (object, line) -> {
+                      assertThat(object.id()).isEqualTo(Long.toString(line));
+                      lines.add(line);
+                    }))
+        .hasMessageContaining("big.jsonl:4000: state is not base64");
+    assertThat(lines).isEqualTo(LongStream.range(1, 4_000).boxed().toList());
+  }
+}
