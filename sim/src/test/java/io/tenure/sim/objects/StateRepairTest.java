@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.record.Key;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import org.junit.jupiter.api.AfterEach;
@@ -48,6 +49,29 @@ class StateRepairTest {
     stage.run(70);
 
     assertThat(stage.get("a", "escrow", "e")).isEqualTo(STATE);
+  }
+
+  @Test
+  void withItsHeadGoneTooItComesFromTheStandbysOnceItsHomeRetires() {
+    stage.put("a", "escrow", "sound", "untouched");
+    Holding held = stage.hold("a", "escrow", "e");
+    stage.await(stage.client("a").write(held, STATE));
+    stage.run(2);
+    Key key =
+        stage.records("a").stream()
+            .filter(each -> each.kind() == Key.Kind.HOME && each.id().equals("e"))
+            .findAny()
+            .orElseThrow();
+    stage.group.hosts("a").forEach(host -> host.disk().corrupt(key.bytes()));
+    stage.run(80);
+    assertThat(stage.refusal(stage.client("b").activate("escrow", "e", Claim.FAIL)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+
+    stage.retire("b", "a", "b");
+    stage.awaitHandover("b");
+
+    assertThat(stage.get("b", "escrow", "e")).isEqualTo(STATE);
+    assertThat(stage.get("b", "escrow", "sound")).isEqualTo("untouched");
   }
 
   private void damage() {
