@@ -13,11 +13,13 @@ final class Batch {
   final Segment segment;
   final int offset;
   private ByteBuffer buffer;
+  private Parity parity;
 
   Batch(Segment segment, int offset, ByteBuffer buffer) {
     this.segment = segment;
     this.offset = offset;
     this.buffer = buffer.clear();
+    parity = new Parity(offset);
     if (offset == 0) {
       reserve(SegmentHeader.BYTES);
       segment.header.writeTo(this.buffer);
@@ -65,10 +67,11 @@ final class Batch {
       ahead = Math.clamp(segmentBytes - end, 0, Math.min(end, AHEAD_BYTES));
     }
     // This write overwrites the parity of those that it is behind, and does not prove them synced.
-    var parity = new Parity(behind.isEmpty() ? offset : behind.getFirst().offset, end);
-    behind.forEach(earlier -> earlier.addTo(parity));
+    if (!behind.isEmpty()) {
+      parity = parityOf(behind);
+    }
     addTo(parity);
-    int length = wholePages(Math.max(end + ahead, parity.end())) - offset;
+    int length = wholePages(Math.max(end + ahead, Parity.end(parity.from(), end))) - offset;
     reserve(length - bytes());
     Arrays.fill(buffer.array(), bytes(), length, (byte) 0);
     parity.writeTo(buffer, offset, segment.header.salt());
@@ -80,8 +83,20 @@ final class Batch {
     return buffer;
   }
 
-  private void addTo(Parity parity) {
-    parity.add(buffer, 0, bytes());
+  /** The last one's is carried on, until it covers too much that has synced since. */
+  private static Parity parityOf(Deque<Batch> unsynced) {
+    int from = unsynced.getFirst().offset;
+    Parity carried = unsynced.getLast().parity;
+    if (from - carried.from() < SMALL_BYTES) {
+      return carried;
+    }
+    var anew = new Parity(from);
+    unsynced.forEach(batch -> batch.addTo(anew));
+    return anew;
+  }
+
+  private void addTo(Parity covering) {
+    covering.add(buffer, 0, bytes());
   }
 
   private void reserve(int more) {

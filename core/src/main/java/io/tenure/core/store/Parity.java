@@ -1,7 +1,11 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,58 +41,68 @@ public final class Parity {
   private static final int XOR = 16;
   private static final int SECTOR_CHECKSUMS = XOR + SECTOR;
 
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
   private final int from;
-  private final ByteBuffer trailer;
+  private final byte[] xor = new byte[SECTOR];
+  private final IntArrayList checksums = new IntArrayList();
 
   /** Not the frames' polynomial, so that a frame's own checksum is a second opinion on a mend. */
   private final CRC32 sector = new CRC32();
 
-  private int added;
+  private int to;
 
-  /** For the bytes between two offsets of a file, which are then {@linkplain #add added}. */
-  public Parity(int from, int to) {
+  /** For the bytes from an offset of a file on, which are then {@linkplain #add added}. */
+  public Parity(int from) {
     this.from = from;
-    added = from;
-    trailer = ByteBuffer.allocate(trailerBytes(from, to)).putInt(FROM, from).putInt(TO, to);
+    to = from;
     // Otherwise a short write would be there twice, to mislead whoever searches the file for it.
-    Arrays.fill(trailer.array(), XOR, XOR + SECTOR, (byte) -1);
+    Arrays.fill(xor, (byte) -1);
+  }
+
+  int from() {
+    return from;
   }
 
   /** Takes the next bytes. */
   public void add(ByteBuffer in, int offset, int length) {
     byte[] bytes = in.array();
-    byte[] out = trailer.array();
     for (int at = in.arrayOffset() + offset, end = at + length; at < end; ) {
-      int column = added % SECTOR;
+      int column = to % SECTOR;
       int part = Math.min(SECTOR - column, end - at);
-      if (column == 0) {
+      if (column == 0 || checksums.isEmpty()) {
         sector.reset();
+      } else {
+        checksums.popInt();
       }
       sector.update(bytes, at, part);
-      trailer.putInt(checksumAt(added), (int) sector.getValue());
-      for (int i = 0; i < part; i++) {
-        out[XOR + column + i] ^= bytes[at + i];
-      }
+      checksums.add((int) sector.getValue());
+      xor(bytes, at, xor, column, part);
       at += part;
-      added += part;
+      to += part;
     }
   }
 
-  /** The offset in the file at which the trailer ends. */
-  public int end() {
-    return trailerOffset() + trailer.capacity();
+  /** The offset in the file at which the trailer of a write between two offsets ends. */
+  public static int end(int from, int to) {
+    return trailerOffset(to) + trailerBytes(from, to);
   }
 
   /**
-   * Puts the trailer in its place, once all bytes have been added.
+   * Puts the trailer in its place, after the bytes that have been added.
    *
    * @param offset where the buffer begins in the file
    * @param salt tells this use of the file from earlier ones
    */
   public void writeTo(ByteBuffer out, int offset, int salt) {
-    trailer.putInt(TAG, tag(salt, trailerOffset()));
-    trailer.putInt(CHECKSUM, FrameCodec.checksum(trailer, FROM, trailer.capacity() - FROM));
-    out.put(trailerOffset() - offset, trailer.array());
+    int at = trailerOffset(to) - offset;
+    out.putInt(at + TAG, tag(salt, at + offset)).putInt(at + FROM, from).putInt(at + TO, to);
+    out.put(at + XOR, xor);
+    for (int i = 0; i < checksums.size(); i++) {
+      out.putInt(at + SECTOR_CHECKSUMS + i * Integer.BYTES, checksums.getInt(i));
+    }
+    out.putInt(at + CHECKSUM, FrameCodec.checksum(out, at + FROM, trailerBytes(from, to) - FROM));
   }
 
   /** Mends, in a buffer that holds a file from its start, what the file's trailers allow. */
@@ -105,6 +119,17 @@ public final class Parity {
     return patches;
   }
 
+  /** By words, as the compiler does not vectorise a loop over two arrays that may be one. */
+  private static void xor(byte[] in, int inAt, byte[] out, int outAt, int length) {
+    int i = 0;
+    for (; i < length - 7; i += Long.BYTES) {
+      WORDS.set(out, outAt + i, (long) WORDS.get(out, outAt + i) ^ (long) WORDS.get(in, inAt + i));
+    }
+    for (; i < length; i++) {
+      out[outAt + i] ^= in[inAt + i];
+    }
+  }
+
   private static boolean isSound(ByteBuffer file, int at) {
     int from = file.getInt(at + FROM);
     int to = file.getInt(at + TO);
@@ -119,16 +144,16 @@ public final class Parity {
   private static List<Patch> patches(ByteBuffer file, ByteBuffer written) {
     int from = written.getInt(FROM);
     int to = written.getInt(TO);
-    var found = new Parity(from, to);
+    var found = new Parity(from);
     found.add(file, from, to - from);
     var wrongBits = new byte[SECTOR];
     for (int column = 0; column < SECTOR; column++) {
-      wrongBits[column] = (byte) (written.get(XOR + column) ^ found.trailer.get(XOR + column));
+      wrongBits[column] = (byte) (written.get(XOR + column) ^ found.xor[column]);
     }
     var patches = new ArrayList<Patch>();
-    for (int at = from; at < to; at = nextSector(at)) {
-      int checksum = written.getInt(found.checksumAt(at));
-      if (checksum != found.trailer.getInt(found.checksumAt(at))) {
+    for (int at = from, i = 0; at < to; at = nextSector(at), i++) {
+      int checksum = written.getInt(SECTOR_CHECKSUMS + i * Integer.BYTES);
+      if (checksum != found.checksums.getInt(i)) {
         var bytes = new byte[Math.min(to, nextSector(at)) - at];
         file.get(at, bytes);
         if (patches.size() == MOST_BAD_SECTORS || !flip(bytes, at % SECTOR, wrongBits, checksum)) {
@@ -165,13 +190,8 @@ public final class Parity {
     return false;
   }
 
-  private int trailerOffset() {
-    return nextSector(trailer.getInt(TO) + GAP_BYTES - 1);
-  }
-
-  /** Where the trailer keeps the checksum of the sector that has this offset of the file. */
-  private int checksumAt(int offset) {
-    return SECTOR_CHECKSUMS + (offset / SECTOR - from / SECTOR) * Integer.BYTES;
+  private static int trailerOffset(int to) {
+    return nextSector(to + GAP_BYTES - 1);
   }
 
   private static int trailerBytes(int from, int to) {

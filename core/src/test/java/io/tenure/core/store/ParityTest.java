@@ -86,12 +86,12 @@ class ParityTest {
 
   /** The write is added in two parts that share a sector, as queued batches are. */
   private byte[] file() {
-    var parity = new Parity(FROM, TO);
+    var parity = new Parity(FROM);
     var contents = new byte[TO];
     random.nextBytes(contents);
     parity.add(ByteBuffer.wrap(contents), FROM, 1_000);
     parity.add(ByteBuffer.wrap(contents), FROM + 1_000, TO - FROM - 1_000);
-    var file = ByteBuffer.allocate(parity.end()).put(contents);
+    var file = ByteBuffer.allocate(Parity.end(FROM, TO)).put(contents);
     parity.writeTo(file, 0, SALT);
     return file.array();
   }

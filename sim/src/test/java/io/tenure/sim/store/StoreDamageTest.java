@@ -72,16 +72,20 @@ class StoreDamageTest {
 
   @Test
   void aWriteIsMendedThoughAnotherWasQueuedBehindIt() {
-    rig.put(1, 1, 100);
-    rig.sync();
-    ShardEntry first = rig.put(1, 2, 100);
-    rig.store().sync(() -> {});
-    rig.world.runFor(Duration.ofNanos(50_000));
-    rig.put(1, 3, 100);
-    rig.sync();
-    rig.corrupt(first.getBody());
-    rig.restart();
-    assertThat(rig.replica(1).body(first.getKey())).isEqualTo(first.getBody());
+    for (int writes = 3; writes < 60; writes++) {
+      var each = new Rig(writes, 1L << 30);
+      var records = new ArrayList<ShardEntry>();
+      while (records.size() < writes) {
+        records.add(each.put(1, records.size(), 2_000));
+        each.store().sync(() -> {});
+        each.world.runFor(Duration.ofNanos(records.size() == 1 ? 1_000_000 : 150_000));
+      }
+      each.sync();
+      ShardEntry hit = records.get(writes - 2);
+      each.corrupt(hit.getBody());
+      each.restart();
+      assertThat(each.replica(1).body(hit.getKey())).isEqualTo(hit.getBody());
+    }
   }
 
   @Test

@@ -125,8 +125,8 @@ final class RaftFiles {
     ByteString body = delta.toByteString();
     int offset = logEnd;
     logEnd += HEADER_BYTES + body.size();
-    var parity = new Parity(offset, logEnd);
-    ByteBuffer record = ByteBuffer.allocate(parity.end() - offset);
+    var parity = new Parity(offset);
+    ByteBuffer record = ByteBuffer.allocate(Parity.end(offset, logEnd) - offset);
     body.copyTo(record.putInt((int) salt).putInt(body.size()).putInt(checksum(offset, body)));
     parity.add(record, 0, record.position());
     parity.writeTo(record, offset, (int) salt);
