@@ -35,9 +35,6 @@ public final class Judge {
   /** A complaint is repeated within this time for as long as it holds. */
   private static final long QUIET_LAPSE_NANOS = MILLISECONDS.toNanos(225);
 
-  /** Slowness is seen only in answers, which are few at a light load. */
-  private static final long SLOW_LAPSE_NANOS = MILLISECONDS.toNanos(750);
-
   private static final long MEMORY_NANOS = SECONDS.toNanos(3);
 
   private final Ports ports;
@@ -109,6 +106,9 @@ public final class Judge {
       running(complaint.getStuckList()).forEach(host -> hearOfStuck(witness, host.peer()));
       for (Roster.Host host : running(complaint.getSlowList())) {
         slowHosts.hear(witness.name(), host.peer().name(), complaint);
+        if (!crowded()) {
+          slowHosts.weigh(host.peer().name());
+        }
       }
     }
     reviewSoon();
@@ -137,7 +137,7 @@ public final class Judge {
   private void review() {
     reviewing = false;
     long grace = controller.graceNanos();
-    slow.keep(now() - SLOW_LAPSE_NANOS, quarantine::well, quarantine::well);
+    slowHosts.lapse();
     quiet.keep(now() - QUIET_LAPSE_NANOS, quarantine::well, quarantine::well);
     stuck.keep(now() - QUIET_LAPSE_NANOS - grace / 4, quarantine::usable, quarantine::usable);
     if (controller.leading()) {
@@ -145,7 +145,6 @@ public final class Judge {
       if (crowded()) {
         ports.probe().count("shard_lateness_put_down_to_load");
       } else {
-        slowHosts.weigh();
         quiet.accused().forEach(this::weighQuiet);
       }
     }

@@ -41,6 +41,7 @@ public final class Lookout {
   private final Roster roster;
   private final HostHealth health;
   private final List<PeerTimer> timers = new ArrayList<>();
+  private final SlowPeers slowPeers;
   private final Map<ShardMember, Long> complainedAtTick = new HashMap<>();
   private final Set<Address> broken = new LinkedHashSet<>();
   private long ticks;
@@ -53,11 +54,12 @@ public final class Lookout {
     this.controller = controller;
     this.roster = roster;
     this.health = health;
+    slowPeers = new SlowPeers(ports, controller, timers);
     messenger.onDisconnect(this::disconnected);
   }
 
   public PeerTimer timer(ShardMember peer) {
-    var timer = new PeerTimer(peer, ports.scheduler(), this::tickSoon);
+    var timer = new PeerTimer(peer, ports.scheduler(), this);
     timers.add(timer);
     return timer;
   }
@@ -72,7 +74,15 @@ public final class Lookout {
     ports.scheduler().after(Lateness.QUIET_NANOS, this::announceStopping);
   }
 
-  private void tickSoon() {
+  void answered(PeerTimer timer, long tookNanos, boolean evidence) {
+    slowPeers.record(timer, tookNanos);
+    PeerComplaint complaint = evidence ? slowPeers.weigh(timer, tookNanos) : null;
+    if (complaint != null && health.verdict(timer.peer.getHost()) == null) {
+      send(complaint);
+    }
+  }
+
+  void tickSoon() {
     if (!ticking) {
       ticking = true;
       ports.scheduler().after(Lateness.TICK_NANOS, this::tick);
@@ -91,14 +101,11 @@ public final class Lookout {
       if (timer.busy()) {
         tickSoon();
       }
-      if (!complainedAtTick.containsKey(timer.peer)
-          && (noteIfQuiet(timer, usual, complaint)
-              || noteIfSlow(timer, false, usual, complaint)
-              || noteIfSlow(timer, true, usual, complaint))) {
+      if (!complainedAtTick.containsKey(timer.peer) && noteIfQuiet(timer, usual, complaint)) {
         complainedAtTick.put(timer.peer, ticks);
       }
     }
-    if (complaint.getSlowCount() + complaint.getLateCount() + complaint.getStuckCount() > 0) {
+    if (complaint.getLateCount() + complaint.getStuckCount() > 0) {
       send(complaint.build());
     }
   }
@@ -118,31 +125,6 @@ public final class Lookout {
       return false;
     }
     into.addLate(timer.peer).setUsualNanos(usual.ofAny());
-    return true;
-  }
-
-  /** Only on a fresh answer that was late itself, so that a peer is not accused of its past. */
-  private boolean noteIfSlow(
-      PeerTimer timer, boolean patient, Usual usual, PeerComplaint.Builder into) {
-    Stopwatch stopwatch = timer.stopwatch(patient);
-    long latest = stopwatch.read();
-    if (latest <= Lateness.slowNanos(0)) {
-      return false;
-    }
-    long often = stopwatch.oftenNanos();
-    long steadily = stopwatch.steadilyNanos();
-    long evidence = Math.max(Math.min(latest, often), steadily);
-    if (evidence <= Lateness.slowNanos(0)) {
-      return false;
-    }
-    long limit = Lateness.slowNanos(usual.of(patient));
-    if (!standsOut(timer, evidence, limit)) {
-      return false;
-    }
-    into.addSlow(timer.peer)
-        .setSlowNanos(often)
-        .setUsualNanos(usual.of(patient))
-        .setSeverity((float) Math.max(often, steadily) / (float) limit);
     return true;
   }
 

@@ -10,64 +10,66 @@ public final class PeerTimer {
   /** A peer that labours answers promptly whenever it has caught up, so that is remembered. */
   private static final long REMEMBERED_NANOS = SECONDS.toNanos(5);
 
+  /** So many bytes under way may double the time that an answer takes. */
+  private static final long BYTES_THAT_DOUBLE = 256 << 10;
+
+  /** When a batch was first sent, and the bytes of all that were under way with it. */
+  public record Sent(long atNanos, long bytes) {}
+
   final ShardMember peer;
+  final Suspicion suspicion = new Suspicion();
 
-  /** Patient batches are kept waiting on purpose, so they are compared only with their like. */
-  private final Stopwatch patient;
-
-  private final Stopwatch hurried;
-  private final Timings plain = new Timings();
+  private final Timings timings = new Timings();
   private final Scheduler scheduler;
-  private final Runnable onBusy;
+  private final Lookout lookout;
   private int underWay;
   private int quietTicks;
+  private long nextTimedNanos;
   private long laboursUntilNanos;
   private boolean closed;
 
-  PeerTimer(ShardMember peer, Scheduler scheduler, Runnable onBusy) {
+  PeerTimer(ShardMember peer, Scheduler scheduler, Lookout lookout) {
     this.peer = peer;
     this.scheduler = scheduler;
-    this.onBusy = onBusy;
+    this.lookout = lookout;
     laboursUntilNanos = scheduler.nowNanos();
-    patient = new Stopwatch(laboursUntilNanos);
-    hurried = new Stopwatch(laboursUntilNanos);
+    nextTimedNanos = laboursUntilNanos;
   }
 
-  /**
-   * A batch is sent for the first time.
-   *
-   * @param bytes of all the batches that are now under way
-   */
-  public void sent(long batch, long bytes, boolean isPatient) {
+  public Sent sent(long bytesUnderWay) {
     underWay++;
-    stopwatch(isPatient).sent(batch, bytes, scheduler.nowNanos());
-    onBusy.run();
+    lookout.tickSoon();
+    return new Sent(scheduler.nowNanos(), bytesUnderWay);
   }
 
   /**
-   * A batch is acknowledged.
+   * A batch is acknowledged. It is evidence only if it was sent after the last such one had come
+   * back, and a tick after that had left. So a pause counts once, and any load gives the same
+   * count.
    *
    * @param oldest whether no earlier one is unanswered. A stuck disk still answers reads
    */
-  public void answered(long batch, boolean oldest) {
+  public void answered(Sent batch, boolean oldest) {
     if (oldest) {
       quietTicks = 0;
     }
     long now = scheduler.nowNanos();
-    long took = hurried.answered(batch, now) + patient.answered(batch, now);
-    if (took > 0) {
-      plain.add(took);
+    long took = now - batch.atNanos();
+    boolean evidence = batch.atNanos() - nextTimedNanos >= 0;
+    if (evidence) {
+      nextTimedNanos = batch.atNanos() + Math.max(took, Lateness.TICK_NANOS);
+      timings.add(took);
     }
     if (took >= Lateness.QUIET_NANOS) {
       laboursUntilNanos = now + REMEMBERED_NANOS;
     }
-    dropped(batch);
+    dropped();
+    // A peer that is sent large states should not seem slow.
+    lookout.answered(this, took / (1 + batch.bytes() / BYTES_THAT_DOUBLE), evidence);
   }
 
-  /** Nobody waits for the batch's answer any more. */
-  public void dropped(long batch) {
-    hurried.dropped(batch);
-    patient.dropped(batch);
+  /** Nobody waits for a batch's answer any more. */
+  public void dropped() {
     if (--underWay == 0) {
       quietTicks = 0;
     }
@@ -86,10 +88,6 @@ public final class PeerTimer {
     return underWay > 0;
   }
 
-  Stopwatch stopwatch(boolean isPatient) {
-    return isPatient ? patient : hurried;
-  }
-
   void tick() {
     quietTicks += busy() ? 1 : 0;
   }
@@ -101,11 +99,11 @@ public final class PeerTimer {
 
   /** The longest that it has lately taken over any batch, or is taking. */
   long longestNanos() {
-    return Math.max(plain.longest(1), quietNanos());
+    return Math.max(timings.longest(1), quietNanos());
   }
 
   long lastTimedNanos() {
-    return Math.max(hurried.startedNanos(), patient.startedNanos());
+    return nextTimedNanos;
   }
 
   /** Whether it has lately answered, but only after a long time. */

@@ -17,28 +17,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/**
- * Decides when a host has been called slow for long enough. On noisy machines some host is always a
- * little over the limit for a moment, and moving its shards would do more harm than it does. So the
- * milder the case, the longer it must last.
- */
+/** Decides when enough hosts have called another slow. Each has weighed its own evidence. */
 final class SlowHosts {
-  /** Under this many times the limit, a host is hardly slower than the others' own p99. */
-  private static final double LEAST_SEVERITY = 1.2;
+  /** A leader's own work seldom makes it take so many times the limit. */
+  private static final double SEVERE = 2;
 
-  /** A leader's own work seldom comes to this. */
-  private static final double SEVERE = 2.5;
-
-  /** Divided by the fourth power of the severity, how long a charge must last. */
-  private static final long MILDEST_NANOS = SECONDS.toNanos(2);
-
-  /** Counted as served already, since the first complaint itself rests on four late answers. */
-  private static final long BEFORE_COMPLAINT_NANOS = MILLISECONDS.toNanos(50);
-
-  /** The leader has work of its own, and most of all just after it was elected. */
-  private static final double LEADERS_ALLOWANCE = 1.25;
-
+  /** Just after it was elected it has the most work, and has yet to compile the code for it. */
   private static final double NEW_LEADERS_ALLOWANCE = 4;
+
+  /** Slowness is seen only in answers, which are few at a light load. */
+  private static final long LAPSE_NANOS = MILLISECONDS.toNanos(750);
+
   private static final long RECOUNT_NANOS = SECONDS.toNanos(1);
 
   final Testimony testimony = new Testimony();
@@ -61,17 +50,16 @@ final class SlowHosts {
     charges.computeIfAbsent(accused, _ -> new HashMap<>()).put(witness, complaint);
   }
 
-  void weigh() {
-    List<String> accused = testimony.accused();
-    charges.keySet().retainAll(accused);
-    accused.forEach(this::weigh);
+  void lapse() {
+    testimony.keep(ports.scheduler().nowNanos() - LAPSE_NANOS, quarantine::well, quarantine::well);
+    charges.keySet().retainAll(testimony.accused());
   }
 
   /** One witness shows only a slow link. That is put up with, as it carries few of the calls. */
-  private void weigh(String host) {
+  void weigh(String host) {
     Set<String> witnesses = testimony.witnesses(host);
     Peer process = quarantine.running(host);
-    if (process == null || witnesses.size() < 2 || witnesses.size() < quorum(host)) {
+    if (process == null || witnesses.size() < quorum(host)) {
       return;
     }
     PeerComplaint middle =
@@ -80,28 +68,19 @@ final class SlowHosts {
             .sorted(Comparator.comparingDouble(PeerComplaint::getSeverity))
             .toList()
             .get((witnesses.size() - 1) / 2);
-    double severity = middle.getSeverity() / allowance(host);
-    double neededNanos = MILDEST_NANOS / (severity * severity * severity * severity);
-    if (severity >= LEAST_SEVERITY
-        && testimony.keptUpNanos(host, quorum(host) / 2) >= neededNanos - BEFORE_COMPLAINT_NANOS) {
+    boolean newLeader = host.equals(ports.self().name()) && quarantine.newInOffice();
+    if (!newLeader || middle.getSeverity() >= NEW_LEADERS_ALLOWANCE) {
       quarantine.setAside(
           process,
           Verdict.newBuilder()
               .setKind(Verdict.Kind.SLOW)
               .setMild(middle.getSeverity() < SEVERE)
               .setReason(
-                  "it often takes over %s to answer, where others take %s at most"
+                  "it keeps taking about %s to answer, where others take %s"
                       .formatted(
                           Lateness.text(middle.getSlowNanos()),
                           Lateness.text(middle.getUsualNanos()))));
     }
-  }
-
-  private double allowance(String host) {
-    if (!host.equals(ports.self().name())) {
-      return 1;
-    }
-    return quarantine.newInOffice() ? NEW_LEADERS_ALLOWANCE : LEADERS_ALLOWANCE;
   }
 
   /** A quarter of the hosts that are placed to see it: those that it is a backup for. */

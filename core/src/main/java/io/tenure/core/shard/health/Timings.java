@@ -20,15 +20,6 @@ final class Timings {
     inOrder = false;
   }
 
-  /** The shortest of the latest so many; 0 if there are too few. */
-  long shortestOfLast(int count) {
-    long shortest = Long.MAX_VALUE;
-    for (int back = 1; back <= count; back++) {
-      shortest = Math.min(shortest, nanos[Math.floorMod(next - back, KEPT)]);
-    }
-    return shortest;
-  }
-
   /** The longest for rank 1, the second longest for rank 2, and so on; 0 if there are too few. */
   long longest(int rank) {
     if (!inOrder) {

@@ -35,6 +35,7 @@ final class Link {
     final ShardBatch batch;
     final List<BackupProgress.Sent> runs;
     final Arrears.Lot lot;
+    final PeerTimer.Sent timed;
     int ticks;
     boolean early;
     boolean sentAsOldest;
@@ -42,10 +43,12 @@ final class Link {
     /** The empty batch that was sent after this one, to learn whether the way is clear; or 0. */
     long chaser;
 
-    Flight(ShardBatch batch, List<BackupProgress.Sent> runs, Arrears.Lot lot) {
+    Flight(
+        ShardBatch batch, List<BackupProgress.Sent> runs, Arrears.Lot lot, PeerTimer.Sent timed) {
       this.batch = batch;
       this.runs = runs;
       this.lot = lot;
+      this.timed = timed;
     }
   }
 
@@ -146,7 +149,7 @@ final class Link {
     }
     Prefetcher.inGroups(answered, lookahead::forAdvancing, Primary::advance);
     if (!flight.early) {
-      timer.answered(ack.getId(), flights.indexOf(flight) == 0);
+      timer.answered(flight.timed, flights.indexOf(flight) == 0);
       land(flight);
       arrears.clear(flight.lot);
     }
@@ -171,7 +174,7 @@ final class Link {
   private void dropRetired() {
     for (Flight flight : List.copyOf(flights)) {
       if (flight.runs.stream().allMatch(run -> run.backup().retired())) {
-        timer.dropped(flight.batch.getId());
+        timer.dropped();
         land(flight);
         arrears.forgive(flight.lot.work());
       }
@@ -226,10 +229,10 @@ final class Link {
       }
     }
     if (!runs.isEmpty()) {
-      var flight = new Flight(batch.setPatient(!hurried).build(), runs, arrears.begin(work));
+      ShardBatch whole = batch.setPatient(!hurried).build();
+      flightBytes += whole.getSerializedSize();
+      var flight = new Flight(whole, runs, arrears.begin(work), timer.sent(flightBytes));
       flights.add(flight);
-      flightBytes += flight.batch.getSerializedSize();
-      timer.sent(flight.batch.getId(), flightBytes, !hurried);
       transmit(flight);
     }
   }

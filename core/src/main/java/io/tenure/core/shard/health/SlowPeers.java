@@ -1,0 +1,79 @@
+package io.tenure.core.shard.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Ports;
+import io.tenure.core.wire.PeerComplaint;
+import io.tenure.core.wire.ShardMember;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Lookout} that finds the peers which answer, but later than the others. */
+final class SlowPeers {
+  private static final long REPEAT_NANOS = MILLISECONDS.toNanos(250);
+  private static final long LATELY_NANOS = SECONDS.toNanos(1);
+
+  private final Ports ports;
+  private final Controller controller;
+  private final List<PeerTimer> timers;
+  private final RecentAnswers recent = new RecentAnswers();
+  private final Map<ShardMember, Long> complainedAtNanos = new HashMap<>();
+
+  SlowPeers(Ports ports, Controller controller, List<PeerTimer> timers) {
+    this.ports = ports;
+    this.controller = controller;
+    this.timers = timers;
+  }
+
+  void record(PeerTimer timer, long tookNanos) {
+    recent.add(timer, tookNanos);
+  }
+
+  /** Null unless the answer is late itself, so that a peer is not accused of its past. */
+  @Nullable PeerComplaint weigh(PeerTimer timer, long tookNanos) {
+    long usual = tookNanos > Lateness.slowNanos(0) ? recent.usualNanos(timer) : 0;
+    if (usual == RecentAnswers.UNKNOWN) {
+      return null;
+    }
+    // If this host is short of CPU, it may be the one that makes the answers late.
+    long limit = Lateness.slowNanos(usual) + controller.ownGraceNanos();
+    if (tookNanos <= limit) {
+      if (tookNanos > Lateness.slowNanos(0)) {
+        ports.probe().count("shard_lateness_shared");
+      }
+      timer.suspicion.prompt();
+      return null;
+    }
+    timer.suspicion.late((double) tookNanos / limit);
+    if (!timer.suspicion.enough() || manyOthersAreLate(timer) || !due(timer.peer)) {
+      return null;
+    }
+    return PeerComplaint.newBuilder()
+        .addSlow(timer.peer)
+        .setSlowNanos(tookNanos)
+        .setUsualNanos(usual)
+        .setSeverity((float) timer.suspicion.severity())
+        .build();
+  }
+
+  /** A third of them. The cause is then load, and moving shards would add to it. */
+  private boolean manyOthersAreLate(PeerTimer accused) {
+    long since = ports.scheduler().nowNanos() - LATELY_NANOS;
+    long late =
+        timers.stream()
+            .filter(timer -> !timer.equals(accused) && timer.lastTimedNanos() - since > 0)
+            .filter(timer -> timer.suspicion.raised())
+            .count();
+    return 3 * late >= timers.size() - 1;
+  }
+
+  private boolean due(ShardMember peer) {
+    long now = ports.scheduler().nowNanos();
+    complainedAtNanos.values().removeIf(then -> now - then >= REPEAT_NANOS);
+    return complainedAtNanos.putIfAbsent(peer, now) == null;
+  }
+}

@@ -1,0 +1,123 @@
+package io.tenure.sim.scale;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Healthy hosts, as uneven as rented machines were measured to be, keep their shards. {@code
+ * -Dnoisy.seconds=3600 -Dnoisy.hosts=40} makes it an hour on forty.
+ */
+class NoisyHostsTest {
+  private static final long SEED = Long.getLong("noisy.seed", 1);
+  private static final int CALLS_PER_HOST_SECOND = 40;
+
+  private final World world = new World(SEED);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private final Random dice = new Random(SEED);
+  private SimClient game;
+
+  @Test
+  void noTermChangesUnderASteadyLoad() {
+    start(Integer.getInteger("noisy.hosts", 12));
+    List<Long> terms = terms();
+    group.hosts().forEach(this::makeNoisy);
+    play(ofSeconds(Integer.getInteger("noisy.seconds", 60)));
+    assertThat(world.probe("shard_lateness_shared")).isPositive();
+    assertThat(world.probe("shard_host_set_aside")).isZero();
+    assertThat(terms()).isEqualTo(terms);
+  }
+
+  /** Each host's last word on most of its peers is from before the burst. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 8})
+  void noneIsSetAsideWhenABurstMeetsSlowDisks(int hosts) {
+    start(hosts);
+    for (int burst = 0; burst < 10; burst++) {
+      group.hosts().forEach(host -> host.disk().latency(SimDisk.USUAL_LATENCY));
+      play(ofSeconds(1));
+      group.hosts().forEach(host -> host.disk().latency(ofMillis(16)));
+      for (int call = 0; call < 400; call++) {
+        game.mint("inventory").then(game::release);
+        world.runFor(ofMillis(1));
+      }
+    }
+    assertThat(world.probe("shard_host_set_aside")).isZero();
+  }
+
+  /**
+   * Its median answer drifts between 2.5 and 7 ms, and one in a hundred takes four times that. It
+   * also pauses for up to 0.1 s, as in a collection, and its disk has hiccups.
+   */
+  private void makeNoisy(Machine<Node> host) {
+    double[] medianMs = {2.5};
+    aboutEvery(ofSeconds(30), () -> medianMs[0] = dice.nextDouble(2.5, 7));
+    aboutEvery(
+        ofMillis(15),
+        () -> {
+          // Half on the way there, and half on the way back.
+          double ms = medianMs[0] / 2 * Math.exp(dice.nextGaussian(0, 0.8));
+          host.sendLate(Duration.ofNanos((long) (ms * 1e6)));
+        });
+    aboutEvery(
+        ofSeconds(20),
+        () -> {
+          host.pause();
+          world.after(ofMillis(dice.nextLong(10, 100)), host::resume);
+        });
+    aboutEvery(
+        ofSeconds(20),
+        () -> {
+          host.disk().latency(ofMillis(20));
+          world.after(ofMillis(30), () -> host.disk().latency(SimDisk.USUAL_LATENCY));
+        });
+  }
+
+  private void aboutEvery(Duration mean, Runnable task) {
+    world.after(
+        Duration.ofNanos((long) (mean.toNanos() * dice.nextDouble(0.2, 1.8))),
+        () -> {
+          task.run();
+          aboutEvery(mean, task);
+        });
+  }
+
+  private void start(int hosts) {
+    group.addCluster("use", hosts, Math.min(hosts, 5));
+    group.init(hosts > 12 ? 256 : 64);
+    group.found(List.of("use"), List.of(SimGroup.INVENTORY));
+    group.awaitServing();
+    game = group.client("use");
+    world.await(game.session());
+    // Until the leader is no longer new, and the hosts have their full share.
+    world.runFor(ofSeconds(40));
+  }
+
+  private void play(Duration time) {
+    double gapNanos = 1e9 / CALLS_PER_HOST_SECOND / group.hosts().size();
+    for (long end = world.nowNanos() + time.toNanos(); world.nowNanos() < end; ) {
+      game.mint("inventory").then(game::delete);
+      world.runFor(Duration.ofNanos((long) (dice.nextExponential() * gapNanos)));
+    }
+  }
+
+  private List<Long> terms() {
+    return group.node("use").shards().map().states().stream()
+        .map(state -> state.getOpen().getNumber())
+        .toList();
+  }
+}
