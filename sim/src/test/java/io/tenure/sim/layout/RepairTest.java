@@ -1,6 +1,7 @@
 package io.tenure.sim.layout;
 
 import static io.tenure.sim.layout.Rig.BY_RACK;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,8 +19,8 @@ class RepairTest {
   void aHostThatIsBackWithinAMinuteGetsItsReplicasBackAndNothingIsCopied() {
     Rig rig = Rig.of(8, 4, 16, BY_RACK).populate(64, 20_000).settle();
     List<List<String>> before = rig.layouts();
-    var written = new long[1];
-    rig.group.watchDisks((_, synced) -> written[0] += synced.remaining());
+    var written = new StringBuilder();
+    rig.group.watchDisks((_, synced) -> written.append(ISO_8859_1.decode(synced.duplicate())));
 
     rig.host("h8").kill();
     rig.world.runFor(ofSeconds(40));
@@ -29,8 +30,9 @@ class RepairTest {
     rig.settle();
 
     assertThat(rig.layouts()).isEqualTo(before);
-    long share = 64L * 20_000 * 3 / 8;
-    assertThat(written[0]).isLessThan(share);
+    assertThat(IntStream.range(0, 64))
+        .as("objects whose state was written again")
+        .noneMatch(object -> written.indexOf(rig.state(object).toString(ISO_8859_1)) >= 0);
     rig.assertNothingLost();
   }
 
