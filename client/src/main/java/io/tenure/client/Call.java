@@ -7,6 +7,7 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One request about one object under one session, repeated until there is a verdict. */
 abstract class Call {
@@ -138,7 +139,7 @@ abstract class Call {
     }
   }
 
-  private void answered(Response response, boolean overtaken) {
+  private void answered(Response response, Attempt attempt) {
     if (response.getMisrouted()) {
       context.router().refresh();
     }
@@ -152,13 +153,10 @@ abstract class Call {
     if (last.getCode() == ErrorCode.SESSION_EXPIRED) {
       session.end();
     }
-    if (overtaken
-        && (last.getCode() == ErrorCode.UNKNOWN || last.getCode() == ErrorCode.UNAVAILABLE)) {
-      // The new primary has refused nothing, so it is tried at once, and directly.
-      attempts = 0;
-      context.ports().after(0, this::repeat);
+    if (primaryFailed() && attempt.overtaken()) {
+      context.ports().after(0, this::repeatAtNewPrimary);
     } else if (Failures.passing(last) || rulesMayMend()) {
-      backOff();
+      backOff(attempt);
     } else {
       giveUp();
     }
@@ -172,17 +170,31 @@ abstract class Call {
     return Failures.mending(last) && (unsure || ++rulesRefusals <= MAX_RULES_REPEATS);
   }
 
-  private void backOff() {
+  private boolean primaryFailed() {
+    return last.getCode() == ErrorCode.UNKNOWN || last.getCode() == ErrorCode.UNAVAILABLE;
+  }
+
+  /** That has refused nothing, so it is tried at once, and directly. */
+  private void repeatAtNewPrimary() {
+    attempts = 0;
+    repeat();
+  }
+
+  private void backOff(Attempt failed) {
     if (last.getCode() != ErrorCode.OVERLOADED) {
       context.router().refresh();
     }
     long backoff = Math.min(FIRST_BACKOFF_NANOS << Math.min(attempts - 1, 8), MAX_BACKOFF_NANOS);
     long asked = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(last.getRetryAfterMs()));
     long delay = asked + context.jitter(backoff);
-    if (worthRepeating(delay)) {
-      context.ports().after(delay, this::repeat);
-    } else {
+    if (!worthRepeating(delay)) {
       giveUp();
+    } else if (primaryFailed()) {
+      context
+          .router()
+          .awaitMove(name, failed.primary, delay, this::repeatAtNewPrimary, this::repeat);
+    } else {
+      context.ports().after(delay, this::repeat);
     }
   }
 
@@ -206,18 +218,18 @@ abstract class Call {
 
   private final class Attempt implements Link.Routed {
     final long sentAt = context.now();
+    final @Nullable Link primary = context.router().routed(name);
     private final Link link;
-    private final boolean direct;
 
     Attempt(Link link) {
       this.link = link;
-      direct = link.equals(context.router().routed(name));
     }
 
+    /** So too for one that went by another host, which will have passed it to the old primary. */
     @Override
     public boolean overtaken() {
-      Link primary = context.router().routed(name);
-      return direct && primary != null && !primary.equals(link);
+      Link now = context.router().routed(name);
+      return primary != null && now != null && !now.equals(primary) && !now.equals(link);
     }
 
     @Override
@@ -225,7 +237,7 @@ abstract class Call {
       if (response.hasFailure()) {
         attemptFailed(sentAt, link.heardAt());
       }
-      answered(response, response.hasFailure() && overtaken());
+      answered(response, this);
     }
   }
 }

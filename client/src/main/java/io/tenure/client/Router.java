@@ -13,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +26,13 @@ final class Router {
   private static final long SCOUTING_NANOS = 2_000_000_000L;
   private static final int SCOUTS = 8;
 
-  /** Hosts that push routes. With several, one is outside the rack that has just gone silent. */
+  /** Hosts that push routes, in different racks, so that a silent rack leaves some. */
   private static final int WATCHED = 3;
 
   /** An older table is taken only after this, for a cluster that was recovered from an old disk. */
   private static final long STALE_ROUTES_NANOS = 2_000_000_000L;
+
+  private record Pause(ObjectName name, @Nullable Link primary, Runnable moved) {}
 
   private final ClientPorts ports;
   private final List<String> seeds;
@@ -37,6 +41,8 @@ final class Router {
   private final Map<String, Routes.ClassRoutes> primaries = new HashMap<>();
   private List<Link> routed = List.of();
   private final List<Link> watched = new ArrayList<>();
+  private final Map<Link, Integer> racks = new HashMap<>();
+  private final Set<Pause> pauses = new LinkedHashSet<>();
   private long position;
   private long adoptedAt;
   private List<Link> known;
@@ -86,6 +92,28 @@ final class Router {
     }
     int index = shards.getPrimaries(Ids.shard(Ids.hash(name.id()), shards.getPrimariesCount()));
     return index >= 0 && index < routed.size() ? routed.get(index) : null;
+  }
+
+  /** Runs one of the two: as soon as the object has another primary, or after the delay. */
+  void awaitMove(
+      ObjectName name, @Nullable Link primary, long delayNanos, Runnable moved, Runnable expired) {
+    var pause = new Pause(name, primary, moved);
+    pauses.add(pause);
+    ports.after(
+        delayNanos,
+        () -> {
+          if (pauses.remove(pause)) {
+            expired.run();
+          }
+        });
+    endIfMoved(pause);
+  }
+
+  private void endIfMoved(Pause pause) {
+    Link now = routed(pause.name());
+    if (now != null && !now.equals(pause.primary()) && pauses.remove(pause)) {
+      ports.after(0, pause.moved());
+    }
   }
 
   long position() {
@@ -172,6 +200,7 @@ final class Router {
         link.dropOvertaken();
       }
     }
+    List.copyOf(pauses).forEach(this::endIfMoved);
     keepWatching();
   }
 
@@ -180,19 +209,33 @@ final class Router {
     if (watched.size() == WATCHED) {
       return;
     }
-    // Not neighbours in the list, whose names may well put them in one rack.
     var shuffled = new ArrayList<>(routed);
+    var rackMates = new ArrayList<Link>();
     while (watched.size() < WATCHED && !shuffled.isEmpty()) {
       Link link = shuffled.remove(ports.random().nextInt(shuffled.size()));
-      if (!watched.contains(link) && link.healthy()) {
-        watched.add(link);
-        link.watchRoutes();
+      if (watched.contains(link) || !link.healthy()) {
+        continue;
+      }
+      if (watched.stream().anyMatch(other -> Objects.equals(racks.get(other), racks.get(link)))) {
+        rackMates.add(link);
+      } else {
+        watch(link);
       }
     }
+    rackMates.stream().limit(WATCHED - watched.size()).forEach(this::watch);
+  }
+
+  private void watch(Link link) {
+    watched.add(link);
+    link.watchRoutes();
   }
 
   private void adopt(Routes routes) {
     routed = routes.getHostsList().stream().map(this::link).toList();
+    racks.clear();
+    for (int at = 0; at < Math.min(routed.size(), routes.getRacksCount()); at++) {
+      racks.put(routed.get(at), routes.getRacks(at));
+    }
     primaries.clear();
     routes.getClassesList().forEach(shards -> primaries.put(shards.getClassName(), shards));
     var listed = new LinkedHashSet<>(routed);

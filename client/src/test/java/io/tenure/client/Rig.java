@@ -77,6 +77,7 @@ final class Rig implements ClientPorts {
 
   final List<Sent> unanswered = new ArrayList<>();
   final List<Long> closedSessions = new ArrayList<>();
+  final List<String> watched = new ArrayList<>();
   final Set<String> silent = new HashSet<>();
   final Lease.Builder lease = Lease.newBuilder().setTtlMs(10_000).setStandingMs(20_000);
   final Routes.Builder routes = Routes.newBuilder().addHosts("a:1").addHosts("b:1");
@@ -194,6 +195,9 @@ final class Rig implements ClientPorts {
   private void arrive(Sent sent) {
     if (silent.contains(sent.host())) {
       return;
+    }
+    if (sent.request().getWatchRoutes()) {
+      watched.add(sent.host());
     }
     switch (sent.request().getCallCase()) {
       case OPEN_SESSION -> sent.answer(Response.newBuilder().setLease(lease.setSession(++session)));

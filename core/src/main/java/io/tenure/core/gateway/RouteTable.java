@@ -69,10 +69,12 @@ final class RouteTable {
   private Routes build() {
     var table = Routes.newBuilder().setPosition(position);
     var numbers = new HashMap<Address, Integer>();
+    var racks = new HashMap<String, Integer>();
     for (Roster.Host host : roster.hosts()) {
       if (host.up()) {
         numbers.put(host.peer().address(), table.getHostsCount());
         table.addHosts(host.peer().address().text());
+        table.addRacks(racks.computeIfAbsent(host.rack(), _ -> racks.size()));
       }
     }
     for (ObjectClass objectClass : group.configuration().getClassesList()) {

@@ -16,9 +16,9 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.ShardMap;
+import io.tenure.core.shard.terms.Successor;
 import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.LayoutCommand;
-import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.SurveyedHost;
 import io.tenure.core.wire.Verdict;
@@ -52,6 +52,7 @@ final class Planner {
 
   private static final long BREATH_NANOS = MILLISECONDS.toNanos(1);
   private static final int SHARDS_PER_TURN = 1_024;
+  private static final int SHARDS_PER_RESCUE = 4_096;
   private static final int MAX_TURNS = 4;
   private static final int FEW_SHARDS = 32;
   private static final int MAX_PUT_OFF = 25;
@@ -70,6 +71,8 @@ final class Planner {
   private final Set<Integer> due = new HashSet<>();
   private final Map<Integer, Integer> resumeAt = new HashMap<>();
   private final SequencedSet<Integer> turns = new LinkedHashSet<>();
+  // The tables that a host's loss has not been planned for. They go before any turn.
+  private final SequencedSet<Integer> rescues = new LinkedHashSet<>();
   // The tables that wait for the budget to mend something.
   private final Set<Integer> mendingWaits = new HashSet<>();
   private final Ramp ramp = new Ramp();
@@ -112,8 +115,8 @@ final class Planner {
   /** Starts listening for whatever may call for a new plan. */
   void watch() {
     controller.onLeadership(this::leadershipChanged);
-    roster.onChange(this::planSoon);
-    health.onChange(this::planSoon);
+    roster.onChange(this::hostsChanged);
+    health.onChange(this::hostsChanged);
     orders.onChange(this::planSoon);
     group.onChange(this::configurationChanged);
     surveyor.onNotice(this::checkDisks);
@@ -126,7 +129,6 @@ final class Planner {
 
   private void leadershipChanged() {
     offices++;
-    ramp.forget();
     if (glance != null) {
       glance.cancel();
     }
@@ -136,6 +138,23 @@ final class Planner {
     } else {
       lostAtNanos.clear();
     }
+  }
+
+  /** Every host keeps the ramps, or a new leader would give a cold host all its work at once. */
+  private void hostsChanged() {
+    if (!roster.admitted() || map.states().isEmpty()) {
+      // It has just started, or the whole cluster has, and so nobody is known to be colder.
+      ramp.forget();
+    }
+    ramp.noteWell(well(), ports.scheduler().nowNanos());
+    planSoon();
+  }
+
+  private List<Peer> well() {
+    return roster.hosts().stream()
+        .filter(host -> host.up() && health.verdict(host.peer().name()) == null)
+        .map(Roster.Host::peer)
+        .toList();
   }
 
   private void configurationChanged() {
@@ -234,22 +253,17 @@ final class Planner {
     diskVerdicts = diskVerdicts(survey);
     noteLosses(survey);
     long office = offices;
+    Turn turn = nextTurn();
     Async<Done> placed =
-        work(nextTurn(ages()), survey)
-            .then(outcomes -> office == offices ? place(outcomes) : Async.DONE);
+        work(turn, survey).then(outcomes -> office == offices ? place(turn, outcomes) : Async.DONE);
     map.planningUntil(placed);
     return placed;
   }
 
   private Ramp.Ages ages() {
-    List<Peer> well =
-        roster.hosts().stream()
-            .map(Roster.Host::peer)
-            .filter(host -> !lostAtNanos.containsKey(host.name()))
-            .toList();
     List<Peer> stopping =
         roster.hosts().stream().map(Roster.Host::peer).filter(this::stopping).toList();
-    Ramp.Ages ages = ramp.ages(well, stopping, ports.scheduler().nowNanos());
+    Ramp.Ages ages = ramp.ages(stopping, ports.scheduler().nowNanos());
     if (!ages.stoppingNanos().isEmpty()) {
       stoppingStep.request();
     }
@@ -266,8 +280,33 @@ final class Planner {
         && health.usable(host.name());
   }
 
-  /** One table's terms open while the next is planned. But each turn reads the whole map. */
-  private Turn nextTurn(Ramp.Ages ages) {
+  private Turn nextTurn() {
+    boolean rescue = !rescues.isEmpty();
+    return new Turn(
+        rescue ? partsToRescue() : partsInTurn(),
+        controller.shardCount(),
+        lostAtNanos.keySet().stream().filter(this::mayReturn).collect(toSet()),
+        ages(),
+        rescue,
+        new Successor(roster, health, controller.position()));
+  }
+
+  /** As a rule all tables at once: a later one would queue behind the terms of the first. */
+  private List<Turn.Part> partsToRescue() {
+    var parts = new ArrayList<Turn.Part>();
+    int allowance = Math.max(SHARDS_PER_RESCUE, map.states().size() / MAX_TURNS);
+    while (!rescues.isEmpty() && allowance > 0) {
+      Table table = tables.find(rescues.removeFirst());
+      if (table != null) {
+        parts.add(new Turn.Part(table, 0));
+        allowance -= controller.shardCount();
+      }
+    }
+    return parts;
+  }
+
+  /** Few tables, so that a rescue never waits long. But each turn reads the whole map. */
+  private List<Turn.Part> partsInTurn() {
     var parts = new ArrayList<Turn.Part>();
     int allowance = Math.max(SHARDS_PER_TURN, map.states().size() / MAX_TURNS);
     while (!turns.isEmpty() && allowance > 0) {
@@ -282,8 +321,7 @@ final class Planner {
         allowance -= controller.shardCount();
       }
     }
-    Set<String> awaited = lostAtNanos.keySet().stream().filter(this::mayReturn).collect(toSet());
-    return new Turn(parts, controller.shardCount(), awaited, ages);
+    return parts;
   }
 
   /** Off this thread, which has clients to serve and heartbeats to answer. */
@@ -307,44 +345,50 @@ final class Planner {
     return outcomes;
   }
 
-  private Async<Done> place(List<Turn.Outcome> outcomes) {
-    var changes = new ArrayList<ShardPlacement>();
+  private Async<Done> place(Turn turn, List<Turn.Outcome> outcomes) {
+    var moves = new ArrayList<ShardMap.Move>();
     for (Turn.Outcome outcome : outcomes) {
-      int table = outcome.table().number();
-      if (outcome.mendingWaits()) {
-        mendingWaits.add(table);
-      } else if (mendingWaits.remove(table)) {
-        followUp();
-      }
-      if (outcome.putOff()) {
-        ports.probe().count("layout_move_put_off");
-      }
-      if (outcome.stoppedAt() > 0) {
-        ports.probe().count("layout_plan_sliced");
-        resumeAt.put(table, outcome.stoppedAt());
-      }
-      if (outcome.stoppedAt() > 0 || due.contains(table)) {
-        turns.add(table);
+      if (!turn.rescue()) {
+        noteWhatIsLeft(outcome);
       }
       log(outcome);
-      changes.addAll(outcome.changes());
+      moves.addAll(outcome.moves());
     }
-    return changes.isEmpty() ? Async.DONE : map.place(changes);
+    return moves.isEmpty() ? Async.DONE : map.move(moves);
+  }
+
+  private void noteWhatIsLeft(Turn.Outcome outcome) {
+    int table = outcome.table().number();
+    if (outcome.mendingWaits()) {
+      mendingWaits.add(table);
+    } else if (mendingWaits.remove(table)) {
+      followUp();
+    }
+    if (outcome.putOff()) {
+      ports.probe().count("layout_move_put_off");
+    }
+    if (outcome.stoppedAt() > 0) {
+      ports.probe().count("layout_plan_sliced");
+      resumeAt.put(table, outcome.stoppedAt());
+    }
+    if (outcome.stoppedAt() > 0 || due.contains(table)) {
+      turns.add(table);
+    }
   }
 
   private void log(Turn.Outcome plan) {
-    if (plan.changes().isEmpty()) {
+    if (plan.moves().isEmpty()) {
       return;
     }
     // Balancing goes a few shards at a time, many times a second.
     LOG.atLevel(plan.conforming() ? Level.INFO : Level.DEBUG)
         .log(
             "placing {} shards of {} anew, {}",
-            plan.changes().size(),
+            plan.moves().size(),
             plan.table().name(),
             plan.conforming() ? "as rules or hosts have changed" : "for balance");
-    plan.changes().stream()
-        .map(ShardPlacement::getUnmet)
+    plan.moves().stream()
+        .map(move -> move.placement().getUnmet())
         .filter(unmet -> !unmet.isEmpty())
         .findFirst()
         .ifPresent(
@@ -360,6 +404,7 @@ final class Planner {
         lostAtNanos.remove(host.getName());
       } else if (lostAtNanos.putIfAbsent(host.getName(), ports.scheduler().nowNanos()) == null) {
         ports.scheduler().after(GRACE_NANOS, this::planSoon);
+        tables.all().reversed().forEach(table -> rescues.add(table.number()));
       }
     }
   }

@@ -84,23 +84,29 @@ final class Ramp {
   private Map<Peer, Long> stoppingSinceNanos = Map.of();
   private boolean known;
 
-  /** A new leader takes the hosts that it finds to be warm. */
+  /** The hosts that are next noted as well are taken to be warm. */
   void forget() {
     known = false;
   }
 
-  Ages ages(List<Peer> well, List<Peer> stopping, long nowNanos) {
+  void noteWell(List<Peer> well, long nowNanos) {
     var since = new HashMap<Peer, Long>();
-    var ages = new HashMap<String, Long>();
     for (Peer host : well) {
-      long began = known ? wellSinceNanos.getOrDefault(host, nowNanos) : nowNanos - PRIMARIES_NANOS;
-      since.put(host, began);
-      if (nowNanos - began < PRIMARIES_NANOS) {
-        ages.put(host.name(), nowNanos - began);
-      }
+      since.put(
+          host, known ? wellSinceNanos.getOrDefault(host, nowNanos) : nowNanos - PRIMARIES_NANOS);
     }
     wellSinceNanos = since;
     known = true;
+  }
+
+  Ages ages(List<Peer> stopping, long nowNanos) {
+    var ages = new HashMap<String, Long>();
+    wellSinceNanos.forEach(
+        (host, began) -> {
+          if (nowNanos - began < PRIMARIES_NANOS) {
+            ages.put(host.name(), nowNanos - began);
+          }
+        });
     return new Ages(ages, stoppingAges(stopping, nowNanos));
   }
 

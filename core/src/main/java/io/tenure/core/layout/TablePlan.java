@@ -74,6 +74,13 @@ final class TablePlan {
     return changes.values();
   }
 
+  /** The shards that change, as they will be once placed. */
+  List<ShardState> changed() {
+    return changes.values().stream()
+        .map(next -> shards.get(next.getIndex()).toBuilder().setPlacement(next).build())
+        .toList();
+  }
+
   /** Whether a move that would mend something had to wait for others to finish. */
   boolean mendingWaits() {
     return mendingWaits;
@@ -95,10 +102,22 @@ final class TablePlan {
    * @return the shard at which a later plan must go on, or 0 if this one reached the end
    */
   int conform(int from, long effortLimit) {
+    return conform(from, effortLimit, _ -> true);
+  }
+
+  /** Replaces the hosts that are lost or sick, and looks at no other shard. */
+  void rescue(long effortLimit) {
+    conform(0, effortLimit, shard -> !placed(shard).stream().allMatch(terrain::well));
+  }
+
+  private int conform(int from, long effortLimit, Predicate<ShardState> concerned) {
     var drafts = new ArrayList<Draft>();
     int at = from;
     for (; at < shards.size() && placer.effort() < effortLimit; at++) {
       ShardState shard = shards.get(at);
+      if (!concerned.test(shard)) {
+        continue;
+      }
       if (content(shard) || waitsItsTurn(shard)) {
         review(shard);
       } else if (!beyondReach(shard)) {

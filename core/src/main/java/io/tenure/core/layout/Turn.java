@@ -1,8 +1,8 @@
 package io.tenure.core.layout;
 
 import io.tenure.core.layout.Tables.Table;
-import io.tenure.core.wire.ShardPlacement;
-import java.util.Collection;
+import io.tenure.core.shard.ShardMap;
+import io.tenure.core.shard.terms.Successor;
 import java.util.List;
 import java.util.Set;
 
@@ -11,8 +11,15 @@ import java.util.Set;
  * was given, which nothing else changes, so it can run off the leader's thread.
  *
  * @param mayReturn the lost hosts that are still worth waiting for
+ * @param rescue whether it only replaces lost and sick hosts, since calls wait for that
  */
-record Turn(List<Part> parts, int shardCount, Set<String> mayReturn, Ramp.Ages ages) {
+record Turn(
+    List<Part> parts,
+    int shardCount,
+    Set<String> mayReturn,
+    Ramp.Ages ages,
+    boolean rescue,
+    Successor successor) {
   /** A lost rack fits in this. Only tangled rules, or a huge table, keep other tables waiting. */
   private static final long EFFORT_LIMIT = 16_384;
 
@@ -29,7 +36,7 @@ record Turn(List<Part> parts, int shardCount, Set<String> mayReturn, Ramp.Ages a
    */
   record Outcome(
       Table table,
-      Collection<ShardPlacement> changes,
+      List<ShardMap.Move> moves,
       boolean conforming,
       boolean putOff,
       boolean mendingWaits,
@@ -42,17 +49,26 @@ record Turn(List<Part> parts, int shardCount, Set<String> mayReturn, Ramp.Ages a
   private Outcome plan(Part part, Terrain terrain, MoveBudget budget) {
     var plan =
         new TablePlan(part.table(), shardCount, terrain, budget::take, mayReturn::contains, ages);
+    if (rescue) {
+      plan.rescue(EFFORT_LIMIT);
+      return new Outcome(part.table(), moves(plan), true, false, false, 0);
+    }
     int stoppedAt = plan.conform(part.from(), EFFORT_LIMIT);
     boolean conforming = !plan.changes().isEmpty();
     if (stoppedAt == 0 && !conforming) {
       plan.balance();
     }
     return new Outcome(
-        part.table(),
-        plan.changes(),
-        conforming,
-        budget.exceeded(),
-        plan.mendingWaits(),
-        stoppedAt);
+        part.table(), moves(plan), conforming, budget.exceeded(), plan.mendingWaits(), stoppedAt);
+  }
+
+  private List<ShardMap.Move> moves(TablePlan plan) {
+    // A shard that is new to the map may only have been forgotten, which the map alone knows.
+    return plan.changed().stream()
+        .map(
+            shard ->
+                new ShardMap.Move(
+                    shard.getPlacement(), shard.hasOpen() ? successor.issue(shard) : null))
+        .toList();
   }
 }

@@ -5,6 +5,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ShardGivenUp;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.TermIssue;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Where each shard is and should be, as of this host's controller position. */
 public interface ShardMap {
+  /** A shard's new placement, and its next term if that could be told beforehand. */
+  record Move(ShardPlacement placement, @Nullable TermIssue issue) {}
+
   @Nullable ShardState state(ShardId shard);
 
   /** In order of table and index. A live view. */
@@ -25,7 +29,12 @@ public interface ShardMap {
    * at once, and a usable host that is no longer placed stays a member until they are complete. A
    * placed host that is not usable is left out, after a moment's wait for a substitute.
    */
-  Async<Done> place(List<ShardPlacement> placements);
+  default Async<Done> place(List<ShardPlacement> placements) {
+    return move(placements.stream().map(placement -> new Move(placement, null)).toList());
+  }
+
+  /** Places shards, and issues the terms that come with them in the same commit. */
+  Async<Done> move(List<Move> moves);
 
   /** Has lost shards start again, empty. Each order counts once, however often it is given. */
   Async<Done> giveUp(List<ShardGivenUp> shards);

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardMapMachine
     implements ShardMap, StateMachine<ShardMapCommand, ShardMapResult, ShardMapSnapshot> {
   /** Keeps a command to about a hundred kilobytes. */
-  public static final int SHARDS_PER_COMMAND = 1024;
+  private static final int SHARDS_PER_COMMAND = 1024;
 
   private final NavigableMap<ShardId, ShardState> states = new TreeMap<>();
   private final List<Consumer<List<ShardId>>> listeners = new ArrayList<>();
@@ -63,8 +63,19 @@ public final class ShardMapMachine
   }
 
   @Override
-  public Async<Done> place(List<ShardPlacement> placements) {
-    return submit(placements, part -> ShardMapCommand.newBuilder().addAllPlace(part));
+  public Async<Done> move(List<Move> moves) {
+    return submit(
+        moves,
+        part -> {
+          ShardMapCommand.Builder command = ShardMapCommand.newBuilder();
+          for (Move move : part) {
+            command.addPlace(move.placement());
+            if (move.issue() != null) {
+              command.addIssue(move.issue());
+            }
+          }
+          return command;
+        });
   }
 
   @Override

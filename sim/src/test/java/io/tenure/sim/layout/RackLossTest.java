@@ -11,6 +11,8 @@ import io.tenure.core.Node;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.ShardMap;
+import io.tenure.core.shard.Terms;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -47,6 +49,29 @@ class RackLossTest {
     assertThat(Duration.ofNanos(rig.world.nowNanos() - start))
         .isLessThan(ofSeconds(silent ? 2 : 1));
     rig.group.check();
+  }
+
+  @Test
+  void oneCommitBringsEveryTablesSubstitutesAndTheirTerms() {
+    Rig rig = Rig.of(12, 4, 16, BY_RACK).populate(48, 100).settle();
+    Machine<Node> lost =
+        rig.hosts().reversed().stream()
+            .filter(host -> !host.get().controller().leading())
+            .findFirst()
+            .orElseThrow();
+    lost.kill();
+    ShardMap map = rig.group.node("use").shards().map();
+    var shardsLeft = new ArrayList<Long>();
+    map.onChange(
+        _ ->
+            shardsLeft.add(
+                map.states().stream()
+                    .filter(shard -> Terms.hosts(Terms.latest(shard)).contains(lost.name()))
+                    .count()));
+
+    rig.world.runFor(ofSeconds(1));
+
+    assertThat(shardsLeft).isNotEmpty().containsOnly(0L);
   }
 
   @Test

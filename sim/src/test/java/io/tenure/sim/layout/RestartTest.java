@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
+import io.tenure.core.controller.Roster;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.CopyRequest;
@@ -65,6 +66,28 @@ class RestartTest {
     assertThat(led(rig, host)).isBetween(1L, 10L);
     rig.world.runFor(ofSeconds(12));
     assertThat(led(rig, host)).isBetween(62L, 66L);
+  }
+
+  @Test
+  void aNewLeaderKeepsItOnItsRamp() {
+    Rig rig = Rig.of(8, 4, 512, BY_RACK).settle();
+    Machine<Node> host = pick(rig, false);
+    handOver(rig, host);
+    host.restart();
+    rig.world.runFor(ofSeconds(1));
+
+    Machine<Node> leader = pick(rig, true);
+    Roster roster = leader.get().roster();
+    String heir =
+        roster.voters().stream()
+            .filter(name -> !name.equals(leader.name()) && !name.equals(host.name()))
+            .findFirst()
+            .orElseThrow();
+    leader.get().controller().handOver(heir);
+    rig.world.runFor(ofSeconds(2));
+
+    assertThat(pick(rig, true).name()).isEqualTo(heir);
+    assertThat(rig.loads().get(host.name())).isBetween(1, 10);
   }
 
   @Test

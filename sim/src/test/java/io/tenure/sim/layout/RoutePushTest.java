@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ControlPush;
 import io.tenure.core.wire.ForwardedCall;
+import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import java.util.List;
@@ -35,21 +37,44 @@ class RoutePushTest {
   }
 
   @Test
+  void aCallThatIsBackingOffMovesAsSoonAsItsShardDoes() {
+    Machine<Node> killed = follower();
+    var late = rig.world.network().hold(flight -> flight.body() instanceof ControlPush);
+    var voting = rig.world.network().hold(flight -> flight.body() instanceof RaftEnvelope);
+    killed.kill();
+    List<? extends Async<?>> writes = held.stream().map(each -> client.write(each, "x")).toList();
+    rig.world.runFor(ofMillis(600));
+    assertThat(writes).anyMatch(write -> !write.isDone());
+    late.heal();
+    voting.heal();
+
+    assertDoneSoonAfterItsShardsLeave(killed, writes);
+  }
+
+  @Test
   void callsInFlightToASilentHostMoveAsSoonAsItsShardsDo() {
-    Machine<Node> silent =
-        rig.hosts().reversed().stream()
-            .filter(host -> !host.get().controller().leading())
-            .findFirst()
-            .orElseThrow();
+    Machine<Node> silent = follower();
     silent.pause();
     List<? extends Async<?>> writes = held.stream().map(each -> client.write(each, "x")).toList();
 
+    assertDoneSoonAfterItsShardsLeave(silent, writes);
+  }
+
+  private Machine<Node> follower() {
+    return rig.hosts().reversed().stream()
+        .filter(host -> !host.get().controller().leading())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void assertDoneSoonAfterItsShardsLeave(
+      Machine<Node> lost, List<? extends Async<?>> writes) {
     rig.world.runUntil(
         ofSeconds(5),
         () ->
             rig.shards().stream()
                 .flatMap(shard -> shard.getOpen().getMembersList().stream())
-                .noneMatch(member -> member.getHost().equals(silent.name())));
+                .noneMatch(member -> member.getHost().equals(lost.name())));
     rig.world.runFor(ofMillis(50));
 
     assertThat(writes).allMatch(Async::isDone);

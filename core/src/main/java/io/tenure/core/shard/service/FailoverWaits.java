@@ -37,6 +37,10 @@ final class FailoverWaits {
         });
   }
 
+  boolean has(ShardId shard) {
+    return open.containsKey(shard);
+  }
+
   void end(ShardId shard) {
     Async<Done> over = open.remove(shard);
     if (over != null) {

@@ -105,9 +105,9 @@ public final class ShardService implements Shards {
             ports, messenger, store, map, replicas, primaries, placementCheck, copier::consider);
     new DiskService(ports.self(), replicas, primaries, steps).serve(messenger, controller);
 
-    map.onChange(
-        new Backlog<ShardId>(ports.scheduler(), SHARDS_AT_A_TIME, all -> all.forEach(this::follow))
-            ::addAll);
+    var changed =
+        new Backlog<ShardId>(ports.scheduler(), SHARDS_AT_A_TIME, all -> all.forEach(this::follow));
+    map.onChange(shards -> shards.stream().filter(this::concerns).forEach(changed::add));
     store.onDamage(disk -> damaged(disk.id()));
   }
 
@@ -211,6 +211,14 @@ public final class ShardService implements Shards {
   @Override
   public void onServe(Consumer<PrimaryHandle> listener) {
     primaries.onServe(listener);
+  }
+
+  /** Most shards are other hosts' business, and must not stand in line before this host's own. */
+  private boolean concerns(ShardId shard) {
+    ShardState state = map.state(shard);
+    return replicas.find(shard.packed()) != null
+        || failoverWaits.has(shard)
+        || (state != null && Terms.includes(Terms.latest(state), ports.self()));
   }
 
   private void follow(ShardId shard) {

@@ -1,16 +1,19 @@
 package io.tenure.core.shard.terms;
 
 import io.tenure.core.port.Peer;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.DiskReport;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
+import io.tenure.core.wire.TermIssue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,9 @@ final class Succession {
 
     /** Whether an operator has given the host up, so that nobody waits for it. */
     boolean givenUp(String host);
+
+    /** Whether there is a verdict against the host. */
+    boolean sick(String host);
 
     default boolean stillRuns(@Nullable ShardMember member) {
       Peer process = member == null ? null : usable(member.getHost());
@@ -41,9 +47,55 @@ final class Succession {
     public boolean givenUp(String host) {
       return all.givenUp(host);
     }
+
+    @Override
+    public boolean sick(String host) {
+      return all.sick(host);
+    }
   }
 
   private Succession() {}
+
+  /**
+   * A sick host that has a substitute goes at once, where a healthy one would stay until that is
+   * complete. But it stays while the shard would have no complete member without it.
+   */
+  static Hosts withoutSick(ShardState state, Hosts hosts) {
+    var replaced = new ArrayList<String>(0);
+    for (ShardTerm term : List.of(state.getOpen(), state.getNext())) {
+      for (ShardMember member : term.getMembersList()) {
+        String host = member.getHost();
+        if (hosts.sick(host) && !state.getPlacement().getHostsList().contains(host)) {
+          replaced.add(host);
+        }
+      }
+    }
+    if (replaced.isEmpty()) {
+      return hosts;
+    }
+    var others = new Without(hosts, replaced);
+    String primary = survivor(state, others);
+    boolean canGoOn =
+        primary != null
+            && state.getCompleteList().contains(primary)
+            && backups(state, primary, others) != null;
+    return canGoOn ? others : hosts;
+  }
+
+  /** An issue that takes effect only if the shard still has these terms. */
+  static TermIssue.Builder issueAfter(ShardState state, long position) {
+    return TermIssue.newBuilder()
+        .setShard(ShardId.of(state.getPlacement()).packed())
+        .setOpen(state.getOpen().getNumber())
+        .setNext(state.getNext().getNumber())
+        .setChosenAt(position);
+  }
+
+  /** Whether the shard's latest term is this one, but for its number. */
+  static boolean isCurrent(ShardState state, ShardTerm term) {
+    return Terms.primary(state) != null
+        && Terms.latest(state).toBuilder().clearNumber().build().equals(term);
+  }
 
   /**
    * A primary that is sure to have every committed entry or know that it lacks it, without asking
@@ -137,6 +189,22 @@ final class Succession {
 
   /** The term that the shard should have, unnumbered; null if too few hosts are usable. */
   static @Nullable ShardTerm term(ShardState state, String primary, Hosts hosts) {
+    Set<String> backups = backups(state, primary, hosts);
+    if (backups == null) {
+      return null;
+    }
+    ShardPlacement placement = state.getPlacement();
+    ShardTerm.Builder term =
+        ShardTerm.newBuilder()
+            .setRelaxed(placement.getRelaxed())
+            .setUnmet(placement.getUnmet())
+            .setReplicas(placement.getReplicas());
+    addMember(term, primary, placement, hosts);
+    backups.forEach(host -> addMember(term, host, placement, hosts));
+    return term.build();
+  }
+
+  private static @Nullable Set<String> backups(ShardState state, String primary, Hosts hosts) {
     ShardPlacement placement = state.getPlacement();
     var backups = new TreeSet<>(placement.getHostsList());
     if (!stillComplete(state, hosts).containsAll(placement.getHostsList())) {
@@ -153,14 +221,7 @@ final class Succession {
     if (backups.size() < fewestBackups && !isSoleSurvivor(state, primary, hosts)) {
       return null;
     }
-    ShardTerm.Builder term =
-        ShardTerm.newBuilder()
-            .setRelaxed(placement.getRelaxed())
-            .setUnmet(placement.getUnmet())
-            .setReplicas(placement.getReplicas());
-    addMember(term, primary, placement, hosts);
-    backups.forEach(host -> addMember(term, host, placement, hosts));
-    return term.build();
+    return backups;
   }
 
   /**

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +45,9 @@ public final class TermIssuer implements Succession.Hosts {
   private static final long TICK_NANOS = Duration.ofMillis(30).toNanos();
 
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** The other hosts hear of new terms only when this thread's turn ends. */
+  private static final int SHARDS_AT_A_TIME = 128;
 
   private record Standing(Roster.Host host, boolean usable) {}
 
@@ -73,7 +75,7 @@ public final class TermIssuer implements Succession.Hosts {
     this.roster = roster;
     this.map = map;
     this.health = health;
-    backlog = new Backlog<>(ports.scheduler(), ShardMapMachine.SHARDS_PER_COMMAND, this::review);
+    backlog = new Backlog<>(ports.scheduler(), SHARDS_AT_A_TIME, this::review);
     changedHosts = new Backlog<>(ports.scheduler(), this::reviewShardsOf);
     canvass = new Canvass(ports.scheduler(), messenger, controller, backlog::add);
   }
@@ -145,7 +147,7 @@ public final class TermIssuer implements Succession.Hosts {
   }
 
   private @Nullable TermIssue plan(ShardId shard, ShardState state) {
-    Succession.Hosts hosts = withoutSick(state);
+    Succession.Hosts hosts = Succession.withoutSick(state, this);
     if (Succession.stands(state, hosts)) {
       canvass.forget(shard);
       return null;
@@ -153,7 +155,7 @@ public final class TermIssuer implements Succession.Hosts {
     if (awaitsSubstitute(state)) {
       return null;
     }
-    TermIssue.Builder issue = TermIssue.newBuilder();
+    TermIssue.Builder issue = Succession.issueAfter(state, controller.position());
     String primary = Succession.survivor(state, hosts);
     if (primary == null) {
       primary = chooseByDisk(shard, state, issue);
@@ -161,17 +163,12 @@ public final class TermIssuer implements Succession.Hosts {
       canvass.forget(shard);
     }
     ShardTerm term = primary == null ? null : Succession.term(state, primary, hosts);
-    if (term != null && !isCurrent(state, term)) {
+    if (term != null && !Succession.isCurrent(state, term)) {
       issue.setTerm(term);
     } else if (state.getLost() || !isLost(shard, state, primary)) {
       return null;
     }
-    return issue
-        .setShard(shard.packed())
-        .setOpen(state.getOpen().getNumber())
-        .setNext(state.getNext().getNumber())
-        .setChosenAt(controller.position())
-        .build();
+    return issue.build();
   }
 
   /**
@@ -215,28 +212,6 @@ public final class TermIssuer implements Succession.Hosts {
         hosts.stream().map(this::usable).filter(Objects::nonNull).toList());
   }
 
-  /**
-   * A sick host that has a substitute goes at once, where a healthy one would stay until that is
-   * complete. But it stays while the shard would have no complete member without it.
-   */
-  private Succession.Hosts withoutSick(ShardState state) {
-    List<String> replaced =
-        Stream.concat(Terms.hosts(state.getOpen()).stream(), Terms.hosts(state.getNext()).stream())
-            .filter(host -> health.verdict(host) != null)
-            .filter(host -> !state.getPlacement().getHostsList().contains(host))
-            .toList();
-    if (replaced.isEmpty()) {
-      return this;
-    }
-    var others = new Succession.Without(this, replaced);
-    String primary = Succession.survivor(state, others);
-    boolean canGoOn =
-        primary != null
-            && state.getCompleteList().contains(primary)
-            && Succession.term(state, primary, others) != null;
-    return canGoOn ? others : this;
-  }
-
   private @Nullable String chooseByDisk(ShardId shard, ShardState state, TermIssue.Builder issue) {
     List<String> asked = mayHaveLatestDisk(state);
     Map<String, DiskReport> answers = askDisks(shard, state, asked);
@@ -262,11 +237,6 @@ public final class TermIssuer implements Succession.Hosts {
                 .toList()
             : Terms.hosts(state.getOpen());
     return hosts.stream().filter(host -> !givenUp(host)).toList();
-  }
-
-  private static boolean isCurrent(ShardState state, ShardTerm term) {
-    return Terms.primary(state) != null
-        && Terms.latest(state).toBuilder().clearNumber().build().equals(term);
   }
 
   private boolean awaitsSubstitute(ShardState state) {
@@ -309,6 +279,11 @@ public final class TermIssuer implements Succession.Hosts {
         .whenDone(
             done -> reviewAgain.run(),
             refusal -> ports.scheduler().after(RETRY_NANOS, reviewAgain));
+  }
+
+  @Override
+  public boolean sick(String name) {
+    return health.verdict(name) != null;
   }
 
   @Override

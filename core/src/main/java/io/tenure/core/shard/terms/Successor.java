@@ -1,0 +1,68 @@
+package io.tenure.core.shard.terms;
+
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Peer;
+import io.tenure.core.shard.HostHealth;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
+import io.tenure.core.wire.TermIssue;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out a shard's next term along with its new placement, so that one commit brings both. It
+ * knows the hosts as they were when it was made, so any thread may use it. What needs a disk's
+ * answer or a wait is left to the {@link TermIssuer}, which also looks at every term once issued.
+ */
+public final class Successor implements Succession.Hosts {
+  private final Map<String, Peer> usable = new HashMap<>();
+  private final Set<String> listed = new HashSet<>();
+  private final Set<String> sick = new HashSet<>();
+  private final long position;
+
+  /** {@code position} is the controller's, at which the shards' states are read too. */
+  public Successor(Roster roster, HostHealth health, long position) {
+    this.position = position;
+    for (Roster.Host host : roster.hosts()) {
+      String name = host.peer().name();
+      listed.add(name);
+      if (health.usable(name)) {
+        usable.put(name, host.peer());
+      }
+      if (health.verdict(name) != null) {
+        sick.add(name);
+      }
+    }
+  }
+
+  /** Null if the shard, placed as its state says, needs no new term or cannot have one yet. */
+  public @Nullable TermIssue issue(ShardState state) {
+    if (!usable.keySet().containsAll(state.getPlacement().getHostsList())) {
+      return null;
+    }
+    Succession.Hosts hosts = Succession.withoutSick(state, this);
+    String primary = Succession.survivor(state, hosts);
+    ShardTerm term = primary == null ? null : Succession.term(state, primary, hosts);
+    return term == null || Succession.isCurrent(state, term)
+        ? null
+        : Succession.issueAfter(state, position).setTerm(term).build();
+  }
+
+  @Override
+  public @Nullable Peer usable(String host) {
+    return usable.get(host);
+  }
+
+  @Override
+  public boolean givenUp(String host) {
+    return !listed.contains(host);
+  }
+
+  @Override
+  public boolean sick(String host) {
+    return sick.contains(host);
+  }
+}
