@@ -72,6 +72,12 @@ public interface Group {
   /** Spreads the facts to every host, where each lasts until the configuration drops its list. */
   void announce(List<Drained> facts);
 
+  /** On the controller's leader: tells every host that this cluster's handover is getting on. */
+  void announceHeadway();
+
+  /** Since this host last heard that of a seat's cluster; {@code Long.MAX_VALUE} if it never has. */
+  long sinceHeadwayNanos(Seat seat);
+
   /**
    * Whether a superseded list is known to be finished: drained by its holder or by all of its
    * standbys, or for the directory by a majority, or covered by a fact about a later list.

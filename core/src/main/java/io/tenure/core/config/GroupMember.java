@@ -9,6 +9,7 @@ import io.tenure.core.gossip.ClusterCalls;
 import io.tenure.core.gossip.Contacts;
 import io.tenure.core.gossip.Envoy;
 import io.tenure.core.gossip.Gossip;
+import io.tenure.core.gossip.Headway;
 import io.tenure.core.gossip.Knowledge;
 import io.tenure.core.gossip.SeedPoll;
 import io.tenure.core.gossip.Seeds;
@@ -33,6 +34,7 @@ public final class GroupMember implements Group {
   private final GroupRelease release;
   private final Contacts contacts;
   private final Envoy envoy;
+  private final Headway headway;
   private final Seeds seeds;
   private final Acceptor acceptor;
   private final Relearning relearning;
@@ -52,6 +54,7 @@ public final class GroupMember implements Group {
       List<Address> seedAddresses) {
     knowledge = new Knowledge(ports, messenger);
     release = new GroupRelease(knowledge);
+    headway = new Headway(ports.scheduler(), knowledge);
     contacts = new Contacts(ports.scheduler(), messenger, knowledge.cards());
     var gossip = new Gossip(ports, settings, messenger, controller, roster, knowledge, contacts);
     var calls = new ClusterCalls(ports, messenger, controller, knowledge.cards(), contacts);
@@ -174,6 +177,16 @@ public final class GroupMember implements Group {
   @Override
   public void announce(List<Drained> facts) {
     parts.gossip().publish(knowledge.news().addAllFacts(facts).build());
+  }
+
+  @Override
+  public void announceHeadway() {
+    envoy.noteHeadway();
+  }
+
+  @Override
+  public long sinceHeadwayNanos(Seat seat) {
+    return headway.sinceNanos(seat.getClusterId());
   }
 
   @Override

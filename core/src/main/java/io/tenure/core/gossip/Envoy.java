@@ -51,6 +51,7 @@ public final class Envoy {
   private final Map<Long, Link> links = new TreeMap<>();
   private final Map<String, Integer> places = new HashMap<>();
   private long outlookRevision;
+  private boolean madeHeadway;
 
   public Envoy(
       Ports ports,
@@ -92,6 +93,12 @@ public final class Envoy {
     seeds.onMeeting(this::review);
     ports.scheduler().every(settings.gossipInterval().toNanos(), this::callAll);
     review();
+  }
+
+  /** Has the card show {@link Headway}, if this host leads. */
+  public void noteHeadway() {
+    madeHeadway = true;
+    republish.request();
   }
 
   public long outlookRevision() {
@@ -161,12 +168,14 @@ public final class Envoy {
             .setId(controller.clusterId())
             .setGroup(knowledge.held().get().getGroup())
             .setRelease(controller.leastRelease().number())
+            .setHeadway(published.getHeadway() + (madeHeadway ? 1 : 0))
             .clearDoors()
             .addAllDoors(OwnCard.doors(ports.self(), roster))
             .clearSeeds()
             .addAllSeeds(seeds.remembered(published.getSeedsList()))
             .clearRoundTrips()
             .addAllRoundTrips(OwnCard.roundTrips(published, measured, knowledge.cards()));
+    madeHeadway = false;
     if (!card.build().equals(published)) {
       card.setRevision(published.getRevision() + 1).setPublishedMs(ports.scheduler().wallMillis());
       gossip.publish(knowledge.news().addCards(card).build());

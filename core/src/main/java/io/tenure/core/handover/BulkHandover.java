@@ -69,6 +69,7 @@ public final class BulkHandover {
   private int running;
   private int slicesDue;
   private int ticksToReport;
+  private long advancesReported;
   private boolean progressed;
 
   public BulkHandover(
@@ -198,10 +199,12 @@ public final class BulkHandover {
 
   private void report() {
     ticksToReport = 1 + TICKS_BETWEEN_REPORTS / 2 + ports.random().nextInt(TICKS_BETWEEN_REPORTS);
+    boolean advancing = progressed || pace.advances() != advancesReported;
+    advancesReported = pace.advances();
     progressed = false;
     for (Cohort cohort : cohorts()) {
-      if (!cohort.swept().isEmpty()) {
-        tally.report(cohort.facts(configView.version()), cohort.swept());
+      if (advancing || !cohort.swept().isEmpty()) {
+        tally.report(cohort.facts(configView.version()), cohort.swept(), advancing);
       }
     }
   }

@@ -11,7 +11,6 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Seat;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,8 +36,11 @@ record Duty(
     CARRY
   }
 
-  /** Far more than a sound cluster needs to ship its places. */
-  private static final Duration LEAVERS_TIME = Duration.ofMinutes(2);
+  /**
+   * A leaver that shows no headway for so long is stuck. One that is only slow is left alone: the
+   * newcomer sets its pace, and more senders of the same names would divide that among them.
+   */
+  private static final long STUCK_NANOS = 3 * HandoverTally.HEADWAY_NANOS;
 
   static List<Duty> all(ConfigView configView, Settings settings) {
     var duties = new ArrayList<Duty>();
@@ -106,7 +108,12 @@ record Duty(
     return !places.leaversSuffice()
         || leavers.contains(member)
         || leavers.stream().anyMatch(leaver -> cannotShip(configView, leaver))
-        || configView.group().heldForNanos(places.to().getInPlaceSince()) > LEAVERS_TIME.toNanos();
+        || (configView.group().heldForNanos(places.to().getInPlaceSince()) > STUCK_NANOS
+            && leavers.stream().anyMatch(leaver -> showsNoHeadway(configView, leaver)));
+  }
+
+  private static boolean showsNoHeadway(ConfigView configView, int leaver) {
+    return configView.group().sinceHeadwayNanos(configView.seat(leaver)) > STUCK_NANOS;
   }
 
   private static boolean cannotShip(ConfigView configView, int leaver) {

@@ -7,6 +7,7 @@ import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -25,9 +26,13 @@ import java.util.Map;
 public final class HandoverTally {
   private static final long FORGET_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** How often a long handover shows headway. Every host of the group hears of it. */
+  static final long HEADWAY_NANOS = Duration.ofSeconds(20).toNanos();
+
   private final Messenger messenger;
   private final Controller controller;
   private final ConfigView configView;
+  private final Coalesced headway;
   private final Map<Membership, Count> counts = new LinkedHashMap<>();
 
   /**
@@ -50,6 +55,7 @@ public final class HandoverTally {
     this.messenger = messenger;
     this.controller = controller;
     this.configView = configView;
+    headway = new Coalesced(scheduler, HEADWAY_NANOS, this::showHeadway);
     messenger.on(ShardsDrained.class, Messenger.Scope.CLUSTER, (from, report) -> count(report));
     var forget =
         new Coalesced(
@@ -71,12 +77,12 @@ public final class HandoverTally {
   }
 
   /** Says that these shards have been swept for each of the facts. */
-  void report(List<Drained> facts, BitSet shards) {
+  void report(List<Drained> facts, BitSet shards, boolean advancing) {
     Address leader = controller.leader();
     if (leader == null) {
       return;
     }
-    var report = ShardsDrained.newBuilder();
+    var report = ShardsDrained.newBuilder().setAdvancing(advancing);
     shards.stream().forEach(report::addShards);
     if (controller.clusterRuns(Release.V0_3)) {
       report.setFact(facts.getFirst()).addAllMoreFacts(facts.subList(1, facts.size()));
@@ -94,6 +100,16 @@ public final class HandoverTally {
     report.getMoreFactsList().forEach(fact -> count(fact, shards, complete));
     if (!complete.isEmpty()) {
       configView.group().announce(complete);
+    }
+    if (report.getAdvancing()) {
+      headway.request();
+    }
+  }
+
+  /** Only the directory has other keepers that go by it. */
+  private void showHeadway() {
+    if (counts.keySet().stream().anyMatch(list -> list.table() == ShardId.DIRECTORY)) {
+      configView.group().announceHeadway();
     }
   }
 

@@ -10,16 +10,21 @@ import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.work.Work;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A large cluster is retired, and small ones inherit its objects and keep the directory. */
@@ -142,6 +147,60 @@ class QuietHandoverTest {
     assertThat(world.probe("directory_classic_ballot")).isEqualTo(ballots);
   }
 
+  @Test
+  void keepersThatStayLeaveASlowShipmentToItsLeaver() {
+    Set<String> senders = retireOneOfSix();
+    for (int second = 1; second <= 150; second++) {
+      // All the thread's spare time is spoken for, but for a moment every 15 s.
+      for (String cluster : List.of("a", "b", "c", "d", "new")) {
+        for (Machine<Node> host : group.hosts(cluster)) {
+          host.submit(() -> host.get().work().charge(Work.HANDOVER, 1_000_000_000));
+        }
+      }
+      world.runFor(Duration.ofMillis(second % 15 == 0 ? 1_001 : 990));
+    }
+
+    assertThat(handedOver()).isFalse();
+    assertThat(world.pollWithin(Duration.ofSeconds(30), this::handedOver)).isTrue();
+    assertThat(senders).containsExactly("big");
+  }
+
+  @Test
+  void keepersThatStayShipForALeaverThatAnswersButIsStuck() {
+    Set<String> senders = retireOneOfSix();
+    world.network().drop(flight -> isShipped(flight) && flight.from().cluster().equals("big"));
+
+    assertThat(world.pollWithin(Duration.ofSeconds(90), this::handedOver)).isTrue();
+    assertThat(senders).hasSizeGreaterThan(3);
+  }
+
+  /** Gives the clusters that ship names from then on. */
+  private Set<String> retireOneOfSix() {
+    populate(3, 64, 64);
+    group.addCluster("new", 3, 3);
+    group.init(64);
+    group.change("a", new Change.Add(List.of("new")));
+    assertThat(world.pollWithin(Duration.ofMinutes(1), this::handedOver)).isTrue();
+    var senders = new HashSet<String>();
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (isShipped(flight)) {
+                senders.add(flight.from().cluster());
+              }
+            });
+    retire();
+    return senders;
+  }
+
+  private static boolean isShipped(SimNetwork.Flight flight) {
+    return flight.body() instanceof ClusterRequest request
+        && request.getPriority() == ClusterRequest.Priority.SWEEP
+        && request.getTable() == ShardId.DIRECTORY
+        && !flight.from().cluster().equals(flight.to().cluster());
+  }
+
   private void populate(int hosts, int shards, int shardsElsewhere) {
     group.skipComparingMaps();
     group.addCluster("big", hosts, 3);
@@ -177,7 +236,10 @@ class QuietHandoverTest {
   private boolean handedOver() {
     var view = group.node("a").group();
     return view.configuration().getChainsList().stream()
-        .allMatch(chain -> chain.getListsCount() == 1 || view.finished(chain, chain.getLists(0)));
+        .allMatch(
+            chain ->
+                chain.getListsList().subList(0, chain.getListsCount() - 1).stream()
+                    .allMatch(list -> view.finished(chain, list)));
   }
 
   private void everyObjectIsThere() {

@@ -1,0 +1,39 @@
+package io.tenure.core.gossip;
+
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.wire.ClusterCard;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * When each cluster last said on its card that its handover is getting on. A cluster that is stuck,
+ * for whatever reason, need say nothing: its silence brings the others to help.
+ */
+public final class Headway {
+  private record Seen(int count, long atNanos) {}
+
+  private final Scheduler scheduler;
+  private final Cards cards;
+  private final Map<Long, Seen> seen = new HashMap<>();
+
+  public Headway(Scheduler scheduler, Knowledge knowledge) {
+    this.scheduler = scheduler;
+    cards = knowledge.cards();
+    cards.all().forEach(this::note);
+    knowledge.onNews(news -> news.getCardsList().forEach(this::note));
+  }
+
+  /** By this host's clock; {@code Long.MAX_VALUE} if it has never said so. */
+  public long sinceNanos(long cluster) {
+    Seen last = seen.get(cluster);
+    return last == null ? Long.MAX_VALUE : scheduler.nowNanos() - last.atNanos();
+  }
+
+  private void note(ClusterCard card) {
+    Seen last = seen.get(card.getId());
+    if (card.getHeadway() != (last == null ? 0 : last.count())) {
+      seen.put(card.getId(), new Seen(card.getHeadway(), scheduler.nowNanos()));
+      seen.keySet().removeIf(cluster -> cards.get(cluster) == null);
+    }
+  }
+}
