@@ -123,22 +123,34 @@ public final class Operator {
             .setAuthor(request.author())
             .setComment(request.comment())
             .build();
-    Configuration next = NextConfiguration.of(base, request.change(), survey, entry);
+    var frozen = new FrozenSurvey(survey, request.change().clusters());
+    List<String> abandoned =
+        request.change() instanceof Change.Abandon(var cluster)
+            ? new StatusReport(survey, parts.clusterId()).stillAt(cluster)
+            : null;
+    // Choosing keepers and standbys takes tens of milliseconds, for which clients would wait.
+    return Delays.elsewhere(
+            parts.scheduler(),
+            () -> {
+              Configuration next = NextConfiguration.of(base, request.change(), frozen, entry);
+              return new ChangeOutcome(
+                  next,
+                  NextConfiguration.newlyStranded(next, frozen),
+                  abandoned != null ? abandoned : NextConfiguration.newlyGivenUp(next),
+                  appended(base, next));
+            })
+        .then(outcome -> carryOut(request, base, outcome.configuration(), survey).map(_ -> outcome));
+  }
+
+  private Async<Done> carryOut(
+      ChangeRequest request, Configuration base, Configuration next, Survey survey) {
     requireLiveMajority("now joined", Seats.joined(base), survey);
     requireLiveMajority("that would be joined", Seats.joined(next), survey);
     requireSameTerms(next, survey);
     GroupRelease.requireNoneOlder(base, next, survey);
-    List<String> lost =
-        request.change() instanceof Change.Abandon(var cluster)
-            ? new StatusReport(survey, parts.clusterId()).stillAt(cluster)
-            : NextConfiguration.newlyGivenUp(next);
-    var outcome =
-        new ChangeOutcome(
-            next, NextConfiguration.newlyStranded(next, survey), lost, appended(base, next));
     Configuration grouped = base.toBuilder().setGroup(next.getGroup()).build();
     return (base.getVersion() == 0 ? belonging.requireNoGroup() : settled(base, survey))
-        .then(settled -> request.dryRun() ? Async.DONE : decide(grouped, next))
-        .map(done -> outcome);
+        .then(settled -> request.dryRun() ? Async.DONE : decide(grouped, next));
   }
 
   private static void requireLatest(@Nullable Long after, Configuration current, Survey survey) {

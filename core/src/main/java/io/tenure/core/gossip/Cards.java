@@ -32,6 +32,14 @@ public final class Cards {
     return cards.values();
   }
 
+  /** Shares nothing that changes. */
+  public Cards copy() {
+    var copy = new Cards();
+    copy.cards.putAll(cards);
+    copy.configuration = configuration;
+    return copy;
+  }
+
   /** The lesser of what the two ends measured, or a cautious guess if neither has yet. */
   public long roundTripMicros(long one, long other) {
     return measured(one, other).orElse(GUESSED_ROUND_TRIP_MICROS);

@@ -14,8 +14,8 @@ import java.util.function.Predicate;
 public final class DrainedFacts {
 
   private final Map<ChainId, List<Drained>> facts = new LinkedHashMap<>();
-  private ChainIndex chains = new ChainIndex(Configuration.getDefaultInstance());
-  private long version;
+  private Configuration configuration = Configuration.getDefaultInstance();
+  private ChainIndex chains = new ChainIndex(configuration);
   private long hash;
 
   /** Whether a superseded list is known to be finished. One that was pruned is. */
@@ -57,11 +57,19 @@ public final class DrainedFacts {
 
   /** Moves on to a later configuration, and forgets the facts that it makes needless. */
   public void follow(Configuration next) {
-    version = next.getVersion();
+    configuration = next;
     chains = new ChainIndex(next);
     facts.forEach((key, known) -> known.removeIf(fact -> spent(key, fact)));
     facts.values().removeIf(List::isEmpty);
     hash = Fingerprints.of(all());
+  }
+
+  /** Shares nothing that changes. */
+  public DrainedFacts copy() {
+    var copy = new DrainedFacts();
+    copy.follow(configuration);
+    all().forEach(copy::add);
+    return copy;
   }
 
   List<Drained> all() {
@@ -75,7 +83,7 @@ public final class DrainedFacts {
 
   private boolean any(ChainId key, Predicate<Drained> test) {
     for (Drained fact : facts.getOrDefault(key, List.of())) {
-      if (fact.getVersion() <= version && test.test(fact)) {
+      if (fact.getVersion() <= chains.version() && test.test(fact)) {
         return true;
       }
     }
@@ -84,7 +92,7 @@ public final class DrainedFacts {
 
   /** A fact that covers earlier lists outlives its own, or they would become unfinished again. */
   private boolean spent(ChainId key, Drained fact) {
-    return fact.getVersion() <= version
+    return fact.getVersion() <= chains.version()
         && lists(key).stream()
             .noneMatch(
                 list ->

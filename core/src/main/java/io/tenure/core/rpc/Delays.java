@@ -2,8 +2,9 @@ package io.tenure.core.rpc;
 
 import io.tenure.core.port.Scheduler;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
-/** Waits as steps of an {@link Async} chain. Neither is ever refused. */
+/** Waits as steps of an {@link Async} chain.  */
 public final class Delays {
   private static final long POLL_NANOS = 50_000_000;
 
@@ -13,6 +14,15 @@ public final class Delays {
     var over = new Async<Done>();
     scheduler.after(nanos, () -> over.complete(Done.DONE));
     return over;
+  }
+
+  /** Runs a computation {@link Scheduler#elsewhere elsewhere}. It may throw a refusal. */
+  public static <T> Async<T> elsewhere(Scheduler scheduler, Supplier<T> computation) {
+    var result = new Async<T>();
+    scheduler.elsewhere(
+        () -> Async.attempt(() -> Async.of(computation.get())),
+        outcome -> outcome.forwardTo(result));
+    return result;
   }
 
   /** Whether the condition came to hold in about so long. It polls, so it is for rare work. */
