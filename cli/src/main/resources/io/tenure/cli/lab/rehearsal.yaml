@@ -3,8 +3,9 @@ clusters:
   usc: {hosts: 2}
   can: {hosts: 2}
   usw: {hosts: 2}
+  uks: {hosts: 2}
   bra: {hosts: 2}
-joined: [use, usc, can, usw]
+joined: [use, usc, can, usw, uks]
 rtt: azure
 shards: 16
 settings: {gossip-interval: 200ms, host-lease: 2s, standing: 3s, session-ttl: 4s}

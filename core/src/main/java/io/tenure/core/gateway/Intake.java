@@ -21,8 +21,11 @@ import java.util.function.Supplier;
 record Intake(WorkScheduler work, Probe probe) {
   /** Does the request's work now or later, or refuses it as {@code OVERLOADED}, untouched. */
   <T> Async<T> admit(Request request, Supplier<Async<T>> step) {
-    return admit(
-        kindOf(request), Memory.Use.WRITING, stateBytes(request), patienceNanos(request), step);
+    Work kind = kindOf(request);
+    if (kind == Work.CLAIM) {
+      work.noteClaim();
+    }
+    return admit(kind, Memory.Use.WRITING, stateBytes(request), patienceNanos(request), step);
   }
 
   /** Many clusters can send requests at once. Those to the directory serve claims, as a rule. */

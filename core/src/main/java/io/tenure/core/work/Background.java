@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * lengthens every turn by the same small factor, whatever the load: it is most of an idle thread,
  * and next to nothing of a full one. The most important class has the slice, and each also has its
  * {@link Work#floor floor}.
+ *
+ * <p>Most of a step's cost comes after it, as messages and syncs at three replicas, and clients
+ * feel those however idle the thread is. So beside clients a {@link Work.Manner#GENTLE gentle} class
+ * runs seldom, with several steps at a time that share them (journal/unfelt-changes.md).
  */
 final class Background {
   /** How long a step should take. One that takes longer leaves more turns alone. */
@@ -33,6 +37,15 @@ final class Background {
 
   /** Even an idle thread rests for as long as it works, since the disk and the peers need time. */
   private static final double LEAST_REST = 1;
+
+  /** A gentle class runs for so long at a time, and pays for all of it however little it did. */
+  private static final long GENTLE_SLICE_NANOS = 4 * SLICE_NANOS;
+
+  /** A gentle class gains its floor once more for each such time that its work has lasted. */
+  private static final double GROWTH_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** Clients have gone, or a class's work has ended, once there has been none for so long. */
+  private static final long LULL_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** So that one pause of the process in the middle of a step does not stop the work for long. */
   private static final long MOST_DEBT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -50,9 +63,28 @@ final class Background {
     /** When its floor alone would let it run again. */
     long owedAtNanos;
 
+    /** Until then it gets only its floor, however idle the thread is. */
+    long heldUntilNanos;
+
+    long busySinceNanos;
+    long lastRanNanos;
+
     Lane(Work kind, long now) {
       this.kind = kind;
       owedAtNanos = now;
+      heldUntilNanos = now;
+      lastRanNanos = now - LULL_NANOS;
+    }
+
+    void noteRun(long now) {
+      if (now - lastRanNanos >= LULL_NANOS) {
+        busySinceNanos = now;
+      }
+      lastRanNanos = now;
+    }
+
+    double gentleShare() {
+      return kind.floor * (1 + (lastRanNanos - busySinceNanos) / GROWTH_NANOS);
     }
   }
 
@@ -63,6 +95,7 @@ final class Background {
   private final Refusal busy =
       new Refusal(ErrorCode.OVERLOADED, "this host has enough background work");
   private long restedAtNanos;
+  private long lastClaimNanos;
   private Scheduler.@Nullable Timer timer;
   private long timerDueNanos;
   private long stepBeganNanos;
@@ -74,6 +107,7 @@ final class Background {
     this.lag = lag;
     this.clients = clients;
     restedAtNanos = scheduler.nowNanos();
+    lastClaimNanos = restedAtNanos - LULL_NANOS;
     Arrays.stream(Work.values())
         .filter(Work::isBackground)
         .forEach(kind -> lanes.put(kind, new Lane(kind, restedAtNanos)));
@@ -96,14 +130,25 @@ final class Background {
         && stepBytes * NANOS_PER_BYTE < 2 * SLICE_NANOS;
   }
 
+  void noteClaim() {
+    lastClaimNanos = scheduler.nowNanos();
+  }
+
   void charge(Work kind, long nanos) {
     long now = scheduler.nowNanos();
     Lane lane = laneOf(kind);
     // While clients are turned away there is nothing to spare, and only the floors are left.
     double turns = clients.isPressed(now) ? Double.MAX_VALUE : (double) lag.nanos() / SLICE_NANOS;
     double rest = Math.clamp(turns, LEAST_REST, 1 / kind.floor);
-    restedAtNanos = later(restedAtNanos, now, now, (double) nanos * kind.weight * rest);
+    restedAtNanos = later(restedAtNanos, now, now, nanos * rest);
     lane.owedAtNanos = later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, nanos / kind.floor);
+    if (isGentle(lane, now)) {
+      lane.heldUntilNanos = later(lane.heldUntilNanos, now, now, nanos / lane.gentleShare());
+    }
+  }
+
+  private boolean isGentle(Lane lane, long now) {
+    return lane.kind.manner == Work.Manner.GENTLE && now - lastClaimNanos < LULL_NANOS;
   }
 
   private static long later(long time, long notBefore, long now, double byNanos) {
@@ -115,7 +160,7 @@ final class Background {
     timer = null;
     stepping = true;
     for (Lane lane = due(); lane != null; lane = due()) {
-      step(lane);
+      runSlice(lane);
     }
     stepping = false;
     setTimer();
@@ -126,29 +171,48 @@ final class Background {
     long now = scheduler.nowNanos();
     Lane first = null;
     for (Lane lane : lanes.values()) {
-      while (!lane.jobs.isEmpty() && lane.jobs.element().isLate(now)) {
-        lane.jobs.remove().result().refuse(busy);
+      if (!hasWork(lane, now)) {
+        continue;
       }
-      if (!lane.jobs.isEmpty() && now - lane.owedAtNanos >= 0) {
+      if (now - lane.owedAtNanos >= 0) {
         return lane;
       }
-      first = first == null && !lane.jobs.isEmpty() ? lane : first;
+      first = first == null && now - lane.heldUntilNanos >= 0 ? lane : first;
     }
     return now - restedAtNanos >= 0 ? first : null;
   }
 
-  private void step(Lane lane) {
-    Job<?> job = lane.jobs.remove();
-    stepBeganNanos = scheduler.nowNanos();
-    stepBytes = job.bytes();
+  /** Refuses the steps that are out of patience first. */
+  private boolean hasWork(Lane lane, long now) {
+    while (!lane.jobs.isEmpty() && lane.jobs.element().isLate(now)) {
+      lane.jobs.remove().result().refuse(busy);
+    }
+    return !lane.jobs.isEmpty();
+  }
+
+  private void runSlice(Lane lane) {
+    long began = scheduler.nowNanos();
     long owedBefore = lane.owedAtNanos;
-    job.start();
-    long tookNanos = scheduler.nowNanos() - stepBeganNanos;
-    charge(lane.kind, tookNanos + STEP_NANOS + (long) (stepBytes * NANOS_PER_BYTE));
+    long leastNanos = isGentle(lane, began) ? GENTLE_SLICE_NANOS : 0;
+    lane.noteRun(began);
+    long spentNanos = 0;
+    do {
+      spentNanos += step(lane.jobs.remove());
+    } while (spentNanos < leastNanos && hasWork(lane, began));
+    charge(lane.kind, Math.max(spentNanos, leastNanos));
     // What a class gets beyond its floor in quiet times is no debt.
-    if (stepBeganNanos - owedBefore < 0) {
+    if (began - owedBefore < 0) {
       lane.owedAtNanos = owedBefore;
     }
+  }
+
+  /** Returns what it cost. */
+  private long step(Job<?> job) {
+    stepBeganNanos = scheduler.nowNanos();
+    stepBytes = job.bytes();
+    job.start();
+    long tookNanos = scheduler.nowNanos() - stepBeganNanos;
+    return tookNanos + STEP_NANOS + (long) (stepBytes * NANOS_PER_BYTE);
   }
 
   private void setTimer() {
@@ -156,7 +220,8 @@ final class Background {
     long delay = Long.MAX_VALUE;
     for (Lane lane : lanes.values()) {
       if (!lane.jobs.isEmpty()) {
-        delay = Math.min(delay, Math.max(0, Math.min(restedAtNanos - now, lane.owedAtNanos - now)));
+        long spareIn = Math.max(restedAtNanos - now, lane.heldUntilNanos - now);
+        delay = Math.min(delay, Math.max(0, Math.min(spareIn, lane.owedAtNanos - now)));
       }
     }
     if (stepping || delay == Long.MAX_VALUE || (timer != null && timerDueNanos - now <= delay)) {

@@ -15,29 +15,33 @@ public enum Work {
   URGENT(0.25),
   /** Keeping replicas in order: copying for repair, balance or a drain, and compaction. */
   REPAIR(0.04),
-  /**
-   * Moving records and directory entries between clusters. A step only appends them: most of the
-   * cost comes later, at three replicas. See journal/sending-records-unasked.md for other weights.
-   */
-  HANDOVER(0.04, 4),
+  /** Moving records and directory entries between clusters. */
+  HANDOVER(0.04, Manner.GENTLE),
   /** Moving objects into or out of the group. */
   BULK(0.04),
   /** What only needs doing some time: clearing up, checking for damage. */
-  TIDY(0.005);
+  TIDY(0.005, Manner.GENTLE);
+
+  /** How a background class behaves while game servers claim objects on this host. */
+  enum Manner {
+    /** It takes whatever they leave of the thread. */
+    EAGER,
+    /** It keeps to its floor at first, and takes more only as the work drags on. */
+    GENTLE
+  }
 
   /** The share of the thread that a background class gets however busy the host is. */
   final double floor;
 
-  /** How many times its own cost a step is charged, for the time that it gets beyond its floor. */
-  final int weight;
+  final Manner manner;
 
   Work(double floor) {
-    this(floor, 1);
+    this(floor, Manner.EAGER);
   }
 
-  Work(double floor, int weight) {
+  Work(double floor, Manner manner) {
     this.floor = floor;
-    this.weight = weight;
+    this.manner = manner;
   }
 
   /** Background work runs in the gaps that clients leave. */

@@ -58,6 +58,11 @@ public final class WorkScheduler {
     background.charge(kind, nanos);
   }
 
+  /** A game server claims an object here, so there is someone to feel background work. */
+  public void noteClaim() {
+    background.noteClaim();
+  }
+
   /** The refusal of a client's call that would be too late for some other reason, counted. */
   public Refusal shed(Work kind) {
     return foreground.shed(kind);

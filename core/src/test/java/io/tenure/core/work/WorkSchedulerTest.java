@@ -63,12 +63,49 @@ class WorkSchedulerTest {
   }
 
   @Test
-  void aWeightedClassStillGetsItsWholeFloor() {
+  void aGentleClassStillGetsItsWholeFloor() {
     keepBusy(Work.HANDOVER);
-    thread.run(SECOND, 20 * MILLI);
+    thread.every(SECOND, work::noteClaim);
+    thread.run(2 * SECOND, 20 * MILLI);
     usedNanos.clear();
     thread.run(SECOND, 20 * MILLI);
     assertThat(share(Work.HANDOVER)).isBetween(0.025, 0.045);
+  }
+
+  @Test
+  void aGentleClassTakesAnIdleThreadOnlyWhileNobodyClaims() {
+    keepBusy(Work.HANDOVER);
+    assertThat(shareAfter(0, Work.HANDOVER)).isGreaterThan(0.3);
+    work.noteClaim();
+    assertThat(shareAfter(0, Work.HANDOVER)).isBetween(0.025, 0.045);
+    assertThat(shareAfter(2, Work.HANDOVER)).isGreaterThan(0.3);
+  }
+
+  @Test
+  void aGentleClassTakesMoreAsItsWorkDragsOn() {
+    keepBusy(Work.HANDOVER);
+    thread.every(SECOND, work::noteClaim);
+    assertThat(shareAfter(19, Work.HANDOVER)).isBetween(0.05, 0.08);
+    assertThat(shareAfter(39, Work.HANDOVER)).isBetween(0.10, 0.16);
+  }
+
+  @Test
+  void aGentleClassThatIsHeldBackHoldsNoOtherBack() {
+    List.of(Work.HANDOVER, Work.BULK).forEach(this::keepBusy);
+    work.noteClaim();
+    assertThat(shareAfter(0, Work.BULK)).isGreaterThan(0.25);
+  }
+
+  @Test
+  void smallGentleStepsComeSeldomAndTogether() {
+    var turns = new ArrayList<Long>();
+    work.noteClaim();
+    for (int i = 0; i < 5_000; i++) {
+      work.run(Work.HANDOVER, () -> Async.of(turns.add(thread.now)));
+    }
+    thread.run(SECOND, 10 * MICRO);
+    assertThat(turns.stream().distinct().count()).isBetween(90L, 110L);
+    assertThat(turns).hasSizeGreaterThan(1_000);
   }
 
   @Test
@@ -172,6 +209,14 @@ class WorkSchedulerTest {
   private long use(Work kind) {
     thread.now += Background.SLICE_NANOS;
     return usedNanos.merge(kind, Background.SLICE_NANOS, Long::sum);
+  }
+
+  /** In the second after so many, on a thread with nothing else to do. */
+  private double shareAfter(int seconds, Work kind) {
+    thread.run(seconds * SECOND, 20 * MICRO);
+    usedNanos.clear();
+    thread.run(SECOND, 20 * MICRO);
+    return share(kind);
   }
 
   private double share(Work kind) {
