@@ -75,7 +75,9 @@ public interface Group {
   /** On the controller's leader: tells every host that this cluster's handover is getting on. */
   void announceHeadway();
 
-  /** Since this host last heard that of a seat's cluster; {@code Long.MAX_VALUE} if it never has. */
+  /**
+   * Since this host last heard that of a seat's cluster; {@code Long.MAX_VALUE} if it never has.
+   */
   long sinceHeadwayNanos(Seat seat);
 
   /**

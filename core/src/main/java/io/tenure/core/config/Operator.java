@@ -139,7 +139,8 @@ public final class Operator {
                   abandoned != null ? abandoned : NextConfiguration.newlyGivenUp(next),
                   appended(base, next));
             })
-        .then(outcome -> carryOut(request, base, outcome.configuration(), survey).map(_ -> outcome));
+        .then(
+            outcome -> carryOut(request, base, outcome.configuration(), survey).map(_ -> outcome));
   }
 
   private Async<Done> carryOut(

@@ -12,16 +12,15 @@ import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
-import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -55,14 +54,16 @@ public final class BulkHandover {
   private final Notices notices;
   private final HandoverTally tally;
   private final Coalesced review;
-  private final Map<Integer, List<Cohort>> cohortsByTable = new LinkedHashMap<>();
+  private final List<Cohort> cohorts = new ArrayList<>(0);
   private Set<Duty> duties = Set.of();
 
   /** Shards that have come here since the last tick. */
   private final Set<PrimaryHandle> arrived = new LinkedHashSet<>();
 
-  /** Those that are running, queued, or resting until the next tick. */
-  private final Map<PrimaryHandle, Sweep> sweeps = new LinkedHashMap<>();
+  private record Task(PrimaryHandle primary, Cohort cohort) {}
+
+  /** Those of the sweeps that are running, queued, or resting until the next tick. */
+  private final Set<Task> taken = new HashSet<>();
 
   private final ArrayDeque<Sweep> queue = new ArrayDeque<>(0);
   private final List<Sweep> resting = new ArrayList<>();
@@ -103,7 +104,7 @@ public final class BulkHandover {
   /** Some duties begin by the clock, and what failed is tried again. */
   private void tick() {
     review();
-    takeUp(List.copyOf(arrived).iterator(), List.copyOf(cohorts()));
+    takeUp(List.copyOf(arrived).iterator(), List.copyOf(cohorts));
     arrived.clear();
     queue.addAll(resting);
     resting.clear();
@@ -117,26 +118,18 @@ public final class BulkHandover {
   private void review() {
     Set<Duty> before = duties;
     duties = new LinkedHashSet<>(Duty.all(configView, settings));
-    for (List<Cohort> cohorts : cohortsByTable.values()) {
-      cohorts.forEach(cohort -> cohort.retain(duties));
-      cohorts.removeIf(Cohort::isEmpty);
-    }
+    cohorts.forEach(cohort -> cohort.retain(duties));
+    cohorts.removeIf(Cohort::isEmpty);
     var added = new LinkedHashMap<Cohort.Kind, Cohort>();
     for (Duty duty : duties) {
       if (!before.contains(duty)) {
         added.computeIfAbsent(Cohort.Kind.of(duty), Cohort::new).add(duty);
       }
     }
-    added.forEach(
-        (kind, cohort) ->
-            cohortsByTable.computeIfAbsent(kind.table(), _ -> new ArrayList<>()).add(cohort));
+    cohorts.addAll(added.values());
     if (!added.isEmpty()) {
       takeUp(shards.primaries().iterator(), List.copyOf(added.values()));
     }
-  }
-
-  private List<Cohort> cohorts() {
-    return cohortsByTable.values().stream().flatMap(List::stream).toList();
   }
 
   private void takeUp(Iterator<PrimaryHandle> primaries, List<Cohort> news) {
@@ -160,18 +153,21 @@ public final class BulkHandover {
     startMore();
   }
 
+  /** New duties get a sweep of their own, since an older one may be stuck for long. */
   private void takeUp(PrimaryHandle primary, List<Cohort> news) {
+    var untaken = new ArrayList<Cohort>(1);
     for (Cohort cohort : news) {
       if (cohort.table() == primary.shard().table()) {
         cohort
             .withOwners()
             .forEach(duty -> Async.attempt(() -> notices.give(served(primary), duty)));
-        if (!sweeps.containsKey(primary)) {
-          var sweep = new Sweep(primary);
-          sweeps.put(primary, sweep);
-          queue.add(sweep);
+        if (taken.add(new Task(primary, cohort))) {
+          untaken.add(cohort);
         }
       }
+    }
+    if (!untaken.isEmpty()) {
+      queue.add(new Sweep(primary, untaken));
     }
   }
 
@@ -182,7 +178,7 @@ public final class BulkHandover {
       running++;
       Async.attempt(sweep::run).always(() -> ended(sweep));
     }
-    if (progressed && sweeps.isEmpty() && slicesDue == 0) {
+    if (progressed && taken.isEmpty() && slicesDue == 0) {
       report();
     }
   }
@@ -192,7 +188,7 @@ public final class BulkHandover {
     if (sweep.primary.serving() && !sweep.open().isEmpty()) {
       resting.add(sweep);
     } else {
-      sweeps.remove(sweep.primary);
+      sweep.cohorts.forEach(cohort -> taken.remove(new Task(sweep.primary, cohort)));
     }
     ports.scheduler().after(0, this::startMore);
   }
@@ -202,7 +198,7 @@ public final class BulkHandover {
     boolean advancing = progressed || pace.advances() != advancesReported;
     advancesReported = pace.advances();
     progressed = false;
-    for (Cohort cohort : cohorts()) {
+    for (Cohort cohort : cohorts) {
       if (advancing || !cohort.swept().isEmpty()) {
         tally.report(cohort.facts(configView.version()), cohort.swept(), advancing);
       }
@@ -217,21 +213,20 @@ public final class BulkHandover {
     return served;
   }
 
-  /** One shard's progress. */
+  /** One shard's progress with the cohorts that it took up together. */
   private final class Sweep {
     final PrimaryHandle primary;
+    final List<Cohort> cohorts;
     @Nullable Pass pass;
     List<Cohort> passCohorts = List.of();
 
-    Sweep(PrimaryHandle primary) {
+    Sweep(PrimaryHandle primary, List<Cohort> cohorts) {
       this.primary = primary;
+      this.cohorts = cohorts;
     }
 
     List<Cohort> open() {
-      ShardId shard = primary.shard();
-      return cohortsByTable.getOrDefault(shard.table(), List.of()).stream()
-          .filter(cohort -> cohort.awaits(configView, shard))
-          .toList();
+      return cohorts.stream().filter(cohort -> cohort.awaits(configView, primary.shard())).toList();
     }
 
     Async<Done> run() {

@@ -4,7 +4,7 @@ import io.tenure.core.port.Scheduler;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** Waits as steps of an {@link Async} chain.  */
+/** Waits as steps of an {@link Async} chain. */
 public final class Delays {
   private static final long POLL_NANOS = 50_000_000;
 

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * {@link Work#floor floor}.
  *
  * <p>Most of a step's cost comes after it, as messages and syncs at three replicas, and clients
- * feel those however idle the thread is. So beside clients a {@link Work.Manner#GENTLE gentle} class
- * runs seldom, with several steps at a time that share them (journal/unfelt-changes.md).
+ * feel those however idle the thread is. So beside clients a {@link Work.Manner#GENTLE gentle}
+ * class runs seldom, with several steps at a time that share them (journal/unfelt-changes.md).
  */
 final class Background {
   /** How long a step should take. One that takes longer leaves more turns alone. */

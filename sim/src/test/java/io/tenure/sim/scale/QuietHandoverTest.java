@@ -12,6 +12,7 @@ import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.work.Work;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -172,6 +173,33 @@ class QuietHandoverTest {
 
     assertThat(world.pollWithin(Duration.ofSeconds(90), this::handedOver)).isTrue();
     assertThat(senders).hasSizeGreaterThan(3);
+  }
+
+  @Test
+  void aStandbyThatCannotStandInStillGetsNewStandbysOfItsOwn() {
+    populate(3, 4, 4);
+    var view = group.node("a").group();
+    int big = group.node("big").group().seat().getId();
+    world
+        .network()
+        .drop(
+            flight ->
+                flight.body() instanceof ClusterRequest request
+                    && request.getTable() != ShardId.DIRECTORY
+                    && request.getSubject() == big);
+    group.change("a", new Change.Retire(List.of("big"), false, "d"));
+    world.runFor(Duration.ofSeconds(30));
+    group.change("a", new Change.Retire(List.of("c"), false, "d"));
+    ListChain own =
+        view.configuration().getChainsList().stream()
+            .filter(chain -> chain.getTable() != ShardId.DIRECTORY)
+            .filter(chain -> chain.getSubject() == view.seat().getId() && chain.getListsCount() > 1)
+            .findAny()
+            .orElseThrow();
+
+    assertThat(world.pollWithin(Duration.ofMinutes(5), () -> view.finished(own, own.getLists(0))))
+        .isTrue();
+    assertThat(handedOver()).isFalse();
   }
 
   /** Gives the clusters that ship names from then on. */
