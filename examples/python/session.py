@@ -21,11 +21,16 @@ class TenureError(Exception):
     """With any code but UNKNOWN, nothing was granted or written."""
 
     def __init__(
-        self, code: wire.ErrorCode, message: str, last: wire.Failure | None = None
+        self,
+        code: wire.ErrorCode,
+        message: str,
+        last: wire.Failure | None = None,
+        seconds_left: float = 0,
     ) -> None:
         super().__init__(f"{wire.ErrorCode.Name(code)}: {message}")
         self.code = code
         self.last = last or wire.Failure(code=code)  # What the last attempt was told.
+        self.seconds_left = seconds_left  # Of the call's timeout.
 
 
 def may_pass(failure: wire.Failure, unsure: bool) -> bool:
@@ -63,7 +68,8 @@ async def repeat(
         latest = deadline - (min(ATTEMPT_SECONDS, seconds / 3) if busy else 0)
         if not may_pass(last, unsure) or time.monotonic() + delay > latest or not needed():
             # A refusal says nothing about an earlier attempt that went unanswered.
-            raise TenureError(wire.UNKNOWN if unsure else last.code, last.message, last)
+            code = wire.UNKNOWN if unsure else last.code
+            raise TenureError(code, last.message, last, deadline - time.monotonic())
         await asyncio.sleep(delay)
         backoff = min(2 * backoff, 0.5)
 

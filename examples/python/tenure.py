@@ -158,9 +158,9 @@ class Tenure:
                 raise
             # No repeat can succeed if the object is gone. Ask afresh, after the withdrawal.
             try:
-                return await self._activate(*claim)
-            except TenureError as error:
-                if error.code in gone:
+                return await asyncio.wait_for(self._activate(*claim), unsure.seconds_left)
+            except (TenureError, TimeoutError) as error:
+                if isinstance(error, TenureError) and error.code in gone:
                     raise
                 raise unsure from error
 

@@ -8,12 +8,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The client under test, as a process that answers each line with a line. */
 final class Candidate implements AutoCloseable {
-  private static final int TIMEOUT_SECONDS = 4;
+  static final Duration TIMEOUT = Duration.ofSeconds(4);
 
   private final Process process;
   private final PrintWriter commands;
@@ -21,7 +22,7 @@ final class Candidate implements AutoCloseable {
 
   Candidate(List<String> command, List<String> hosts) throws IOException {
     var words = new ArrayList<>(command);
-    words.add(Integer.toString(TIMEOUT_SECONDS));
+    words.add(Long.toString(TIMEOUT.toSeconds()));
     words.addAll(hosts);
     process = new ProcessBuilder(words).redirectError(Redirect.INHERIT).start();
     commands = new PrintWriter(process.outputWriter(UTF_8), true);

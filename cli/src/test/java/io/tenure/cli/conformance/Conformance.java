@@ -10,6 +10,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Request;
@@ -283,6 +284,52 @@ abstract class Conformance {
   }
 
   @Test
+  void saysThatAnObjectIsLostThoughAnAttemptWasUnknown() {
+    var activations = new AtomicInteger();
+    tap.filter(
+        call ->
+            call.request().hasActivate()
+                ? refuse(call, activations.incrementAndGet() == 1 ? ErrorCode.UNKNOWN : ErrorCode.LOST)
+                : call.response());
+    assertThat(activate("fail")).isEqualTo("error LOST");
+  }
+
+  @Test
+  void aClaimThatIsMadeAfreshHasOnlyWhatIsLeftOfItsTimeout() {
+    var claims = new CopyOnWriteArrayList<Tap.Exchange>();
+    tap.filter(
+        call -> {
+          Activate claim = call.request().getActivate();
+          if (!call.request().hasActivate() || claim.getWithdraw()) {
+            return call.response();
+          }
+          claims.add(call);
+          if (claim.getRequest() != claims.getFirst().request().getActivate().getRequest()) {
+            return refuse(call, ErrorCode.UNAVAILABLE);
+          }
+          boolean early = spanOf(claims).compareTo(Candidate.TIMEOUT.dividedBy(2)) < 0;
+          return refuse(call, early ? ErrorCode.UNKNOWN : ErrorCode.NOT_FOUND);
+        });
+    assertThat(activate("fail")).isEqualTo("error UNKNOWN");
+    assertThat(spanOf(claims)).isLessThan(Candidate.TIMEOUT.plusMillis(500));
+  }
+
+  @Test
+  void doesNotWaitForAnOwnerWhileNoHostCanSayThatThereIsOne() {
+    var claims = new CopyOnWriteArrayList<Tap.Exchange>();
+    tap.filter(
+        call -> {
+          if (!call.request().hasActivate()) {
+            return call.response();
+          }
+          claims.add(call);
+          return refuse(call, ErrorCode.UNAVAILABLE);
+        });
+    assertThat(activate("take")).isEqualTo("error UNAVAILABLE");
+    assertThat(spanOf(claims)).isLessThan(Candidate.TIMEOUT.multipliedBy(3));
+  }
+
+  @Test
   void heedsARevocationThatOvertakesItsGrant() {
     var revoked = new AtomicReference<Tenancy>();
     var renewals = new AtomicInteger();
@@ -446,6 +493,10 @@ abstract class Conformance {
     assertThat(attempts)
         .hasSizeGreaterThan(1)
         .isSubsetOf(first, first.toBuilder().setUnsure(first.hasWrite()).build());
+  }
+
+  private static Duration spanOf(List<Tap.Exchange> calls) {
+    return Duration.ofNanos(calls.getLast().askedNanos() - calls.getFirst().askedNanos());
   }
 
   private static Response refuse(Tap.Exchange call, ErrorCode code) {
