@@ -55,6 +55,16 @@ class LateMessagesTest {
   }
 
   @Test
+  void aLateCopyDoesNotCreateAgainWhatItsOwnSessionHasSinceDeleted() {
+    stage.await(stage.client("a").delete(stage.hold("a", "inventory", "p")));
+    // No host has heard of this number, as none would have after a change of primary.
+    assertThat(send(copy(0).setCreate(true).setReplaceOwn(true)).getFailure().getCode())
+        .isEqualTo(ErrorCode.STALE_EPOCH);
+    assertThat(stage.refusal(stage.client("b").activate("inventory", "p", Claim.FAIL)))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
   void aLateCopyOfAnActivationThatWasWithdrawnCreatesNothing() {
     assertThat(send(copy(7).setWithdraw(true)).getFailure().getCode())
         .isEqualTo(ErrorCode.STALE_EPOCH);
