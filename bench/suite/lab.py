@@ -1,6 +1,7 @@
 """A group of real host processes, for as long as a section needs it."""
 
 import json
+import re
 import shutil
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -58,6 +59,20 @@ class Lab:
 
     def cpu_seconds(self) -> float:
         return cpu_seconds(host.pid for host in self.hosts())
+
+    def wide_area_bytes(self) -> int:
+        """What the open connections between hosts of different clusters have carried so far."""
+        hosts = self.hosts()
+        by_pid = {str(host.pid): host.cluster for host in hosts}
+        by_port = {host.address.rpartition(":")[2]: host.cluster for host in hosts}
+        total = 0
+        for line in run(["ss", "-tinpHO", "state", "established"]).splitlines():
+            # Each connection is counted at the end that dialled.
+            dial = re.search(r":(\d+) +users:.*?pid=(\d+)", line)
+            ends = {by_port.get(dial[1]), by_pid.get(dial[2])} if dial else {None}
+            if len(ends) == 2 and None not in ends:
+                total += sum(map(int, re.findall(r"bytes_(?:sent|received):(\d+)", line)))
+        return total
 
     def up(self) -> None:
         self.control("up", self.topology, "--timeout", "5m")

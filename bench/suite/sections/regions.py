@@ -87,7 +87,10 @@ def _waits(lab: Lab, keys: Json | None = None) -> Json:
     workload = world.workload(REGIONS, lab.bench.machine.scaled(2_000)) | (keys or {})
     seconds = lab.bench.seconds(10, 30)
     with offering(lab, workload, lab.bench.seconds(10, 20), seconds) as load:
+        load.wait_until(0)
+        sent_before = lab.wide_area_bytes()
         cpu = load.server_cpu_seconds()
+        sent = lab.wide_area_bytes() - sent_before
         report = load.report()
     trips = world.round_trips()
     first_ever = [
@@ -102,6 +105,12 @@ def _waits(lab: Lab, keys: Json | None = None) -> Json:
         "refused": report.refused,
         "p50Ms": {wait: report.p50(wait) for wait in report.p99s(*WAITS)},
         "p99Ms": report.p99s(*WAITS),
+        "freeVsLocalP99": report.p99("free") / report.p99("local"),
+        "percentOfFree": {
+            wait: 100 * report.count(wait) / report.count("free")
+            for wait in report.p99s("roaming", "first-ever", "minted")
+        },
+        "wideAreaBytesEach": sent / seconds / report.rate,
         "firstEverVsFarthestTrip": _spread(first_ever),
     }
 
