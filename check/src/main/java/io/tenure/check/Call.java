@@ -3,6 +3,7 @@ package io.tenure.check;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
@@ -16,6 +17,9 @@ import java.util.zip.CRC32C;
  * @param state the {@link #digest} of the state written or shown
  * @param take the activation asked to take the object from its owner
  * @param acceptLoss the activation allowed a lost object to start again
+ * @param create the activation allowed an absent object to be created
+ * @param created its grant said that it did create the object
+ * @param release the write asked to release the object in the same commit
  * @param startUs read before the request was sent
  * @param endUs read after the answer came
  * @param outcome {@link #OK}, {@link #UNKNOWN}, {@link #PENDING}, {@link #EVICTED}, {@link
@@ -31,6 +35,9 @@ public record Call(
     @JsonFormat(shape = JsonFormat.Shape.STRING) long state,
     boolean take,
     boolean acceptLoss,
+    boolean create,
+    boolean created,
+    boolean release,
     long startUs,
     long endUs,
     String outcome) {
@@ -61,6 +68,9 @@ public record Call(
     RELEASE,
     @JsonProperty("delete")
     DELETE,
+    /** It changes nothing that a client can see, so it excuses nothing. */
+    @JsonProperty("prefetch")
+    PREFETCH,
     /** Not a request: the span during which an owner believed that it held the object. */
     @JsonProperty("held")
     HELD
@@ -77,8 +87,13 @@ public record Call(
 
   /** A pending call, to be filled in by the methods below. */
   public static Call begin(Op op, String className, String id, long session, long startUs) {
+    return pending(op, className + "/" + id, session, startUs);
+  }
+
+  private static Call pending(Op op, String object, long session, long startUs) {
     return new Call(
-        op, className + "/" + id, session, "", 0, 0, 0, false, false, startUs, startUs, PENDING);
+        op, object, session, "", 0, 0, 0, false, false, false, false, false, startUs, startUs,
+        PENDING);
   }
 
   /** CRC-32C in the high half and CRC-32 in the low, so an empty state gives 0. */
@@ -91,61 +106,88 @@ public record Call(
   }
 
   public Call in(String cluster) {
-    return about(cluster, epoch, take, acceptLoss);
+    return edited(draft -> draft.cluster = cluster);
   }
 
   public Call asking(boolean take, boolean acceptLoss) {
-    return about(cluster, epoch, take, acceptLoss);
+    return edited(
+        draft -> {
+          draft.take = take;
+          draft.acceptLoss = acceptLoss;
+        });
+  }
+
+  public Call creating(boolean create, boolean created) {
+    return edited(
+        draft -> {
+          draft.create = create;
+          draft.created = created;
+        });
+  }
+
+  public Call releasing(boolean release) {
+    return edited(draft -> draft.release = release);
   }
 
   public Call under(long epoch) {
-    return about(cluster, epoch, take, acceptLoss);
+    return edited(draft -> draft.epoch = epoch);
   }
 
   public Call with(long version, long state) {
-    return resulting(version, state, endUs, outcome);
+    return edited(
+        draft -> {
+          draft.version = version;
+          draft.state = state;
+        });
   }
 
   public Call ended(long endUs, String outcome) {
-    return resulting(version, state, endUs, outcome);
+    return edited(
+        draft -> {
+          draft.endUs = endUs;
+          draft.outcome = outcome;
+        });
   }
 
-  private Call about(String cluster, long epoch, boolean take, boolean acceptLoss) {
+  /** The parts that are filled in after a call has begun. */
+  private final class Draft {
+    String cluster = cluster();
+    long epoch = epoch();
+    long version = version();
+    long state = state();
+    boolean take = take();
+    boolean acceptLoss = acceptLoss();
+    boolean create = create();
+    boolean created = created();
+    boolean release = release();
+    long endUs = endUs();
+    String outcome = outcome();
+  }
+
+  private Call edited(Consumer<Draft> edit) {
+    var draft = new Draft();
+    edit.accept(draft);
     return new Call(
         op,
         object,
         session,
-        cluster,
-        epoch,
-        version,
-        state,
-        take,
-        acceptLoss,
+        draft.cluster,
+        draft.epoch,
+        draft.version,
+        draft.state,
+        draft.take,
+        draft.acceptLoss,
+        draft.create,
+        draft.created,
+        draft.release,
         startUs,
-        endUs,
-        outcome);
-  }
-
-  private Call resulting(long version, long state, long endUs, String outcome) {
-    return new Call(
-        op,
-        object,
-        session,
-        cluster,
-        epoch,
-        version,
-        state,
-        take,
-        acceptLoss,
-        startUs,
-        endUs,
-        outcome);
+        draft.endUs,
+        draft.outcome);
   }
 
   /** The span that this grant begins. */
   public Call heldFrom(long startUs) {
-    return new Call(
-        Op.HELD, object, session, cluster, epoch, 0, 0, false, false, startUs, startUs, PENDING);
+    return pending(Op.HELD, object, session, startUs).in(cluster).under(epoch);
   }
 
   public boolean ok() {
@@ -163,7 +205,7 @@ public record Call(
   /** For two calls of one kind. An activation's epoch, version and state belong to its answer. */
   boolean asksTheSameAs(Call other) {
     return op == Op.ACTIVATE
-        ? take == other.take && acceptLoss == other.acceptLoss
+        ? take == other.take && acceptLoss == other.acceptLoss && create == other.create
         : epoch == other.epoch && version == other.version && state == other.state;
   }
 

@@ -11,6 +11,8 @@ public enum Promise {
   ONLY_WRITES_APPEAR("a state that was refused, or never sent, is never shown"),
   WRITTEN_NEVER_LOST("an object that exists is never not found, and one written never empty"),
   DELETED_STAYS_DELETED("a deleted state never returns, nor does a deleted minted id"),
+  PREFETCH_CREATES_NOTHING("a prefetched name is absent until a claim creates it, and is told so"),
+  WRITTEN_MEANS_RELEASED("a write that releases is never saved without ending its epoch"),
   OWNERS_NEVER_OVERLAP("an owner stops believing that it holds an object before the next grant"),
   NO_EVICTION("in a steady cluster an owner loses an object only to a claimant that takes it");
 

@@ -51,6 +51,7 @@ final class Succession {
         checkInherited(first);
       }
       checkWritten(tenancy, known);
+      checkReleased(tenancy);
       last = known.lastEntry().getValue();
       long settled = last.version();
       unsettled =
@@ -132,6 +133,26 @@ final class Succession {
         findings.add(Promise.ONE_STATE_PER_VERSION, shown);
       }
     }
+  }
+
+  /** Whatever a write that releases was told, its own epoch can neither read it nor build on it. */
+  private void checkReleased(List<Call> tenancy) {
+    for (Call parting : tenancy) {
+      if (!(parting.release() && mayWrite(parting))
+          || tenancy.stream().anyMatch(rival -> writesButStays(rival, parting.version()))) {
+        continue;
+      }
+      for (Call call : tenancy) {
+        if ((call.ok(Op.READ) && call.version() >= parting.version())
+            || (call.ok(Op.WRITE) && call.version() > parting.version())) {
+          findings.add(Promise.WRITTEN_MEANS_RELEASED, parting, call);
+        }
+      }
+    }
+  }
+
+  private static boolean writesButStays(Call call, long version) {
+    return mayWrite(call) && !call.release() && call.version() == version;
   }
 
   /**

@@ -64,6 +64,37 @@ final class Timeline {
     }
   }
 
+  /**
+   * Needs the object's whole history, since any client may have created it. Histories that have no
+   * prefetches need not say who creates, so only prefetched names are judged.
+   */
+  void checkPrefetched() {
+    if (calls.stream().noneMatch(call -> call.op() == Op.PREFETCH && !call.minted())) {
+      return;
+    }
+    var absences =
+        new Frontier(calls, call -> call.outcome().equals("NOT_FOUND"), Call::endUs, BY_EPOCH);
+    // A late copy of any such claim may create the object, long after the claim was answered.
+    List<Call> firstCreators =
+        calls.stream()
+            .filter(call -> call.mayHaveHappened() && (call.create() || call.acceptLoss()))
+            .sorted(Comparator.comparingLong(Call::startUs))
+            .limit(2)
+            .toList();
+    for (Call grant : calls) {
+      Call absence = absences.before(grant.startUs() - toleranceUs);
+      if (grant.ok(Op.ACTIVATE)
+          && !grant.created()
+          && absence != null
+          && firstCreators.stream()
+              .noneMatch(
+                  other ->
+                      !other.equals(grant) && other.startUs() <= grant.endUs() + toleranceUs)) {
+        findings.add(Promise.PREFETCH_CREATES_NOTHING, absence, grant);
+      }
+    }
+  }
+
   /** Needs the object's whole history, since any client may have taken it. */
   void checkEvictions(Set<String> steadyClusters) {
     var takes =

@@ -260,6 +260,41 @@ class CheckerTest {
   }
 
   @Test
+  void aPrefetchedNameExistsOnlyOnceAClaimHasCreatedIt() {
+    Call absent = plain(Op.ACTIVATE, 0, "NOT_FOUND");
+    Call prefetch = plain(Op.PREFETCH, 0, OK);
+    Call unknown = plain(Op.ACTIVATE, 0, UNKNOWN);
+    Call first = grant(1, 0, 0);
+    assertThat(broken(absent, prefetch, first.creating(true, true))).isEmpty();
+    assertThat(broken(absent, prefetch, unknown.creating(true, false), first)).isEmpty();
+    assertThat(broken(absent, prefetch, unknown, first))
+        .containsExactly(Promise.PREFETCH_CREATES_NOTHING);
+    assertThat(broken(absent, prefetch, first.creating(true, false)))
+        .containsExactly(Promise.PREFETCH_CREATES_NOTHING);
+  }
+
+  @Test
+  void aWriteThatReleasesIsNeverSeenUnderItsOwnEpoch() {
+    Call first = grant(1, 0, 0);
+    Call parting = write(1, 1, 11, UNKNOWN).releasing(true);
+    assertThat(broken(first, parting, call(Op.READ, 1, 0, 0, OK), grant(2, 1, 11))).isEmpty();
+    assertThat(broken(first, parting, write(1, 1, 11, OK), write(1, 2, 22, OK))).isEmpty();
+    assertThat(broken(first, parting, call(Op.READ, 1, 1, 11, OK)))
+        .containsExactly(Promise.WRITTEN_MEANS_RELEASED);
+    assertThat(broken(first, parting, write(1, 2, 22, OK)))
+        .containsExactly(Promise.WRITTEN_MEANS_RELEASED);
+  }
+
+  @Test
+  void aMintsFirstStateIsSavedLikeAWrite() {
+    Call minted = grant(1, 1, 11);
+    assertThat(broken(minted, write(1, 1, 11, OK), grant(2, 1, 11))).isEmpty();
+    assertThat(broken(minted, write(1, 1, 11, OK), grant(2, 0, 0)))
+        .containsExactly(Promise.WRITTEN_NEVER_LOST);
+    assertThat(broken(minted, write(1, 1, 22, OK))).containsExactly(Promise.ONE_STATE_PER_VERSION);
+  }
+
+  @Test
   void theToleranceExcusesOnlyCallsTimedByDifferentClocks() throws IOException {
     Call early = grant(2, 0, 0);
     Call late = grant(1, 0, 0);

@@ -88,7 +88,7 @@ public final class ClientCore {
                   callback.done(!verdict.hasFailure());
                 }
               })
-          .startUnobserved();
+          .start();
     }
   }
 

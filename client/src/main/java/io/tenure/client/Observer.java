@@ -20,7 +20,8 @@ public interface Observer {
       };
 
   /**
-   * An activate, mint, write, read, release or delete is about to be sent for the first time.
+   * An activate, mint, prefetch, write, read, release or delete is about to be sent for the first
+   * time.
    *
    * @return told the one verdict on all its attempts, as the application would be
    */

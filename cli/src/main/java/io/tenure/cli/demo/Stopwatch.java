@@ -26,6 +26,9 @@ final class Stopwatch {
     return new Observer() {
       @Override
       public Consumer<Response> began(Request request) {
+        if (request.hasPrefetch()) {
+          return next.began(request);
+        }
         long start = System.nanoTime();
         return next.began(request).andThen(verdict -> record(verdict, System.nanoTime() - start));
       }

@@ -289,7 +289,8 @@ abstract class Conformance {
     tap.filter(
         call ->
             call.request().hasActivate()
-                ? refuse(call, activations.incrementAndGet() == 1 ? ErrorCode.UNKNOWN : ErrorCode.LOST)
+                ? refuse(
+                    call, activations.incrementAndGet() == 1 ? ErrorCode.UNKNOWN : ErrorCode.LOST)
                 : call.response());
     assertThat(activate("fail")).isEqualTo("error LOST");
   }

@@ -134,7 +134,8 @@ public final class Grants {
 
   /** Starts an object afresh, at a tombstone or at its first home, if the claim allows. */
   public Async<Grant.Builder> create(SeatRecord record, Head tombstone, Activate claim) {
-    if (isRepeat(tombstone, claim) || (mayReplace(tombstone, claim) && !follows(tombstone, claim))) {
+    if (isRepeat(tombstone, claim)
+        || (mayReplace(tombstone, claim) && !follows(tombstone, claim))) {
       return record.served().refuse(ended());
     }
     Refusal bar = barToCreating(tombstone, claim);

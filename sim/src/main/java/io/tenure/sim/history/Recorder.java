@@ -11,6 +11,7 @@ import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Mint;
+import io.tenure.protocol.wire.Prefetch;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
@@ -35,7 +36,8 @@ public final class Recorder implements Observer {
   private final Map<Key, Call> held = new HashMap<>();
 
   /**
-   * Makes a recorder. Writes and deletes are recorded as pending first, in case no verdict comes.
+   * Makes a recorder. Calls that change something are recorded as pending first, in case no verdict
+   * comes.
    *
    * @param nowNanos the client's clock
    * @param toMicros turns a reading of that clock into the history's time
@@ -66,9 +68,12 @@ public final class Recorder implements Observer {
     Write write = request.getWrite();
     Call call =
         request.hasWrite()
-            ? described.with(write.getVersion(), digest(write.getState()))
+            ? described
+                .with(write.getVersion(), digest(write.getState()))
+                .releasing(write.getRelease())
             : described;
-    if (call.op() == Op.WRITE || call.op() == Op.DELETE || call.take() || call.acceptLoss()) {
+    boolean changes = call.op() == Op.WRITE || call.op() == Op.DELETE || call.create();
+    if (changes || call.take() || call.acceptLoss()) {
       history.accept(call);
     }
     return verdict -> {
@@ -112,7 +117,7 @@ public final class Recorder implements Observer {
       Call call = Call.begin(Op.ACTIVATE, asked.getClassName(), id, asked.getSession(), start);
       if (verdict.hasGrant() && sampled.test(call.object())) {
         settle(call.in(cluster), verdict);
-        if (asked.hasState() && verdict.getGrant().getVersion() > 0) {
+        if (asked.hasState()) {
           Call write = Call.begin(Op.WRITE, asked.getClassName(), id, asked.getSession(), start);
           history.accept(
               write
@@ -130,13 +135,18 @@ public final class Recorder implements Observer {
       case ACTIVATE -> {
         Activate asked = request.getActivate();
         yield begin(Op.ACTIVATE, asked.getClassName(), asked.getId(), asked.getSession())
-            .asking(asked.getIfOwned() == IfOwned.TAKE, asked.getAcceptLoss());
+            .asking(asked.getIfOwned() == IfOwned.TAKE, asked.getAcceptLoss())
+            .creating(asked.getCreate(), false);
+      }
+      case PREFETCH -> {
+        Prefetch asked = request.getPrefetch();
+        yield begin(Op.PREFETCH, asked.getClassName(), asked.getId(), asked.getSession());
       }
       case WRITE -> begin(Op.WRITE, request.getWrite().getHold());
       case READ -> begin(Op.READ, request.getRead());
       case RELEASE -> begin(Op.RELEASE, request.getRelease());
       case DELETE -> begin(Op.DELETE, request.getDelete());
-      case MINT, PREFETCH, RESERVE, OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET ->
+      case MINT, RESERVE, OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET ->
           throw new IllegalArgumentException(request.getCallCase() + " is not recorded");
     };
   }
@@ -146,7 +156,10 @@ public final class Recorder implements Observer {
     Call shown = call;
     if (verdict.hasGrant()) {
       Grant grant = verdict.getGrant();
-      shown = call.under(grant.getEpoch()).with(grant.getVersion(), digest(grant.getState()));
+      shown =
+          call.under(grant.getEpoch())
+              .with(grant.getVersion(), digest(grant.getState()))
+              .creating(call.create(), grant.getCreated());
       held.put(new Key(call.object(), grant.getEpoch()), shown.heldFrom(now));
     } else if (verdict.hasContents()) {
       Contents contents = verdict.getContents();

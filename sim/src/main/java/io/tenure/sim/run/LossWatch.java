@@ -78,7 +78,7 @@ final class LossWatch {
                           reachesAbandoned(Ids.seatOf(call.session()))
                               && (!call.ok() || call.endUs() > last.startUs());
                       case DELETE -> call.minted() && call.mayHaveHappened();
-                      case WRITE, READ, RELEASE, HELD -> false;
+                      case WRITE, READ, RELEASE, PREFETCH, HELD -> false;
                     });
     if (!explained && !askedAwayAfter(last)) {
       throw new BrokenInvariant(
