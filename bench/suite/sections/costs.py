@@ -1,55 +1,77 @@
 """What bulk work costs the hosts, with no clients beside it."""
 
+import base64
 import json
 import os
+import random
 import time
 from collections import Counter
-from hashlib import sha256
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from zlib import crc32
 
 from suite import world
 from suite.api import ask
-from suite.bench import Bench, Failed, Json, wait_for
-from suite.lab import Lab, group
-from suite.load import preload
+from suite.bench import Bench, Failed, Json, run, timed, wait_for
+from suite.lab import Lab, classes, group
 from suite.sections.change import HEIR, JOINED, RETIRED, SPARE, inherited_records, is_handed_over
 
 CLUSTERS = [*JOINED, SPARE]
+STAYING = [cluster for cluster in CLUSTERS if cluster != RETIRED]
 OBJECTS = int(os.environ.get("TENURE_BENCH_OBJECTS", "300000"))
-IDLE_SECONDS = 5
+STATE_BYTES = 3_100
+# The retired cluster keeps about 13 slots of 16, and so seven names for each of its objects.
+OTHERS_FOR_EACH = 7.6
+# A cluster of 6.4 million objects has about this many in each of its 1,024 shards.
+OBJECTS_IN_A_SHARD = 6_250
+IDLE_SECONDS = 4
 LIMIT_SECONDS = 900
 THREADS = {"core": "core", "C1 Comp": "compilers", "C2 Comp": "compilers", "disk": "disk"}
 
 
 def retirement(bench: Bench) -> Json:
-    """The CPU that it takes to retire one of six clusters. TENURE_BENCH_OBJECTS sets their size."""
-    homes = {cluster: {"share": 1} for cluster in CLUSTERS}
-    with group(bench, world.topology(bench, CLUSTERS)) as lab:
-        preload(lab, {"clusters": homes, "rate": 1000, "objects": OBJECTS})
-        contents = _contents(lab)
-        figures = cost_of_retiring(lab, RETIRED)
-        if _contents(lab) != contents:
-            raise Failed("WRONG: the objects are not as they were before the retirement")
+    """The CPU to retire one of six clusters, of 300,000 objects or TENURE_BENCH_OBJECTS."""
+    inventory = classes()["inventory"]
+    topology = world.topology(bench, CLUSTERS) | {
+        "classes": {"inventory": inventory, "others": inventory},
+        "shards": max(1, OBJECTS // OBJECTS_IN_A_SHARD),
+    }
+    others = int(OBJECTS * OTHERS_FOR_EACH / len(STAYING))
+    # Only the names of the other clusters' objects take part, so their states are empty.
+    files = {cluster: _objects(bench, cluster, others, 0) for cluster in STAYING}
+    files[RETIRED] = _objects(bench, RETIRED, OBJECTS, STATE_BYTES)
+    with group(bench, topology) as lab:
+        loading = timed(lambda: _import(lab, files))
+        figures = cost(lab, lambda: _retire(lab))
+        counters = [ask(host, "/v1/counters") for host in lab.hosts()]
+        figures |= {
+            "importSeconds": loading,
+            "inheritedRecords": inherited_records(lab),
+            "shippedNames": sum(each.get("directory_entry_shipped", 0) for each in counters),
+        }
+        for host in lab.hosts(RETIRED):
+            lab.control("kill", host.id)
+        exported = bench.new_path("export.jsonl")
+        run(bench.tenure("export", "inventory", exported, "--host", lab.hosts(HEIR)[0].http))
+        if _checksum(exported) != _checksum(files[RETIRED]):
+            raise Failed("WRONG: the heir's objects are not those of the retired cluster")
         return figures
 
 
-def cost_of_retiring(lab: Lab, cluster: str) -> Json:
-    """Until every list is finished, less what the hosts use when idle."""
+def cost(lab: Lab, work: Callable[[], object]) -> Json:
+    """The hosts' CPU while the work lasts, and what they used in as long a time just before."""
     time.sleep(IDLE_SECONDS)
     quiet = cpu_by_thread(lab)
     time.sleep(IDLE_SECONDS)
     before = cpu_by_thread(lab)
-    began = time.monotonic()
-    ask(lab.hosts(HEIR)[0], "/v1/config/retire", {"clusters": [cluster], "heir": HEIR})
-    wait_for("the handover", lambda: is_handed_over(lab), LIMIT_SECONDS, every=0.25)
-    seconds = time.monotonic() - began
-    used = cpu_by_thread(lab) - before
-    idle = {kind: (before[kind] - quiet[kind]) * seconds / IDLE_SECONDS for kind in used}
+    seconds = timed(work)
     return {
-        "handoverSeconds": seconds,
-        "inheritedRecords": inherited_records(lab),
-        "cpuSeconds": {kind: (used[kind] - idle[kind]) / 1e9 for kind in used},
-        "idleCpuSeconds": idle["all"] / 1e9,
+        "seconds": seconds,
+        "cpuSeconds": {kind: used / 1e9 for kind, used in (cpu_by_thread(lab) - before).items()},
+        "idleCpuSeconds": {
+            kind: used / 1e9 * seconds / IDLE_SECONDS for kind, used in (before - quiet).items()
+        },
     }
 
 
@@ -69,12 +91,32 @@ def cpu_by_thread(lab: Lab) -> Counter[str]:
     return used
 
 
-def _contents(lab: Lab) -> int:
-    """A checksum of every inventory's id and state, in any order."""
-    file = lab.bench.new_path("export.jsonl")
-    lab.command("export", "inventory", file)
+def _objects(bench: Bench, cluster: str, count: int, state_bytes: int) -> Path:
+    file = bench.new_path(f"{cluster}.jsonl")
+    dice = random.Random(1)
+    with file.open("w") as lines:
+        for number in range(count):
+            state = base64.b64encode(dice.randbytes(state_bytes)).decode()
+            lines.write(f'{{"id": "{cluster}-player-{number}", "state": "{state}"}}\n')
+    return file
+
+
+def _import(lab: Lab, files: dict[str, Path]) -> None:
+    def load(cluster: str) -> None:
+        into = "inventory" if cluster == RETIRED else "others"
+        options = ["--rate", "1000000", "--host", lab.hosts(cluster)[0].http]
+        run(lab.bench.tenure("import", into, files[cluster], *options))
+
+    with ThreadPoolExecutor(len(files)) as pool:
+        list(pool.map(load, files))
+
+
+def _retire(lab: Lab) -> None:
+    ask(lab.hosts(HEIR)[0], "/v1/config/retire", {"clusters": [RETIRED], "heir": HEIR})
+    wait_for("the handover", lambda: is_handed_over(lab), LIMIT_SECONDS, every=0.25)
+
+
+def _checksum(file: Path) -> int:
+    """Of every id with its state, in any order."""
     with file.open() as lines:
-        digests = (sha256((o["id"] + o["state"]).encode()) for o in map(json.loads, lines))
-        checksum = sum(int(digest.hexdigest(), 16) for digest in digests)
-    file.unlink()
-    return checksum
+        return sum(crc32((each["id"] + each["state"]).encode()) for each in map(json.loads, lines))
