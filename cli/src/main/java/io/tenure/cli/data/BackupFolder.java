@@ -41,6 +41,9 @@ final class BackupFolder {
   /** About what a line has besides its id and state. */
   private static final int LINE_BYTES = 48;
 
+  /** The disk then works all along, and has no backlog for its other users to wait behind. */
+  private static final int SYNC_BYTES = 2 << 20;
+
   private final Path folder;
   private final Map<String, String> sums = new TreeMap<>();
 
@@ -77,6 +80,7 @@ final class BackupFolder {
     private final FileOutputStream file;
     private long objects;
     private long bytes;
+    private long unsynced;
 
     Writer(String className, String cluster) throws IOException {
       this.className = className;
@@ -97,16 +101,25 @@ final class BackupFolder {
         text.writeBytes(ascii("\"}\n"));
       }
       byte[] block = text.toByteArray();
-      synchronized (this) {
-        try {
-          file.write(block);
-        } catch (IOException failure) {
-          throw new UncheckedIOException(failure);
+      try {
+        if (write(block, lines)) {
+          file.getChannel().force(false);
         }
-        digest.update(block);
-        objects += lines.size();
-        bytes += lines.stream().mapToLong(line -> line.getState().size()).sum();
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
       }
+    }
+
+    /** True if it is time for a sync. */
+    private synchronized boolean write(byte[] block, List<SavedObject> lines) throws IOException {
+      file.write(block);
+      digest.update(block);
+      objects += lines.size();
+      for (SavedObject line : lines) {
+        bytes += line.getState().size();
+      }
+      unsynced = unsynced < SYNC_BYTES ? unsynced + block.length : 0;
+      return unsynced == 0 && block.length > 0;
     }
 
     synchronized ClassSize finish() throws IOException {

@@ -1,19 +1,13 @@
 package io.tenure.cli.data;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.core.backup.Backups;
 import io.tenure.core.backup.Source;
-import io.tenure.core.wire.CutPage;
-import io.tenure.core.wire.CutRecord;
-import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.BackupRoutes;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,25 +22,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a cut from all hosts side by side, and has them keep it until this is closed. */
 final class CutReader implements AutoCloseable {
-  private static final int SHARDS_AT_ONCE_FOR_A_HOST = 2;
+  private static final int CALLS_AT_ONCE_FOR_A_HOST = 2;
   private static final long KEEP_SECONDS = 5;
-
-  /** How long a shard may be out of reach. A failover takes seconds. */
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final HostClient named;
   private final BackupRoutes.Taken cut;
   private final Ticker ticker;
   private final Map<Source, Entrances> entrances = new ConcurrentHashMap<>();
   private final ScheduledExecutorService keeper = Executors.newSingleThreadScheduledExecutor();
-  private final LongAdder objects = new LongAdder();
-  private final LongAdder shardsRead = new LongAdder();
-  private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+  private final long shards;
+  private final Watch watch = new Watch();
 
   CutReader(HostClient named, BackupRoutes.Taken cut, Consumer<String> progress) {
     this.named = named;
     this.cut = cut;
     ticker = new Ticker(progress);
+    shards = cut.sources().stream().mapToLong(Source::shards).sum() * cut.classes().size();
     var _ =
         keeper.scheduleAtFixedRate(
             () -> tell("keep"), KEEP_SECONDS, KEEP_SECONDS, TimeUnit.SECONDS);
@@ -103,79 +94,57 @@ final class CutReader implements AutoCloseable {
   private void readCluster(Source source, Map<String, BackupFolder.Writer> byClass) {
     var hosts = new Entrances(named, source.cluster());
     entrances.put(source, hosts);
-    var workers = new Workers(SHARDS_AT_ONCE_FOR_A_HOST * hosts.count());
+    var workers = new Workers(CALLS_AT_ONCE_FOR_A_HOST * hosts.count());
     byClass.forEach(
         (className, writer) -> {
           var holders = Objects.requireNonNull(cut.holders().get(className));
-          for (int shard = 0; shard < source.shards(); shard++) {
-            var reading =
-                new Backups.Reading(cut.cut(), cut.era(), className, holders, source, shard);
-            workers.run(() -> readOrStopAll(hosts, reading, writer));
+          var reading = new Backups.Reading(cut.cut(), cut.era(), className, holders, source);
+          var part = new PartReader(hosts, reading, writer, watch);
+          List<String> processes = hosts.processes();
+          for (int call = 0; call < CALLS_AT_ONCE_FOR_A_HOST * hosts.count(); call++) {
+            String process = processes.isEmpty() ? null : processes.get(call % processes.size());
+            workers.run(() -> watch.over(source, () -> part.readThrough(process)));
           }
         });
     workers.finish();
   }
 
-  private void readOrStopAll(Entrances hosts, Backups.Reading reading, BackupFolder.Writer writer) {
-    try {
-      readShard(hosts, reading, writer);
-    } catch (CommandFailure failed) {
-      failure.compareAndSet(
-          null,
-          CommandFailure.refused(
-              "the backup is incomplete and cannot be restored; take another. Cluster %s: %s"
-                  .formatted(reading.source().cluster(), failed.getMessage())));
-    } catch (RuntimeException failed) {
-      failure.compareAndSet(null, failed);
-    }
-    RuntimeException first = failure.get();
-    if (first != null) {
-      throw first;
-    }
-  }
+  /** Shows the progress of all the parts, and stops them all at the first failure. */
+  final class Watch {
+    private final LongAdder objects = new LongAdder();
+    private final LongAdder shardsRead = new LongAdder();
+    private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
-  private void readShard(Entrances hosts, Backups.Reading reading, BackupFolder.Writer writer) {
-    // A new primary begins the shard again. The cut never changes, so any copy is as good.
-    var seen = new HashSet<String>();
-    CutPage page = CutPage.getDefaultInstance();
-    do {
-      page = next(hosts, reading, page);
-      List<SavedObject> fresh =
-          page.getRecordsList().stream()
-              .map(CutRecord::getObject)
-              .filter(object -> seen.add(object.getId()))
-              .toList();
-      writer.append(fresh);
-      objects.add(fresh.size());
-      long shards = cut.sources().stream().mapToLong(Source::shards).sum() * cut.classes().size();
+    void advance(int moreObjects, int moreShards) {
+      objects.add(moreObjects);
+      shardsRead.add(moreShards);
       ticker.accept(shardsRead.sum() * 100 / shards + "% read, " + objects.sum() + " objects");
-    } while (page.getNext() != 0 && failure.get() == null);
-    shardsRead.increment();
-  }
+    }
 
-  /** From the shard's primary itself, so that pages stay off the links that replication uses. */
-  private CutPage next(Entrances hosts, Backups.Reading reading, CutPage last) {
-    var ref = new BackupRoutes.PageRef(reading, last.getNext());
-    String process = Long.toHexString(last.getProcess());
-    long began = System.nanoTime();
-    var backoff = new Backoff();
-    while (true) {
-      try {
-        byte[] page = hosts.call(process, at -> at.post("/v1/backup/page", ref, byte[].class));
-        return CutPage.parseFrom(page);
-      } catch (InvalidProtocolBufferException foreign) {
-        throw CommandFailure.refused("a page is not as a Tenure host sends it: " + foreign);
-      } catch (CommandFailure refused) {
-        if (!Backoff.isPassing(refused.code())
-            || failure.get() != null
-            || System.nanoTime() - began > PATIENCE.toNanos()) {
-          throw refused;
-        }
-        ticker.accept(
-            "Waiting for cluster " + reading.source().cluster() + ": " + refused.getMessage());
-        backoff = backoff.pause() ? backoff : new Backoff();
-        process = hosts.anyProcess();
+    void waitFor(Source source, CommandFailure refusal) {
+      ticker.accept("Waiting for cluster " + source.cluster() + ": " + refusal.getMessage());
+    }
+
+    void stopIfFailed() {
+      RuntimeException first = failure.get();
+      if (first != null) {
+        throw first;
       }
+    }
+
+    private void over(Source source, Runnable work) {
+      try {
+        work.run();
+      } catch (CommandFailure failed) {
+        failure.compareAndSet(
+            null,
+            CommandFailure.refused(
+                "the backup is incomplete and cannot be restored; take another. Cluster %s: %s"
+                    .formatted(source.cluster(), failed.getMessage())));
+      } catch (RuntimeException failed) {
+        failure.compareAndSet(null, failed);
+      }
+      stopIfFailed();
     }
   }
 }

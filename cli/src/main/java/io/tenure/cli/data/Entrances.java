@@ -77,6 +77,10 @@ final class Entrances {
     }
   }
 
+  synchronized List<String> processes() {
+    return others.stream().map(each -> each.process).toList();
+  }
+
   /** For a call that has just been refused, in case the host that it went through is to blame. */
   synchronized @Nullable String anyProcess() {
     return others.isEmpty()

@@ -38,7 +38,7 @@ public final class BackupService {
     var musters = new Musters(ports, messenger, controller, configView, shards, cuts);
     var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);
     new Clearer(configView, rpc, parts.records(), parts.arrivals(), rewriter);
-    backups = new Backups(ports, configView, rpc, musters);
+    backups = new Backups(ports, configView, rpc, musters, shards);
     restores = new Restores(work, group, configView, rpc, musters, rewriter);
   }
 

@@ -6,6 +6,9 @@ import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.CutPage;
@@ -27,10 +30,16 @@ import java.util.TreeMap;
  * is outside too. That takes no clock, and one round trip to the farthest cluster.
  */
 public final class Backups {
+  /** About how large the pages of one call are together. */
+  public static final int PAGES_BYTES = 256 << 10;
+
+  public static final int MOST_SHARDS_AT_ONCE = 32;
+
   private final Ports ports;
   private final ConfigView configView;
   private final ClusterRpc rpc;
   private final Musters musters;
+  private final Shards shards;
 
   /**
    * A cut that can be read for as long as it is {@linkplain #keep kept}.
@@ -44,11 +53,18 @@ public final class Backups {
       Map<String, List<Holder>> holders,
       int pausedMs) {}
 
-  /** One shard of a cut, with all that any host needs to know to read it. */
-  public record Reading(
-      long cut, int era, String className, List<Holder> holders, Source source, int shard) {}
+  /** One class in one cluster, with all that any host needs to know to read it. */
+  public record Reading(long cut, int era, String className, List<Holder> holders, Source source) {}
 
-  Backups(Ports ports, ConfigView configView, ClusterRpc rpc, Musters musters) {
+  /**
+   * Where a shard's next page begins.
+   *
+   * @param token the last page's {@code next}, or zero to begin
+   */
+  public record Cursor(int shard, long token) {}
+
+  Backups(Ports ports, ConfigView configView, ClusterRpc rpc, Musters musters, Shards shards) {
+    this.shards = shards;
     this.ports = ports;
     this.configView = configView;
     this.rpc = rpc;
@@ -83,21 +99,42 @@ public final class Backups {
                         }));
   }
 
+  /** The shards of a class that this host serves, and so can read without passing pages on. */
+  public List<Integer> served(String className) {
+    int table = configView.objectClass(className).getTable();
+    return shards.primaries().stream()
+        .map(PrimaryHandle::shard)
+        .filter(shard -> shard.table() == table)
+        .map(ShardId::index)
+        .toList();
+  }
+
   /**
-   * A page of a shard as it was at the cut. Together a shard's pages have each of its objects, some
-   * more than once: a new primary begins again. No other shard has them.
-   *
-   * @param token the last page's {@code next}, or zero to begin
+   * A page of each shard as it was at the cut. Together a shard's pages have each of its objects,
+   * some more than once: a new primary begins again. No other shard has them.
    */
-  public Async<CutPage> page(Reading reading, long token) {
+  public Async<List<CutPage>> pages(Reading reading, List<Cursor> cursors) {
+    if (cursors.size() > MOST_SHARDS_AT_ONCE) {
+      throw new Refusal(ErrorCode.TOO_LARGE, "at most " + MOST_SHARDS_AT_ONCE + " shards at once");
+    }
     int table = configView.objectClass(reading.className()).getTable();
-    var request =
-        ClusterRequest.newBuilder()
-            .setTable(table)
-            .setHash(Source.hashIn(reading.shard(), reading.source().shards()))
-            .setCutPage(CutPageRequest.newBuilder().setCut(reading.cut()).setToken(token));
-    return rpc.ask(reading.source().seat(), request)
-        .then(answer -> new Sieve(configView, rpc, reading, table).sift(answer.getCutPage()));
+    var sieve = new Sieve(configView, rpc, reading, table);
+    var pages = new ArrayList<Async<CutPage>>();
+    for (Cursor cursor : cursors) {
+      var request =
+          ClusterRequest.newBuilder()
+              .setTable(table)
+              .setHash(Source.hashIn(cursor.shard(), reading.source().shards()))
+              .setCutPage(
+                  CutPageRequest.newBuilder()
+                      .setCut(reading.cut())
+                      .setToken(cursor.token())
+                      .setBytes(PAGES_BYTES / cursors.size()));
+      pages.add(
+          rpc.ask(reading.source().seat(), request)
+              .then(answer -> sieve.sift(answer.getCutPage())));
+    }
+    return Async.all(pages);
   }
 
   /** A cut that hosts have not heard of for half a minute gives way to another. */

@@ -19,6 +19,8 @@ final class BeforeImages {
   /** Keeps one cut's images apart from those of an earlier one that are still being cleared up. */
   private final String prefix;
 
+  private Async<Done> latest = Async.DONE;
+
   BeforeImages(ServedShard served, long cut) {
     this.served = served;
     prefix = HexFormat.of().toHexDigits(cut);
@@ -47,7 +49,18 @@ final class BeforeImages {
     if (taken.isDone()) {
       taken.now(); // Only a refusal comes at once.
     }
+    latest = taken;
     return true;
+  }
+
+  /** Completes once the images that have been taken so far have committed. */
+  Async<Done> committed() {
+    return latest;
+  }
+
+  /** Whether this primary has taken any. */
+  boolean anyTaken() {
+    return latest != Async.DONE;
   }
 
   /** Where the record of the cut lies now: in its image, or else in its own place. */

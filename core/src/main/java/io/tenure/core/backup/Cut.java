@@ -8,6 +8,8 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.MusterAnswer;
+import io.tenure.core.work.Slices;
+import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
@@ -81,18 +83,30 @@ final class Cut {
   }
 
   /** From now on the shard's changes are outside the cut. */
-  void add(ServedShard served) {
-    var shard = new ShardCut(this, served);
+  void add(ServedShard served, boolean inherited) {
+    var shard = new ShardCut(this, served, inherited);
     shards.put(served, shard);
     served.witness(shard);
     served.primary().onEnd(() -> shards.remove(served));
     if (whyOver != null) {
-      dropShards();
+      dropAll(List.of(served));
     }
   }
 
-  boolean has(ServedShard served) {
-    return shards.containsKey(served);
+  boolean isOver() {
+    return whyOver != null;
+  }
+
+  /** Once the cut is over, frees a shard of it. False if its log is too full to be told. */
+  boolean drop(ServedShard served) {
+    ShardCut shard = shards.get(served);
+    if (shard != null && shard.drop()) {
+      shards.remove(served);
+      if (served.serving() && shard.mayHaveImages()) {
+        tidy.accept(served.primary());
+      }
+    }
+    return !shards.containsKey(served);
   }
 
   /** Whether no shard of this host keeps it any longer. */
@@ -124,17 +138,29 @@ final class Cut {
       pause.complete(Done.DONE);
     }
     var answer = MusterAnswer.newBuilder().setPausedMs((int) Math.ceilDiv(pausedNanos, 1_000_000));
-    return Async.all(served.stream().map(shard -> of(shard).commitMark()).toList())
+    // Until its mark has committed, a shard that changes its primary fails the backup.
+    return new Slices<ServedShard, Done>(
+            work, Work.URGENT, _ -> 0, shard -> kept(shard).commitMark())
+        .run(served, WorkScheduler.NO_DEADLINE)
+        .then(Async::all)
         .map(committed -> answer.build());
   }
 
   ShardCut of(ServedShard served) {
-    requireLive();
-    ShardCut shard = shards.get(served);
-    if (shard == null || !pause.isDone()) {
+    ShardCut shard = kept(served);
+    if (!shard.isMarked()) {
       throw notKept();
     }
     keep();
+    return shard;
+  }
+
+  private ShardCut kept(ServedShard served) {
+    requireLive();
+    ShardCut shard = shards.get(served);
+    if (shard == null) {
+      throw changedPrimary();
+    }
     return shard;
   }
 
@@ -147,24 +173,22 @@ final class Cut {
   void end(String why) {
     if (whyOver == null) {
       whyOver = why;
-      dropShards();
+      dropAll(List.copyOf(shards.keySet()));
       pause.complete(Done.DONE);
     }
   }
 
-  private void dropShards() {
-    for (var each : List.copyOf(shards.entrySet())) {
-      ServedShard served = each.getKey();
-      if (each.getValue().drop()) {
-        shards.remove(served);
-        if (served.serving()) {
-          tidy.accept(served.primary());
-        }
-      }
-    }
-    if (!shards.isEmpty()) {
-      scheduler.after(DROP_AGAIN_NANOS, this::dropShards);
-    }
+  /** In slices, as a host may serve a thousand shards. */
+  private void dropAll(List<ServedShard> served) {
+    new Slices<ServedShard, Boolean>(work, Work.BULK, _ -> 0, shard -> Async.of(drop(shard)))
+        .run(served, WorkScheduler.NO_DEADLINE)
+        .always(
+            () -> {
+              List<ServedShard> left = served.stream().filter(shards::containsKey).toList();
+              if (!left.isEmpty()) {
+                scheduler.after(DROP_AGAIN_NANOS, () -> dropAll(left));
+              }
+            });
   }
 
   private void endUnlessKept() {

@@ -90,7 +90,7 @@ final class Cuts {
     var cut = new Cut(ports, work, tidy, muster.getCut());
     cuts.clear();
     cuts.put(cut.id, cut);
-    served.forEach(cut::add);
+    served.forEach(shard -> cut.add(shard, false));
     return cut;
   }
 
@@ -98,7 +98,7 @@ final class Cuts {
     long id = ShardCut.inherited(served);
     if (id != 0) {
       ports.probe().count("backup_cut_inherited");
-      cuts.computeIfAbsent(id, this::unpaused).add(served);
+      cuts.computeIfAbsent(id, this::unpaused).add(served, true);
     }
   }
 
@@ -150,7 +150,7 @@ final class Cuts {
 
   private Async<ClusterAnswer> page(ServedShard served, ClusterRequest request) {
     return of(served, request.getCutPage().getCut())
-        .page(request.getCutPage().getToken())
+        .page(request.getCutPage())
         .map(page -> ClusterAnswer.newBuilder().setCutPage(page).build());
   }
 }

@@ -74,6 +74,10 @@ final class Musters {
    */
   List<Seat> requireSources(boolean atRest) {
     configView.requireJoined();
+    // Its configuration may be so old as to have no class, and then no primary would object.
+    if (!configView.group().active()) {
+      throw Refusals.unavailable("this host is out of touch with its controller or the group");
+    }
     if (!configView.group().groupRuns(Release.V0_3)) {
       throw new Refusal(
           ErrorCode.CHANGE_PENDING, "waiting for every host to run release 0.3 or later");
@@ -169,12 +173,14 @@ final class Musters {
   private Async<MusterAnswer> passOn(Muster muster) {
     var byHost = new LinkedHashMap<Address, Muster.Builder>();
     Function<Address, Muster.Builder> blank = _ -> muster.toBuilder().setPassedOn(true);
+    boolean whole = muster.getStep() != Muster.Step.KEEP && muster.getStep() != Muster.Step.END;
     // The leader is the first to know of a new session, class or cluster.
     Address leader = controller.leader();
     if (leader != null) {
       byHost.computeIfAbsent(leader, blank);
+    } else if (whole) {
+      throw Refusals.unavailable("its controller has no leader");
     }
-    boolean whole = muster.getStep() != Muster.Step.KEEP && muster.getStep() != Muster.Step.END;
     for (ObjectClass type : configView.group().configuration().getClassesList()) {
       for (int index = 0; index < controller.shardCount(); index++) {
         var shard = new ShardId(type.getTable(), index);

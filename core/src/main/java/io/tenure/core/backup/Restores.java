@@ -232,6 +232,14 @@ public final class Restores {
     return group
         .operator()
         .change(new ChangeRequest(change, after, "", author, false))
-        .map(outcome -> Done.DONE);
+        .handle(
+            outcome -> Async.DONE,
+            refusal -> {
+              throw refusal.code() == ErrorCode.CONFLICT
+                  ? new Refusal(
+                      ErrorCode.CHANGE_PENDING,
+                      "waiting for this host to learn of a later configuration")
+                  : refusal;
+            });
   }
 }

@@ -9,6 +9,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.CutMark;
 import io.tenure.core.wire.CutPage;
+import io.tenure.core.wire.CutPageRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.ErrorCode;
@@ -24,12 +25,21 @@ final class ShardCut implements ServedShard.Witness {
   private final Cut cut;
   private final ServedShard served;
   private final BeforeImages images;
+  private final boolean inherited;
   private @Nullable ShardReading reading;
 
-  ShardCut(Cut cut, ServedShard served) {
+  /** Whether the mark has committed, and with it every change that is in the cut. */
+  private boolean marked;
+
+  private boolean markSent;
+
+  ShardCut(Cut cut, ServedShard served, boolean inherited) {
     this.cut = cut;
     this.served = served;
+    this.inherited = inherited;
     images = new BeforeImages(served, cut.id);
+    marked = inherited;
+    markSent = inherited;
   }
 
   /** The cut that an earlier primary left the shard keeping; zero if there is none. */
@@ -39,13 +49,25 @@ final class ShardCut implements ServedShard.Witness {
 
   /** Commits the mark, and so completes after every change that was begun before. */
   Async<Done> commitMark() {
-    return served.primary().mark(MARK, CutMark.newBuilder().setCut(cut.id).build().toByteString());
+    markSent = true;
+    Async<Done> committed =
+        served.primary().mark(MARK, CutMark.newBuilder().setCut(cut.id).build().toByteString());
+    committed.whenDone(_ -> marked = true, _ -> {});
+    return committed;
+  }
+
+  boolean isMarked() {
+    return marked;
+  }
+
+  boolean mayHaveImages() {
+    return inherited || images.anyTaken();
   }
 
   /** False if the log is too full to be told, so that images must still be taken. */
   boolean drop() {
     reading = null;
-    if (served.serving() && served.primary().remove(MARK).isDone()) {
+    if (markSent && served.serving() && served.primary().remove(MARK).isDone()) {
       return false;
     }
     served.witness(null);
@@ -57,6 +79,9 @@ final class ShardCut implements ServedShard.Witness {
     Key key = Key.parse(bytes);
     boolean object = key.kind() == Key.Kind.HOME;
     if (!object && !key.equals(ServedShard.seatMark(key.subject()))) {
+      return Async.DONE;
+    }
+    if (cut.isOver() && cut.drop(served)) {
       return Async.DONE;
     }
     try {
@@ -72,7 +97,7 @@ final class ShardCut implements ServedShard.Witness {
       }
       // The backup fails, and never the game.
       cut.end("a record could not be kept as it was: " + noImage.reason());
-      if (cut.has(served)) {
+      if (!cut.drop(served)) {
         throw noImage;
       }
     }
@@ -94,12 +119,12 @@ final class ShardCut implements ServedShard.Witness {
   }
 
   /** A token that this primary does not know begins the shard again. */
-  Async<CutPage> page(long token) {
-    if (reading == null || !reading.knows(token)) {
-      reading = new ShardReading(cut, served, images, token, commitMark());
+  Async<CutPage> page(CutPageRequest request) {
+    if (reading == null || !reading.knows(request.getToken())) {
+      reading = new ShardReading(cut, served, images, request);
     }
     ShardReading asked = reading;
-    Async<CutPage> page = asked.page(token);
+    Async<CutPage> page = asked.page(request);
     page.whenDone(full -> forgetIf(full.getNext() == 0, asked), _ -> forgetIf(true, asked));
     return page;
   }

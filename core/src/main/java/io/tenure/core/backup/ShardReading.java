@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.CutPage;
+import io.tenure.core.wire.CutPageRequest;
 import io.tenure.core.wire.CutRecord;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.SavedObject;
@@ -21,7 +21,6 @@ import java.util.List;
  */
 final class ShardReading {
   private static final int KEYS_PER_STEP = 8;
-  private static final int BYTES_PER_PAGE = 512 << 10;
 
   /** About what a key costs in time, as so many bytes of state. */
   private static final int KEY_BYTES = 256;
@@ -31,23 +30,21 @@ final class ShardReading {
   private final BeforeImages images;
   private final List<ByteString> met = new ArrayList<>();
 
-  /** Begun once the changes from before this pass have committed, as it sees no others. */
+  /** Begun once the images from before this pass have committed, as it sees no others. */
   private final Async<PrimaryHandle.Scan> scan;
 
   private long token;
   private long nextToken;
   private Async<CutPage> page;
-  private long pageBytes;
+  private long bytesLeft;
 
-  /** The first page is empty. It tells the reader which host to ask for the others. */
-  ShardReading(Cut cut, ServedShard served, BeforeImages images, long token, Async<Done> flushed) {
+  ShardReading(Cut cut, ServedShard served, BeforeImages images, CutPageRequest first) {
     this.cut = cut;
     this.served = served;
     this.images = images;
-    this.token = token;
-    scan = flushed.map(_ -> served.primary().scan());
-    CutPage first = draft().build();
-    page = scan.map(_ -> first);
+    token = first.getToken();
+    scan = images.committed().map(_ -> served.primary().scan());
+    page = begin(first.getBytes());
   }
 
   /** The last page may be asked for again. */
@@ -55,10 +52,10 @@ final class ShardReading {
     return asked == token || asked == nextToken;
   }
 
-  Async<CutPage> page(long asked) {
-    if (asked != token) {
-      token = asked;
-      page = fill(draft());
+  Async<CutPage> page(CutPageRequest request) {
+    if (request.getToken() != token) {
+      token = request.getToken();
+      page = begin(request.getBytes());
     }
     return page;
   }
@@ -68,10 +65,10 @@ final class ShardReading {
     met.add(key);
   }
 
-  private CutPage.Builder draft() {
+  private Async<CutPage> begin(int bytes) {
     nextToken = cut.ports.random().nextLong(1, 1L << 53);
-    pageBytes = 0;
-    return CutPage.newBuilder().setNext(nextToken).setProcess(cut.ports.self().incarnation());
+    bytesLeft = bytes;
+    return scan.then(_ -> fill(CutPage.newBuilder().setNext(nextToken)));
   }
 
   private Async<CutPage> fill(CutPage.Builder draft) {
@@ -83,13 +80,13 @@ final class ShardReading {
   /** True once the page is full. */
   private boolean step(CutPage.Builder draft) {
     cut.requireLive();
-    while (pageBytes < BYTES_PER_PAGE) {
+    while (bytesLeft > 0) {
       if (met.isEmpty() && !met.addAll(scan.now().next(KEYS_PER_STEP))) {
         draft.clearNext();
         return true;
       }
       int bytes = KEY_BYTES + visit(met.removeLast(), draft);
-      pageBytes += bytes;
+      bytesLeft -= bytes;
       if (!cut.work.moved(bytes)) {
         return false;
       }

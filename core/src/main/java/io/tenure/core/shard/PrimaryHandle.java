@@ -59,8 +59,8 @@ public interface PrimaryHandle {
   Async<Done> mark(ByteString key, ByteString head);
 
   /**
-   * Commits a second copy of what the shard has already. Goes on when the rules are unmet, but not
-   * when a member is short of memory or disk.
+   * Commits a second copy of what the shard has already. Goes on when the rules are unmet, but only
+   * briefly while a member is short of memory or disk.
    */
   Async<Done> preserve(ByteString key, ByteString head, ByteString body);
 

@@ -12,6 +12,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.CutPages;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
@@ -48,8 +49,11 @@ public final class BackupRoutes implements RouteSet {
   /** Names a cut. */
   public record CutRef(long cut, List<Source> sources) {}
 
-  /** Asks for a shard's page. The answer is a {@code CutPage}, which is not JSON. */
-  public record PageRef(Backups.Reading reading, long token) {}
+  /** Asks for some shards' next pages. The answer is a {@code CutPages}, which is not JSON. */
+  public record PageRef(Backups.Reading reading, List<Backups.Cursor> cursors) {}
+
+  /** The shards of a class that a host serves. */
+  public record Served(List<Integer> shards) {}
 
   /**
    * How the group stands toward a restore.
@@ -85,7 +89,14 @@ public final class BackupRoutes implements RouteSet {
         "/v1/backup/page",
         Role.OPERATOR_STEP,
         PageRef.class,
-        (_, body) -> backups.page(body.reading(), body.token()).map(Binary::new));
+        (_, body) ->
+            backups
+                .pages(body.reading(), body.cursors())
+                .map(pages -> new Binary(CutPages.newBuilder().addAllPages(pages).build())));
+    router.get(
+        "/v1/backup/served/{class}",
+        Role.OPERATOR,
+        call -> Async.of(new Served(backups.served(call.path("class")))));
     router.post(
         "/v1/backup/keep",
         Role.OPERATOR_STEP,

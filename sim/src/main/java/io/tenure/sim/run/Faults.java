@@ -180,6 +180,7 @@ final class Faults {
           MAINTENANCE,
           ABANDON,
           REBUILD,
+          BACKUPS,
           SLOW_HANDOVER ->
           throw new IllegalArgumentException(kind + " is brought about elsewhere");
     };

@@ -126,7 +126,7 @@ record Plan(
 
   private static Set<Trouble> someOf(Set<Trouble> allowed, Dice dice, int rarity) {
     var troubles = EnumSet.noneOf(Trouble.class);
-    for (Trouble trouble : Trouble.values()) {
+    for (Trouble trouble : EnumSet.complementOf(EnumSet.of(Trouble.BACKUPS))) {
       if (dice.oneIn(trouble == Trouble.MEMBERSHIP ? 2 : rarity)) {
         troubles.add(trouble);
       }

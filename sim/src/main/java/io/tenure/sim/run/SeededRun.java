@@ -27,12 +27,15 @@ public final class SeededRun {
   /** Far more than any sound run takes; past it, something is spinning. */
   private static final long MAX_EVENTS = 10_000_000;
 
+  private static final int BACKUPS_ONE_IN = 8;
+
   private final long seed;
   private final Dice dice;
   private final Plan plan;
   private final World world;
   private final SimGroup group;
   private final LossWatch losses;
+  private final @Nullable Archivist archivist;
 
   /**
    * Prepares a run.
@@ -47,6 +50,12 @@ public final class SeededRun {
     world.limitEvents(MAX_EVENTS);
     group = new SimGroup(world, plan.settings());
     losses = new LossWatch(group);
+    // With dice of its own, so that a seed's plan is the same with backups and without.
+    var own = new Dice(new SplittableRandom(seed * 31));
+    archivist =
+        allowed.contains(Trouble.BACKUPS) && own.oneIn(BACKUPS_ONE_IN)
+            ? new Archivist(group, own)
+            : null;
   }
 
   public SimGroup group() {
@@ -61,7 +70,13 @@ public final class SeededRun {
             () -> {
               group.check(steadyClusters());
               losses.check();
+              if (archivist != null) {
+                archivist.checkBackups();
+              }
             });
+    if (archivist != null && failure == null && wrong == null) {
+      wrong = failureOf(archivist::restoreOne);
+    }
     long fingerprint = world.fingerprint();
     for (Call call : group.history()) {
       fingerprint = fingerprint * 31 + call.epoch() + call.state() + call.endUs();
@@ -89,7 +104,11 @@ public final class SeededRun {
     load.start();
     faults.start();
     operators.start();
-    world.runFor(plan.span());
+    if (archivist == null) {
+      world.runFor(plan.span());
+    } else {
+      archivist.backUpDuring(plan.span());
+    }
     if (plan.allows(Trouble.DISASTER)) {
       new Disaster(group, dice).strike(dice.pick(plan.exposed()));
     }

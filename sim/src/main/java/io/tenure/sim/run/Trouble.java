@@ -35,7 +35,8 @@ public enum Trouble {
   MAINTENANCE,
   ABANDON,
   REBUILD,
-  SLOW_HANDOVER;
+  SLOW_HANDOVER,
+  BACKUPS;
 
   /** Whether it is something that breaks, and not an operator's doing. */
   boolean isFault() {

@@ -21,6 +21,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.SessionRef;
+import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
@@ -40,7 +41,7 @@ class BackupTest {
   private static final List<String> CLUSTERS = List.of("use", "deu", "jpn");
 
   private final Stage stage = new Stage(CLUSTERS, "aus");
-  private final Keeper keeper = new Keeper(stage, "use");
+  private final Keeper keeper = keeper(stage, "use");
 
   static LongStream seeds() {
     long first = Long.getLong("backup.seed", 1);
@@ -118,7 +119,7 @@ class BackupTest {
     stage.run(3);
     Keeper.Backup backup = keeper.backup();
     var elsewhere = new Stage(List.of("aus", "use", "deu", "jpn"));
-    var other = new Keeper(elsewhere, "aus");
+    var other = keeper(elsewhere, "aus");
 
     other.restore(backup);
 
@@ -148,17 +149,17 @@ class BackupTest {
     List.of("ann", "bob", "since", "also")
         .forEach(id -> stage.put("jpn", "inventory", id, "later"));
     stage.put("jpn", "escrow", minted.id(), "later");
-    var escrow = new Couriers.Name("escrow", minted.id());
-    var ann = new Couriers.Name("inventory", "ann");
+    var escrow = new Keeper.Name("escrow", minted.id());
+    var ann = new Keeper.Name("inventory", "ann");
 
-    keeper.restore(backup, List.of(ann, escrow, new Couriers.Name("inventory", "since")));
+    keeper.restore(backup, List.of(ann, escrow, new Keeper.Name("inventory", "since")));
 
     assertThat(states(keeper.backup()))
         .containsOnly(
             Map.entry(ann, "sword"),
             Map.entry(escrow, "offer"),
-            Map.entry(new Couriers.Name("inventory", "bob"), "later"),
-            Map.entry(new Couriers.Name("inventory", "also"), "later"));
+            Map.entry(new Keeper.Name("inventory", "bob"), "later"),
+            Map.entry(new Keeper.Name("inventory", "also"), "later"));
     assertThat(stage.get("jpn", "escrow", minted.id())).isEqualTo("offer");
     assertThat(stage.get("use", "inventory", "bob")).isEqualTo("later");
   }
@@ -180,7 +181,7 @@ class BackupTest {
     Hold owner = stage.holdDeaf("deu", "inventory", "bob");
 
     long restore = keeper.close(backup);
-    keeper.put(restore, backup, new Couriers.Name("inventory", "ann"));
+    keeper.put(restore, backup, new Keeper.Name("inventory", "ann"));
     stage.group.hosts("deu").forEach(Machine::restart);
     stage.run(30);
 
@@ -317,12 +318,12 @@ class BackupTest {
     stage.put("deu", "inventory", "left", "after the cut");
     Keeper.Backup backup = keeper.read(cut);
 
-    assertThat(backup.homes()).containsEntry(new Couriers.Name("inventory", "left"), "jpn");
+    assertThat(backup.homes()).containsEntry(new Keeper.Name("inventory", "left"), "jpn");
     assertThat(states(backup))
         .containsOnly(
-            Map.entry(new Couriers.Name("inventory", "left"), "old"),
-            Map.entry(new Couriers.Name("inventory", "written"), "new"),
-            Map.entry(new Couriers.Name("inventory", "moved"), "new"));
+            Map.entry(new Keeper.Name("inventory", "left"), "old"),
+            Map.entry(new Keeper.Name("inventory", "written"), "new"),
+            Map.entry(new Keeper.Name("inventory", "moved"), "new"));
   }
 
   @Test
@@ -355,6 +356,14 @@ class BackupTest {
     long began = stage.world.nowNanos();
     assertThatThrownBy(keeper::cut).hasMessageContaining("stranded in cluster jpn");
     assertThat(Duration.ofNanos(stage.world.nowNanos() - began)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  private static Keeper keeper(Stage stage, String cluster) {
+    return new Keeper(
+        stage.group,
+        () ->
+            stage.group.hosts(cluster).stream().filter(Machine::running).findFirst().orElseThrow(),
+        Keeper.PATIENCE);
   }
 
   private SimNetwork.Fault loseArrivals() {
@@ -424,8 +433,8 @@ class BackupTest {
     stage.world.runFor(Duration.ofMillis(random.nextInt(300)));
   }
 
-  private static Map<Couriers.Name, String> states(Keeper.Backup backup) {
-    var states = new HashMap<Couriers.Name, String>();
+  private static Map<Keeper.Name, String> states(Keeper.Backup backup) {
+    var states = new HashMap<Keeper.Name, String>();
     backup.objects().forEach((name, saved) -> states.put(name, saved.getState().toStringUtf8()));
     return states;
   }

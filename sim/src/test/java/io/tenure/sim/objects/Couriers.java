@@ -9,6 +9,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.Keeper.Name;
 import io.tenure.sim.group.SimClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,8 +45,6 @@ final class Couriers {
   private final Random random;
   private final List<Write> writes = new ArrayList<>();
   private boolean stopped;
-
-  record Name(String className, String id) {}
 
   private record Write(Name name, long version, long sentNanos, long ackedNanos) {}
 

@@ -19,11 +19,18 @@ import org.jspecify.annotations.Nullable;
  * The face that a {@link Primary} shows to the layers above, until a change's outcome is in doubt.
  */
 final class LiveHandle implements PrimaryHandle {
+  /** Lasts until a member that is short of room has been replaced, and fits in its reserve. */
+  private static final int MOST_PRESERVED_IN_SHORTAGE = 256 << 10;
+
+  /** About what a record takes besides its body. */
+  private static final int RECORD_BYTES = 256;
+
   private final Primary primary;
   private final long number;
   private final List<Runnable> endListeners = new ArrayList<>();
   private final List<Runnable> damageListeners = new ArrayList<>(1);
   private boolean serving = true;
+  private long preservedInShortage;
   private boolean patient;
 
   LiveHandle(Primary primary, long number) {
@@ -110,13 +117,16 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public Async<Done> preserve(ByteString key, ByteString head, ByteString body) {
-    Refusal refusal = serving ? primary.whyCannotGrow(MemoryState.MEMORY_TIGHT) : ended();
-    if (refusal == null) {
-      refusal = primary.whyAMemberObjects();
+    if (!serving) {
+      return Async.refused(ended());
     }
-    return refusal != null
-        ? Async.refused(refusal)
-        : change(ShardEntry.Kind.PUT, key, head, body, false);
+    Refusal shortage = primary.whyCannotGrow(MemoryState.MEMORY_FULL);
+    shortage = shortage == null ? primary.whyAMemberObjects() : shortage;
+    if (shortage != null && preservedInShortage > MOST_PRESERVED_IN_SHORTAGE) {
+      return Async.refused(shortage);
+    }
+    preservedInShortage = shortage == null ? 0 : preservedInShortage + RECORD_BYTES + body.size();
+    return change(ShardEntry.Kind.PUT, key, head, body, false);
   }
 
   @Override

@@ -1,6 +1,4 @@
-package io.tenure.sim.objects;
-
-import static org.assertj.core.api.Assertions.assertThat;
+package io.tenure.sim.group;
 
 import io.tenure.core.Node;
 import io.tenure.core.backup.BackupService;
@@ -14,53 +12,71 @@ import io.tenure.core.wire.CutRecord;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** An operator who takes and restores backups, by the same steps as the commands. */
-final class Keeper {
-  private static final List<String> CLASSES = List.of("inventory", "escrow");
+/**
+ * An operator who takes and restores backups, by the same steps as the commands. It runs the world
+ * while it waits.
+ */
+public final class Keeper {
+  /** As long as the commands wait. */
+  public static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  private final Stage stage;
-  private final String cluster;
+  private final World world;
+  private final Supplier<Machine<Node>> entrance;
+  private final Duration patience;
 
   /** Runs before each call, so that the world can go on, or go wrong. */
-  Runnable meanwhile = () -> {};
+  public Runnable meanwhile = () -> {};
 
-  BiConsumer<Source, String> afterFirstPage = (_, _) -> {};
+  public BiConsumer<Source, String> afterFirstPage = (_, _) -> {};
 
-  record Backup(
-      String name,
-      int era,
-      Map<Couriers.Name, SavedObject> objects,
-      Map<Couriers.Name, String> homes) {}
+  /** What the command would have written to its folder. */
+  public record Backup(
+      String name, int era, Map<Name, SavedObject> objects, Map<Name, String> homes) {}
 
-  Keeper(Stage stage, String cluster) {
-    this.stage = stage;
-    this.cluster = cluster;
+  /** An object's class and id. */
+  public record Name(String className, String id) {
+    @Override
+    public String toString() {
+      return className + "/" + id;
+    }
   }
 
-  Backups.Taken cut() {
+  /** Each step goes through a host that {@code entrance} picks. */
+  public Keeper(SimGroup group, Supplier<Machine<Node>> entrance, Duration patience) {
+    world = group.world();
+    this.entrance = entrance;
+    this.patience = patience;
+  }
+
+  public Backups.Taken cut() {
     return call(service -> service.backups().cut());
   }
 
-  Backup backup() {
+  public Backup backup() {
     return read(cut());
   }
 
-  Backup read(Backups.Taken cut) {
+  public Backup read(Backups.Taken cut) {
     var backup =
         new Backup(
             "b" + cut.id(), cut.configuration().getEra(), new LinkedHashMap<>(), new HashMap<>());
     try {
       for (Source source : cut.sources()) {
-        for (String className : CLASSES) {
+        once(service -> service.backups().keep(cut.id(), cut.sources()));
+        for (String className : cut.holders().keySet()) {
           for (int shard = 0; shard < source.shards(); shard++) {
             readShard(cut, source, className, shard, backup);
           }
@@ -73,12 +89,12 @@ final class Keeper {
   }
 
   /** Returns the restore's number. */
-  long close(Backup backup) {
+  public long close(Backup backup) {
     call(service -> service.restores().begin(backup.name(), backup.era(), null, "keeper"));
     return call(service -> service.restores().plan(backup.name())).restore();
   }
 
-  void restore(Backup backup) {
+  public void restore(Backup backup) {
     long restore = close(backup);
     Restores.Plan plan = call(service -> service.restores().plan(backup.name()));
     if (!plan.loaded()) {
@@ -95,7 +111,7 @@ final class Keeper {
   }
 
   /** Restores these objects alone. */
-  void restore(Backup backup, List<Couriers.Name> names) {
+  public void restore(Backup backup, List<Name> names) {
     long restore = close(backup);
     names.stream()
         .filter(backup.objects()::containsKey)
@@ -105,9 +121,10 @@ final class Keeper {
     call(service -> service.restores().finish(restore, "keeper"));
   }
 
-  void put(long restore, Backup backup, Couriers.Name name) {
-    List<SavedObject> one = List.of(backup.objects().get(name));
-    call(at -> at.restores().put(restore, name.className(), backup.homes().get(name), one));
+  public void put(long restore, Backup backup, Name name) {
+    List<SavedObject> one = List.of(Objects.requireNonNull(backup.objects().get(name)));
+    String home = Objects.requireNonNull(backup.homes().get(name));
+    call(at -> at.restores().put(restore, name.className(), home, one));
   }
 
   private void clear(long restore, Source source, String className, int shard) {
@@ -121,20 +138,27 @@ final class Keeper {
       Backups.Taken cut, Source source, String className, int shard, Backup backup) {
     var reading =
         new Backups.Reading(
-            cut.id(), backup.era(), className, cut.holders().get(className), source, shard);
-    var seen = new HashMap<String, SavedObject>();
+            cut.id(),
+            backup.era(),
+            className,
+            Objects.requireNonNull(cut.holders().get(className)),
+            source);
+    var seen = new HashSet<Name>();
     long next = 0;
     do {
       long token = next;
-      once(service -> service.backups().keep(cut.id(), cut.sources()));
-      CutPage page = call(at -> at.backups().page(reading, token));
+      CutPage page =
+          call(at -> at.backups().pages(reading, List.of(new Backups.Cursor(shard, token))))
+              .getFirst();
       for (CutRecord record : page.getRecordsList()) {
         SavedObject object = record.getObject();
-        var name = new Couriers.Name(className, object.getId());
-        assertThat(backup.objects().put(name, object))
-            .as("%s is saved twice", name)
-            .isEqualTo(seen.put(object.getId(), object))
-            .isIn(null, object);
+        var name = new Name(className, object.getId());
+        SavedObject earlier = backup.objects().put(name, object);
+        // Only the shard itself may give an object again, and then the same.
+        if (earlier != null && !(seen.contains(name) && earlier.equals(object))) {
+          throw new BrokenInvariant("BACKUP_IS_A_CUT", name + " is saved twice");
+        }
+        seen.add(name);
         backup.homes().put(name, source.cluster());
       }
       if (token == 0) {
@@ -144,10 +168,10 @@ final class Keeper {
     } while (next != 0);
   }
 
-  /** Waits out passing refusals, for two minutes. */
+  /** Waits out passing refusals. */
   private <T> T call(Function<BackupService, Async<T>> step) {
     meanwhile.run();
-    long deadline = stage.world.nowNanos() + Duration.ofMinutes(2).toNanos();
+    long deadline = world.nowNanos() + patience.toNanos();
     while (true) {
       try {
         return once(step).now();
@@ -159,23 +183,25 @@ final class Keeper {
                     ErrorCode.OVERLOADED,
                     ErrorCode.CHANGE_PENDING)
                 .contains(refusal.code());
-        if (!passing || stage.world.nowNanos() > deadline) {
+        if (!passing || world.nowNanos() > deadline) {
           throw refusal;
         }
-        stage.run(1);
+        world.runFor(Duration.ofSeconds(1));
       }
     }
   }
 
   private <T> Async<T> once(Function<BackupService, Async<T>> step) {
     var outcome = new Async<T>();
-    Machine<Node> host =
-        stage.group.hosts(cluster).stream().filter(Machine::running).findFirst().orElseThrow();
+    Machine<Node> host = entrance.get();
+    if (!host.running()) {
+      return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "the host is down"));
+    }
     host.submit(
         () ->
             Async.attempt(() -> step.apply(host.get().objects().backupService()))
                 .forwardTo(outcome));
-    stage.world.runWithin(Duration.ofSeconds(20), outcome::isDone);
+    world.runWithin(Duration.ofSeconds(20), outcome::isDone);
     outcome.refuse(new Refusal(ErrorCode.UNKNOWN, "the host did not answer"));
     return outcome;
   }
