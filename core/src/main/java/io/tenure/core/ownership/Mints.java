@@ -68,7 +68,7 @@ public record Mints(SeatRecords records, Grants grants) {
                   .setGeneration(1)
                   .setSession(call.getSession())
                   .setRequest(call.getRequest());
-          return served.primary().patiently(() -> record.change(reservation, ByteString.EMPTY));
+          return record.change(reservation, ByteString.EMPTY);
         });
   }
 

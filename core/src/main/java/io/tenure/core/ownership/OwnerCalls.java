@@ -152,7 +152,7 @@ public final class OwnerCalls {
           if (sessions.live(hold.getSession()) == null) {
             throw Refusals.sessionExpired();
           }
-          return served.primary().patiently(() -> work.apply(record));
+          return work.apply(record);
         });
   }
 

@@ -91,8 +91,7 @@ final class Bundles {
             Bundles::weight,
             request ->
                 isFor(served, request)
-                    ? Refusals.outcome(
-                        () -> served.primary().patiently(() -> handler.apply(request)))
+                    ? Refusals.outcome(() -> handler.apply(request))
                     : Async.of(ClusterOutcome.getDefaultInstance()));
     return slices
         .run(requests, TimeUnit.MILLISECONDS.toNanos(bundle.getTimeoutMs() / 2))

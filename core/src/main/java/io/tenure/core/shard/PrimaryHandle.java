@@ -6,7 +6,6 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,19 +67,13 @@ public interface PrimaryHandle {
   Async<Done> remove(ByteString key);
 
   /**
-   * Commits changes to different keys, for which no player waits. They are refused together, but
-   * after {@code UNKNOWN} only the first few may turn out to have committed.
+   * Commits changes to different keys. They are refused together, but after {@code UNKNOWN} only
+   * the first few may turn out to have committed.
    *
    * @param changes without their positions; at least one
    * @param save whether they need the class's rules to be met, as {@link #save} does
    */
   Async<Done> changeAll(List<ShardEntry.Builder> changes, boolean save);
-
-  /**
-   * Runs the work. No player waits for the changes that it asks for at once, so each member may
-   * hold their sync back for two milliseconds, to share it with others.
-   */
-  <T> T patiently(Supplier<T> work);
 
   /** Completes if the members, asked after this call, still follow this primary. Batched. */
   Async<Done> confirm();

@@ -102,7 +102,7 @@ final class Link extends Framed {
     Message body = packet.body();
     ByteBuf frame =
         outbox
-            .startFrame(HEADER_BYTES + body.getSerializedSize(), packet.patient())
+            .startFrame(HEADER_BYTES + body.getSerializedSize())
             .writeInt(TYPE_IDS.get(body.getClass()))
             .writeLong(packet.group())
             .writeLong(packet.clusterId())
@@ -214,7 +214,7 @@ final class Link extends Framed {
 
   private void sayGoodbye() {
     part();
-    outbox.startFrame(0, false);
+    outbox.startFrame(0);
   }
 
   private void part() {

@@ -32,18 +32,15 @@ final class Outbox {
   /** What all of a host's outboxes share. */
   static final class Pool {
     private final Loop loop;
-    private final Linger linger;
     private final Scratch scratch = new Scratch();
     private final AtomicLong queuedBytes = new AtomicLong();
 
     Pool(Loop loop) {
       this.loop = loop;
-      linger = new Linger(loop);
     }
   }
 
   private final Pool pool;
-  private final Linger.Connection linger;
   private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>(2);
   private @Nullable Channel channel;
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -52,7 +49,6 @@ final class Outbox {
 
   Outbox(Pool pool) {
     this.pool = pool;
-    linger = pool.linger.connection(this::flushSoon);
   }
 
   /** Until this is called, frames only gather. */
@@ -74,16 +70,11 @@ final class Outbox {
   }
 
   void add(MessageLite body) {
-    add(body, false);
-  }
-
-  /** A patient frame may {@link Linger}. Frames still leave in order. */
-  void add(MessageLite body, boolean patient) {
-    addBody(startFrame(body.getSerializedSize(), patient), body);
+    addBody(startFrame(body.getSerializedSize()), body);
   }
 
   /** Writes a frame's length, and returns the buffer that has room for the rest. */
-  ByteBuf startFrame(int length, boolean patient) {
+  ByteBuf startFrame(int length) {
     int needed = Integer.BYTES + length;
     ByteBuf chunk = chunks.peekLast();
     if (chunk == null || chunk.writableBytes() < needed) {
@@ -92,9 +83,7 @@ final class Outbox {
       chunks.add(chunk);
       account(size);
     }
-    if (!flushDue && !linger.holds(patient, needed)) {
-      flushSoon();
-    }
+    flushSoon();
     return chunk.writeInt(length);
   }
 

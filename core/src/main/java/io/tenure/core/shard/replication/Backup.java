@@ -38,7 +38,7 @@ public final class Backup {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final SharedSyncs syncs;
+  private final Store store;
   private final ShardMapMachine map;
   private final Replicas replicas;
   private final ShardLookahead lookahead;
@@ -58,7 +58,7 @@ public final class Backup {
       Consumer<Replica> onJoined) {
     this.ports = ports;
     this.messenger = messenger;
-    syncs = primaries.outbox().syncs();
+    this.store = store;
     lookahead = new ShardLookahead(store);
     this.map = map;
     this.replicas = replicas;
@@ -81,8 +81,7 @@ public final class Backup {
       ports.probe().count("shard_batch_for_earlier_process");
       return;
     }
-    ShardBatchAck.Builder ack =
-        ShardBatchAck.newBuilder().setId(batch.getId()).setPatient(batch.getPatient());
+    ShardBatchAck.Builder ack = ShardBatchAck.newBuilder().setId(batch.getId());
     // An empty batch asks whether earlier ones were lost, so its answer must not overtake theirs.
     boolean needsSync = batch.getRunsCount() == 0;
     for (int index = 0; index < batch.getRunsCount(); index++) {
@@ -95,7 +94,7 @@ public final class Backup {
       }
     }
     if (needsSync) {
-      syncs.sync(batch.getPatient(), () -> messenger.send(from.address(), ack.build()));
+      store.sync(() -> messenger.send(from.address(), ack.build()));
     } else {
       messenger.send(from.address(), ack.build());
     }

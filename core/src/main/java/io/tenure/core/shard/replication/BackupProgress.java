@@ -16,9 +16,8 @@ final class BackupProgress {
    * @param through the position synced, or -1 if the run needed no sync
    * @param question the last read whose confirmation was asked for before the run was sent
    * @param work its part of the link's {@link Arrears}
-   * @param hurried whether a player waits for it
    */
-  record Sent(BackupProgress backup, long through, long question, long work, boolean hurried) {}
+  record Sent(BackupProgress backup, long through, long question, long work) {}
 
   final ShardMember member;
   final Primary primary;
@@ -126,8 +125,6 @@ final class BackupProgress {
   Sent write(ShardRun.Builder run, int room) {
     queued = false;
     Tail tail = primary.tail();
-    boolean hurried =
-        !joined() || sent < primary.hurriedThrough() || answered < primary.questions();
     toldCommitted = tail.committed();
     run.setShard(shard).setTerm(term).setCommitted(toldCommitted);
     if (unsentStart != null) {
@@ -151,8 +148,7 @@ final class BackupProgress {
       wake();
     }
     unsentWork -= work;
-    return new Sent(
-        this, run.hasStart() || left < room ? sent : -1, primary.questions(), work, hurried);
+    return new Sent(this, run.hasStart() || left < room ? sent : -1, primary.questions(), work);
   }
 
   /** The caller then advances the leader. */

@@ -214,7 +214,6 @@ final class Link {
     var runs = new ArrayList<BackupProgress.Sent>(waiting.size());
     int room = BATCH_BYTES;
     long work = 0;
-    boolean hurried = false;
     while (room > 0 && !waiting.isEmpty()) {
       BackupProgress backup = waiting.remove();
       if (!backup.retired()) {
@@ -222,14 +221,13 @@ final class Link {
         BackupProgress.Sent sent = backup.write(builder, room);
         runs.add(sent);
         work += sent.work();
-        hurried |= sent.hurried();
         ShardRun run = builder.build();
         batch.addRuns(run);
         room -= run.getSerializedSize();
       }
     }
     if (!runs.isEmpty()) {
-      ShardBatch whole = batch.setPatient(!hurried).build();
+      ShardBatch whole = batch.build();
       flightBytes += whole.getSerializedSize();
       var flight = new Flight(whole, runs, arrears.begin(work), timer.sent(flightBytes));
       flights.add(flight);

@@ -12,7 +12,6 @@ import io.tenure.core.wire.ShardEntry;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,6 @@ final class LiveHandle implements PrimaryHandle {
   private final List<Runnable> damageListeners = new ArrayList<>(1);
   private boolean serving = true;
   private long preservedInShortage;
-  private boolean patient;
 
   LiveHandle(Primary primary, long number) {
     this.primary = primary;
@@ -167,16 +165,6 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
-  public <T> T patiently(Supplier<T> work) {
-    patient = true;
-    try {
-      return work.get();
-    } finally {
-      patient = false;
-    }
-  }
-
-  @Override
   public Async<Done> confirm() {
     return serving ? primary.confirm() : Async.refused(ended());
   }
@@ -244,9 +232,6 @@ final class LiveHandle implements PrimaryHandle {
             .setHead(head)
             .setBody(body)
             .build();
-    if (!patient) {
-      primary.hurryNext();
-    }
     ShardEntry whole;
     try {
       whole = asSentToIncomplete(entry);

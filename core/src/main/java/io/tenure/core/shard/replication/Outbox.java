@@ -34,9 +34,7 @@ public final class Outbox {
   private final List<Link> ready = new ArrayList<>();
   private final List<Primary> unsynced = new ArrayList<>();
   private final Arrears ownArrears;
-  private final SharedSyncs syncs;
   private long unsyncedWork;
-  private boolean hurried;
   private boolean flushDue;
   private boolean ticking;
 
@@ -46,7 +44,6 @@ public final class Outbox {
     this.roster = roster;
     this.store = store;
     lookahead = new ShardLookahead(store);
-    syncs = new SharedSyncs(ports.scheduler(), store::sync);
     ownArrears = new Arrears(ports.scheduler());
     this.lookout = lookout;
     messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);
@@ -68,16 +65,6 @@ public final class Outbox {
               lookout.timer(member),
               this::ready);
         });
-  }
-
-  /** For this host's backups too. */
-  SharedSyncs syncs() {
-    return syncs;
-  }
-
-  /** A player waits for this host's next sync. */
-  void hurry() {
-    hurried = true;
   }
 
   void sync(Primary primary) {
@@ -127,11 +114,7 @@ public final class Outbox {
       Arrears.Lot lot = ownArrears.begin(unsyncedWork);
       unsyncedWork = 0;
       Runnable advanceBacked = advancing(backed);
-      // A lone replica's mark syncs at once, so the rest have nothing to gain by waiting.
-      boolean patient = !hurried && alone.isEmpty();
-      hurried = false;
-      syncs.sync(
-          patient,
+      store.sync(
           () -> {
             ownArrears.clear(lot);
             advanceBacked.run();

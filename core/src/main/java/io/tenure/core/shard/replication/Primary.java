@@ -61,9 +61,6 @@ final class Primary {
   private boolean syncDue;
   private long questions;
 
-  /** The last position that a player waits for. */
-  private long hurriedThrough;
-
   private @Nullable LiveHandle handle;
   private long lastHandle;
 
@@ -129,7 +126,6 @@ final class Primary {
           new BackupProgress(this, host.outbox().link(member), member, next.getNumber(), start));
     }
     syncSoon();
-    host.outbox().hurry();
   }
 
   void opened() {
@@ -216,16 +212,6 @@ final class Primary {
     return new Refusal(
         ErrorCode.RULES_UNMET,
         member.getHost() + " has no memory for more objects; add hosts, or give them larger heaps");
-  }
-
-  /** A player waits for the entry that is appended next. */
-  void hurryNext() {
-    hurriedThrough = tail.last() + 1;
-    host.outbox().hurry();
-  }
-
-  long hurriedThrough() {
-    return hurriedThrough;
   }
 
   Async<Done> append(ShardEntry entry, ShardEntry whole, boolean save) {
