@@ -173,6 +173,7 @@ final class Link extends Framed {
     } else {
       if (!parting) {
         idleSweeps = 0;
+        network.heardOn(this);
       }
       Parser<? extends Message> parser = network.parser(frame.readInt());
       if (parser != null) {

@@ -139,6 +139,21 @@ public final class TcpNetwork implements Network {
     }
   }
 
+  /**
+   * A peer that knows this host by two addresses, as it may a seed, may have left a link that it
+   * dialled. Answers go back on the one that it uses, or each packet would be followed by a bare
+   * acknowledgement.
+   */
+  void heardOn(Link link) {
+    Link route = routes(link.lane()).get(link.address());
+    if (route != null
+        && route != link
+        && !route.dialled()
+        && Objects.equals(route.peer(), link.peer())) {
+      routes(link.lane()).put(link.address(), link);
+    }
+  }
+
   boolean unroute(Link link) {
     return routes(link.lane()).remove(link.address(), link);
   }

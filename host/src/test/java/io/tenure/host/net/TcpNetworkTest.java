@@ -233,6 +233,22 @@ class TcpNetworkTest {
   }
 
   @Test
+  void aPeerThatDialledTwiceIsAnsweredOnTheLinkThatItUses() throws Exception {
+    var b = new End();
+    var a = new End();
+    var alias = new Address(b.self.address().text().replace("127.0.0.1", "localhost"));
+    for (Address name : List.of(alias, b.self.address())) {
+      a.run(() -> a.network.send(name, packet(1)));
+      b.events.take();
+    }
+    Channel first = dialled.take();
+    a.run(() -> first.config().setAutoRead(false));
+
+    b.send(a, packet(2));
+    assertThat(a.events.poll(20, TimeUnit.SECONDS)).isEqualTo(new Got(b.self, packet(2)));
+  }
+
+  @Test
   void anIdleLinkClosesWithoutLossOrReport() throws Exception {
     var a = new End();
     var b = new End();
