@@ -1,11 +1,17 @@
 package io.tenure.cli.status;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.cli.data.ClassSize;
 import io.tenure.host.status.Status;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,8 +30,14 @@ public final class StatusCommand implements Subcommand, Runnable {
 
   @Option(
       names = "--objects",
-      description = "Count each class's objects and bytes instead. This reads them all.")
+      description =
+          "Count each class's objects and their states' bytes exactly, by reading them all.")
   boolean objects;
+
+  /** A host of release 0.2 counts none. */
+  private record Counted(@Nullable List<ClassSize> classes) {}
+
+  private record Shown(@JsonUnwrapped Status status, List<ClassSize> classes) {}
 
   @Override
   public void run() {
@@ -35,6 +47,36 @@ public final class StatusCommand implements Subcommand, Runnable {
       return;
     }
     Status status = host.client().get("/v1/status", Status.class);
-    output.print(status, () -> StatusText.of(status, all));
+    List<ClassSize> sizes = counted();
+    output.print(new Shown(status, sizes), () -> StatusText.of(status, all) + describe(sizes));
+  }
+
+  private List<ClassSize> counted() {
+    try {
+      return Objects.requireNonNullElse(
+          host.client().get("/v1/load", Counted.class).classes(), List.of());
+    } catch (CommandFailure untold) {
+      return List.of(); // The rest of the status matters most when things are going wrong.
+    }
+  }
+
+  private String describe(List<ClassSize> sizes) {
+    var byClass = new TreeMap<String, List<ClassSize>>();
+    sizes.forEach(
+        each -> byClass.computeIfAbsent(each.className(), _ -> new ArrayList<>()).add(each));
+    var rows = new ArrayList<List<?>>();
+    rows.add(List.of("CLASS", "OBJECTS", "BYTES ON DISK", "COUNTED IN"));
+    byClass.forEach(
+        (name, parts) -> {
+          for (List<ClassSize> row : all ? parts.stream().map(List::of).toList() : List.of(parts)) {
+            rows.add(
+                List.of(
+                    name,
+                    row.stream().mapToLong(ClassSize::objects).sum(),
+                    row.stream().mapToLong(ClassSize::bytes).sum(),
+                    String.join(", ", row.stream().map(ClassSize::cluster).toList())));
+          }
+        });
+    return sizes.isEmpty() ? "" : "\n" + Output.table(rows);
   }
 }

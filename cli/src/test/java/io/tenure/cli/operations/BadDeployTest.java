@@ -100,6 +100,13 @@ class BadDeployTest {
       int bytes = new Inventory(List.of("item0"), Map.of()).bytes().length * PLAYERS + 6;
       assertThat(operator.run("status --objects"))
           .containsPattern("inventory +deu +16 +" + bytes + "\n");
+      // Pointers, tombstones and standbys' copies are left out here too.
+      until(
+          () ->
+              assertThat(operator.run("status --all"))
+                  .containsPattern("inventory +16 +\\d+ +deu\n")
+                  .containsPattern("inventory +0 +0 +use\n"));
+      assertThat(operator.run("status --json")).contains("\"settled\":", "\"objects\":16");
     }
     try (Lab lab = lab("empty", EMPTY)) {
       var operator = new Terminal(lab.host("aus/h1"));

@@ -5,6 +5,7 @@ import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.CutPageRequest;
 import io.tenure.core.wire.CutRecord;
@@ -28,7 +29,7 @@ final class ShardReading {
   private final Cut cut;
   private final ServedShard served;
   private final BeforeImages images;
-  private final List<ByteString> met = new ArrayList<>();
+  private final List<Store.Front> met = new ArrayList<>();
 
   /** Begun once the images from before this pass have committed, as it sees no others. */
   private final Async<PrimaryHandle.Scan> scan;
@@ -62,7 +63,7 @@ final class ShardReading {
 
   /** For an image that is taken after the scan began, which may therefore miss it. */
   void meet(ByteString key) {
-    met.add(key);
+    met.add(new Store.Front(key, ByteString.EMPTY, 0));
   }
 
   private Async<CutPage> begin(int bytes) {
@@ -81,7 +82,7 @@ final class ShardReading {
   private boolean step(CutPage.Builder draft) {
     cut.requireLive();
     while (bytesLeft > 0) {
-      if (met.isEmpty() && !met.addAll(scan.now().next(KEYS_PER_STEP))) {
+      if (met.isEmpty() && !met.addAll(scan.now().fronts(KEYS_PER_STEP))) {
         draft.clearNext();
         return true;
       }
@@ -95,18 +96,21 @@ final class ShardReading {
   }
 
   /** Returns the bytes of state that it added. */
-  private int visit(ByteString found, CutPage.Builder draft) {
-    Key stored = Key.parse(found);
+  private int visit(Store.Front found, CutPage.Builder draft) {
+    Key stored = Key.parse(found.key());
     boolean isImage = images.isImage(stored);
     Key key = isImage ? images.original(stored) : stored;
     if (key.kind() != Key.Kind.HOME) {
       return 0;
     }
     ByteString place = images.place(key);
-    if (!isImage && !place.equals(found)) {
+    if (!isImage && !place.equals(found.key())) {
       return 0; // Its image is met too.
     }
-    Head head = served.read(place, Head.getDefaultInstance());
+    // With no image, only its owner can have changed since the scan met it.
+    Head head =
+        ServedShard.parse(
+            isImage ? served.primary().head(place) : found.head(), Head.getDefaultInstance());
     if (head.getKind() != Head.Kind.HELD && head.getCarrying() != Head.Kind.HELD) {
       return 0;
     }

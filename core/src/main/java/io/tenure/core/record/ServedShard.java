@@ -95,7 +95,7 @@ public final class ServedShard {
   }
 
   @SuppressWarnings("unchecked") // A message's parser yields its own type.
-  static <M extends Message> M parse(@Nullable ByteString head, M absent) {
+  public static <M extends Message> M parse(@Nullable ByteString head, M absent) {
     try {
       return head == null ? absent : (M) absent.getParserForType().parseFrom(head);
     } catch (InvalidProtocolBufferException e) {

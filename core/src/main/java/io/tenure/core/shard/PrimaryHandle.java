@@ -25,6 +25,9 @@ public interface PrimaryHandle {
   /** Larger for every later handle of the shard. */
   long firstTerm();
 
+  /** Grows with every change that commits. */
+  long position();
+
   /** Once false, for good. */
   boolean serving();
 

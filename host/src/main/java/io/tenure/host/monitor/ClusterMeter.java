@@ -43,7 +43,7 @@ final class ClusterMeter {
   private LoadRound last = LoadRound.none();
   private Scheduler.Timer forget = () -> {};
 
-  ClusterMeter(Node node, Tally tally) {
+  ClusterMeter(Node node, Tally tally, ClassCounter classes) {
     this.node = node;
     scheduler = node.ports().scheduler();
     rounds = new Shared<>(scheduler::nowNanos, FRESH, this::poll);
@@ -52,7 +52,9 @@ final class ClusterMeter {
     messenger.serve(
         HostLoadRequest.class,
         Messenger.Scope.CLUSTER,
-        (_, _) -> Async.of(own.setCounts(tally.counts()).build()));
+        (_, _) ->
+            Async.of(
+                own.clone().setCounts(tally.counts()).addAllClasses(classes.counts()).build()));
     messenger.serve(ClusterLoadRequest.class, Messenger.Scope.GROUP, (_, asked) -> answer(asked));
   }
 
@@ -82,7 +84,14 @@ final class ClusterMeter {
                 .recover(silent -> Async.DONE));
       }
     }
-    return Async.all(answers).map(_ -> round.result());
+    return Async.all(answers).map(_ -> forAllShards(round.result()));
+  }
+
+  private ClusterLoad forAllShards(ClusterLoad load) {
+    ClusterLoad.Builder whole = load.toBuilder().clearClasses();
+    int shards = node.controller().shardCount();
+    load.getClassesList().forEach(each -> whole.addClasses(ClassCounter.scaled(each, shards)));
+    return whole.build();
   }
 
   private Async<Done> ask(Roster.Host host, LoadRound round) {

@@ -10,7 +10,9 @@ import io.tenure.core.port.Disk;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.ClassCount;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.work.Memory;
 import io.tenure.host.net.Guard;
@@ -32,9 +34,10 @@ final class Gauges {
   private Gauges() {}
 
   /** A part that cannot be read just now is left out. */
-  static Async<List<Gauge>> read(Node node, Guard guard) {
+  static Async<List<Gauge>> read(Node node, Guard guard, List<ClassCount> classes) {
     var reading = new Gauges();
     reading.host(node);
+    classes.forEach(count -> reading.objects(node, count));
     guard.expiry().ifPresent(reading::certificate);
     Async<Done> version =
         ifAnswered(node.group().operator().current(), held -> reading.version(held, node.group()));
@@ -88,6 +91,29 @@ final class Gauges {
         "lag_seconds",
         "How long work lately waited for the thread",
         node.work().lag().nanos() / 1e9);
+  }
+
+  private void objects(Node node, ClassCount counted) {
+    long served =
+        node.shards().primaries().stream()
+            .filter(each -> each.shard().table() == counted.getTable())
+            .count();
+    ClassCount count = ClassCounter.scaled(counted, (int) served);
+    for (ObjectClass type : node.group().configuration().getClassesList()) {
+      if (type.getTable() == count.getTable()) {
+        String[] label = {"class", type.getName()};
+        add(
+            "objects",
+            "Objects in the shards that this host serves",
+            (double) count.getObjects(),
+            label);
+        add(
+            "object_bytes",
+            "The disk that one replica of them takes",
+            (double) count.getBytes(),
+            label);
+      }
+    }
   }
 
   private void release(String of, Release release) {

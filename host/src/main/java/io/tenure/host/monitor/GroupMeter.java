@@ -6,7 +6,9 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ClusterLoad;
 import io.tenure.core.wire.ClusterLoadRequest;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,8 +21,12 @@ final class GroupMeter {
    *
    * @param total null if no cluster is measured
    * @param clusters those that answered, and had a baseline to measure from
+   * @param classes for each class, in the clusters that answered
    */
-  record Report(@Nullable Load total, Map<String, Load> clusters) {}
+  record Report(@Nullable Load total, Map<String, Load> clusters, List<Size> classes) {}
+
+  /** A class in one cluster, as its hosts last counted it. */
+  record Size(String className, String cluster, long objects, long bytes) {}
 
   private final Node node;
   private final Shared<Report> reports;
@@ -52,17 +58,28 @@ final class GroupMeter {
         .call(contact, ClusterLoadRequest.getDefaultInstance(), ClusterLoad.class, timeoutNanos)
         .handle(
             load -> {
-              if (Load.isMeasured(load)) {
-                loads.put(seat.getCluster(), load);
-              }
+              loads.put(seat.getCluster(), load);
               return Async.DONE;
             },
             _ -> Async.DONE);
   }
 
-  private static Report summarize(Map<String, ClusterLoad> loads) {
+  private Report summarize(Map<String, ClusterLoad> loads) {
+    var sizes = new ArrayList<Size>();
+    for (ObjectClass type : node.group().configuration().getClassesList()) {
+      loads.forEach(
+          (name, load) ->
+              load.getClassesList().stream()
+                  .filter(count -> count.getTable() == type.getTable())
+                  .forEach(
+                      count ->
+                          sizes.add(
+                              new Size(
+                                  type.getName(), name, count.getObjects(), count.getBytes()))));
+    }
+    loads.values().removeIf(load -> !Load.isMeasured(load));
     var clusters = new TreeMap<String, Load>();
     loads.forEach((name, load) -> clusters.put(name, Load.of(List.of(load))));
-    return new Report(loads.isEmpty() ? null : Load.of(loads.values()), clusters);
+    return new Report(loads.isEmpty() ? null : Load.of(loads.values()), clusters, sizes);
   }
 }

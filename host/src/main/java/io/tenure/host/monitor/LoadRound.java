@@ -1,11 +1,13 @@
 package io.tenure.host.monitor;
 
 import io.tenure.core.wire.CallCounts;
+import io.tenure.core.wire.ClassCount;
 import io.tenure.core.wire.ClusterLoad;
 import io.tenure.core.wire.HostLoad;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * One poll of a cluster's hosts. A process counts only if it answered the poll before too, so a
@@ -17,6 +19,7 @@ final class LoadRound {
   private final Map<Long, CallCounts> before;
   private final Map<Long, CallCounts> byIncarnation = new HashMap<>();
   private final long[] waits = new long[Wait.COUNT * Buckets.COUNT];
+  private final Map<Integer, ClassCount> classes = new TreeMap<>();
   private long answered;
   private long failed;
   private int hosts;
@@ -36,6 +39,7 @@ final class LoadRound {
   }
 
   void add(HostLoad load) {
+    load.getClassesList().forEach(each -> classes.merge(each.getTable(), each, ClassCounter::sum));
     CallCounts now = load.getCounts();
     if (now.getWaitsCount() < waits.length) {
       return;
@@ -59,6 +63,7 @@ final class LoadRound {
         .setSpanNanos(spanNanos)
         .setHosts(hosts)
         .setCounts(counts)
+        .addAllClasses(classes.values())
         .build();
   }
 }

@@ -29,11 +29,12 @@ public final class Monitor {
       Executor core,
       Supplier<? extends Map<String, Long>> events) {
     var tally = new Tally();
-    new ClusterMeter(node, tally);
+    var classes = new ClassCounter(node);
+    new ClusterMeter(node, tally, classes);
     new ChangeLog(node).follow();
     new RepairLog(node).follow();
     var group = new GroupMeter(node);
-    var scraper = new Scraper(node, guard, core, tally, events);
+    var scraper = new Scraper(node, guard, core, tally, classes, events);
     var scrapes = new Shared<>(node.ports().scheduler()::nowNanos, Duration.ZERO, scraper::scrape);
     router.get("/live", Role.PUBLIC, _ -> Async.DONE);
     router.get("/metrics", Role.ANYONE, _ -> scrapes.get());

@@ -25,6 +25,7 @@ final class Scraper {
   private final Guard guard;
   private final Executor core;
   private final Tally tally;
+  private final ClassCounter classes;
   private final Supplier<? extends Map<String, Long>> events;
 
   /** Made at the first scrape, so a host that nobody scrapes never loads the library. */
@@ -35,16 +36,18 @@ final class Scraper {
       Guard guard,
       Executor core,
       Tally tally,
+      ClassCounter classes,
       Supplier<? extends Map<String, Long>> events) {
     this.node = node;
     this.guard = guard;
     this.core = core;
     this.tally = tally;
+    this.classes = classes;
     this.events = events;
   }
 
   Async<Content> scrape() {
-    return Gauges.read(node, guard)
+    return Gauges.read(node, guard, classes.counts())
         .then(gauges -> writeElsewhere(tally.copy(), events.get(), gauges));
   }
 

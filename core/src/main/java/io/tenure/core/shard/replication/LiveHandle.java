@@ -53,6 +53,11 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public long position() {
+    return serving ? disk().committed() : Long.MAX_VALUE;
+  }
+
+  @Override
   public boolean serving() {
     return serving;
   }
