@@ -288,7 +288,7 @@ final class Planner {
         lostAtNanos.keySet().stream().filter(this::mayReturn).collect(toSet()),
         ages(),
         rescue,
-        new Successor(roster, health, controller.position()));
+        new Successor(controller, roster, health));
   }
 
   /** As a rule all tables at once: a later one would queue behind the terms of the first. */

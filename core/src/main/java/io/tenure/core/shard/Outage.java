@@ -55,7 +55,7 @@ public record Outage(ShardId shard, boolean lost, String reason) {
     List<String> down = down(state, roster);
     return down.isEmpty()
         ? "a new primary is being chosen from the disks of "
-            + String.join(", ", Terms.hosts(state.getOpen()))
+            + String.join(", ", Terms.holders(state))
         : "no reachable copy is known to be current; it waits for "
             + String.join(", ", down)
             + returnOrRecover()
@@ -73,7 +73,7 @@ public record Outage(ShardId shard, boolean lost, String reason) {
   private static List<String> lastHolders(ShardState state) {
     return state.getPrimaryFilling() && state.getFormerCount() > 0
         ? state.getFormerList()
-        : Terms.hosts(state.getOpen());
+        : Terms.holders(state);
   }
 
   private static List<String> down(ShardState state, Roster roster) {

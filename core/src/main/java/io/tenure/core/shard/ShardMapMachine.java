@@ -185,7 +185,8 @@ public final class ShardMapMachine
   public void recovered(long position) {
     recoveredAt = position;
     states.replaceAll(
-        (shard, state) -> state.toBuilder().clearNext().clearLost().setRecovering(true).build());
+        (shard, state) ->
+            state.toBuilder().clearNext().clearEarly().clearLost().setRecovering(true).build());
     announce(List.copyOf(states.keySet()));
   }
 
@@ -199,9 +200,10 @@ public final class ShardMapMachine
     }
     var former = new TreeSet<>(state.getFormerList());
     former.addAll(issue.getHoldersList());
-    return state.toBuilder()
+    ShardTerm term = issue.getTerm().toBuilder().setNumber(position).build();
+    return (term.getEarly() ? state.toBuilder().setEarly(term) : state.toBuilder())
         .clearLost()
-        .setNext(issue.getTerm().toBuilder().setNumber(position))
+        .setNext(term)
         .clearFormer()
         .addAllFormer(former)
         .build();
@@ -233,9 +235,9 @@ public final class ShardMapMachine
         return state;
       }
       var former = new TreeSet<>(state.getFormerList());
-      former.addAll(Terms.hosts(state.getOpen()));
+      former.addAll(Terms.holders(state));
       Terms.hosts(state.getNext()).forEach(former::remove);
-      result.setOpen(state.getNext()).clearNext().clearRecovering().clearDeclined();
+      result.setOpen(state.getNext()).clearNext().clearEarly().clearRecovering().clearDeclined();
       result.clearFormer().addAllFormer(former);
     } else if (progress.getTerm() != state.getOpen().getNumber()) {
       return state;

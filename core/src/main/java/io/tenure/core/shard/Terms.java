@@ -8,6 +8,7 @@ import io.tenure.core.wire.ShardTerm;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Small questions about terms and their members. */
@@ -29,6 +30,13 @@ public final class Terms {
     return term.getMembersList().stream().map(ShardMember::getHost).toList();
   }
 
+  /** The hosts of the terms that may have made the latest commit. */
+  public static List<String> holders(ShardState state) {
+    return Stream.concat(hosts(state.getOpen()).stream(), hosts(state.getEarly()).stream())
+        .distinct()
+        .toList();
+  }
+
   public static ShardMember member(Peer peer) {
     return ShardMember.newBuilder().setHost(peer.name()).setIncarnation(peer.incarnation()).build();
   }
@@ -37,6 +45,17 @@ public final class Terms {
     return member != null
         && member.getIncarnation() == peer.incarnation()
         && member.getHost().equals(peer.name());
+  }
+
+  /** Whether that run of that host is a member, leaving or not. */
+  public static boolean has(ShardTerm term, ShardMember member) {
+    for (ShardMember each : term.getMembersList()) {
+      if (each.getIncarnation() == member.getIncarnation()
+          && each.getHost().equals(member.getHost())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static boolean includes(ShardTerm term, Peer peer) {
@@ -62,6 +81,7 @@ public final class Terms {
   public static boolean involves(ShardState state, Set<String> hosts) {
     return !Collections.disjoint(hosts, state.getPlacement().getHostsList())
         || !Collections.disjoint(hosts, hosts(state.getOpen()))
+        || !Collections.disjoint(hosts, hosts(state.getEarly()))
         || !Collections.disjoint(hosts, hosts(state.getNext()));
   }
 

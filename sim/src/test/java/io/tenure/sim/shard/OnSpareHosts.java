@@ -1,5 +1,10 @@
 package io.tenure.sim.shard;
 
+import static io.tenure.sim.shard.ShardCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.shard.Outage;
+import java.time.Duration;
 import java.util.List;
 
 /** A shard on hosts {@code a}, {@code b} and {@code c}, none of which the controller needs. */
@@ -15,5 +20,17 @@ abstract class OnSpareHosts {
   OnSpareHosts() {
     cluster.place(a, b, c);
     cluster.settle();
+  }
+
+  final void kill(String... names) {
+    List.of(names).forEach(name -> cluster.machine(name).kill());
+  }
+
+  final void assertUnavailable() {
+    assertThat(
+            cluster.world.runWithin(Duration.ofSeconds(12), () -> cluster.primary(SHARD) != null))
+        .as("served")
+        .isFalse();
+    assertThat(cluster.leader().shards.unavailable()).extracting(Outage::shard).contains(SHARD);
   }
 }

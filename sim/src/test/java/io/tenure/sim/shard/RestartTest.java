@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
@@ -243,17 +242,5 @@ class RestartTest extends OnSpareHosts {
     cluster.machines.values().forEach(Machine::start);
     assertThat(cluster.read("k")).isEqualTo("one");
     assertThat(cluster.primary().head(bytes("k"))).isEqualTo(bytes("granted"));
-  }
-
-  private void kill(String... names) {
-    List.of(names).forEach(name -> cluster.machine(name).kill());
-  }
-
-  private void assertUnavailable() {
-    assertThat(
-            cluster.world.runWithin(Duration.ofSeconds(12), () -> cluster.primary(SHARD) != null))
-        .as("served")
-        .isFalse();
-    assertThat(cluster.leader().shards.unavailable()).extracting(Outage::shard).contains(SHARD);
   }
 }

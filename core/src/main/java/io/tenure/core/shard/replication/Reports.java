@@ -1,5 +1,6 @@
 package io.tenure.core.shard.replication;
 
+import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.shard.Backlog;
 import io.tenure.core.shard.ShardId;
@@ -14,30 +15,34 @@ import java.util.Set;
 
 /**
  * Keeps the shard map up to date with this host's primaries. A term that can open is reported at
- * once, since requests wait for it. Finished copies are gathered for a moment, or a large repair
- * would cost the controller one commit for each.
+ * once, since requests wait for it; an early one opens at once instead. What nobody waits for is
+ * gathered for a moment, or a failover or a large repair would cost the controller one commit for
+ * each shard.
  */
 final class Reports {
   private static final long GATHER_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long OPENED_NANOS = Duration.ofMillis(50).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Scheduler scheduler;
   private final ShardMapMachine map;
   private final Backlog<Primary> due;
   private final Set<Primary> gathering = new LinkedHashSet<>();
+  private final Coalesced afterCopies;
+  private final Coalesced afterOpening;
 
   Reports(Scheduler scheduler, ShardMapMachine map) {
     this.scheduler = scheduler;
     this.map = map;
     due = new Backlog<>(scheduler, this::send);
+    afterCopies = new Coalesced(scheduler, GATHER_NANOS, this::gathered);
+    afterOpening = new Coalesced(scheduler, OPENED_NANOS, this::gathered);
   }
 
   /** The leader may have news. */
   void check(Primary primary) {
     if (primary.open()) {
-      if (gathering.isEmpty()) {
-        scheduler.after(GATHER_NANOS, this::gathered);
-      }
+      afterCopies.request();
       gathering.add(primary);
     } else {
       due.add(primary);
@@ -66,7 +71,11 @@ final class Reports {
     for (Primary primary : primaries) {
       ShardState state = map.state(primary.replica().id);
       TermProgress news = state == null ? null : primary.news(state);
-      if (news != null) {
+      if (news != null && !primary.open() && primary.term().getEarly()) {
+        primary.opened();
+        gathering.add(primary);
+        afterOpening.request();
+      } else if (news != null) {
         reports.add(news);
         reporting.add(primary);
       }

@@ -86,6 +86,7 @@ public final class ShardService implements Shards {
     var outbox = new Outbox(ports, messenger, roster, store, lookout);
     primaries = new Primaries(ports, map, replicas, outbox, placementCheck);
     failoverWaits = new FailoverWaits(ports.scheduler());
+    primaries.onServe(handle -> failoverWaits.end(handle.shard()));
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;
     roster.onChange(() -> rosterChangedNanos = ports.scheduler().nowNanos());
     work.watch(primaries::uncommitted);

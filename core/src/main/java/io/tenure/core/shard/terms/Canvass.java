@@ -27,7 +27,8 @@ final class Canvass {
   private static final long TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
-  private record Round(ShardId shard, long since, Set<Peer> asked, Map<Peer, DiskReport> reports) {}
+  private record Round(
+      ShardId shard, Object since, Set<Peer> asked, Map<Peer, DiskReport> reports) {}
 
   private final Scheduler scheduler;
   private final Messenger messenger;
@@ -47,11 +48,11 @@ final class Canvass {
   /**
    * The answers so far, by host. The others are asked at the next {@link #ask}.
    *
-   * @param since the position of the last event that made earlier answers void
+   * @param since stands for the last event that made earlier answers void
    */
-  Map<String, DiskReport> answers(ShardId shard, long since, List<Peer> processes) {
+  Map<String, DiskReport> answers(ShardId shard, Object since, List<Peer> processes) {
     Round round = rounds.get(shard);
-    if (round == null || round.since() != since) {
+    if (round == null || !round.since().equals(since)) {
       round = new Round(shard, since, new HashSet<>(), new HashMap<>());
       rounds.put(shard, round);
     }

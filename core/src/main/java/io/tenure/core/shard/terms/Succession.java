@@ -30,6 +30,9 @@ final class Succession {
     /** Whether there is a verdict against the host. */
     boolean sick(String host);
 
+    /** Whether every host has a release that knows of early terms. */
+    boolean upgraded();
+
     default boolean stillRuns(@Nullable ShardMember member) {
       Peer process = member == null ? null : usable(member.getHost());
       return process != null && Terms.is(member, process);
@@ -51,6 +54,11 @@ final class Succession {
     @Override
     public boolean sick(String host) {
       return all.sick(host);
+    }
+
+    @Override
+    public boolean upgraded() {
+      return all.upgraded();
     }
   }
 
@@ -91,15 +99,19 @@ final class Succession {
         .setChosenAt(position);
   }
 
-  /** Whether the shard's latest term is this one, but for its number. */
+  /** Whether the shard's latest term has these members, on these conditions. */
   static boolean isCurrent(ShardState state, ShardTerm term) {
-    return Terms.primary(state) != null
-        && Terms.latest(state).toBuilder().clearNumber().build().equals(term);
+    return Terms.primary(state) != null && bare(Terms.latest(state)).equals(bare(term));
+  }
+
+  private static ShardTerm bare(ShardTerm term) {
+    return term.toBuilder().clearNumber().clearEarly().build();
   }
 
   /**
    * A primary that is sure to have every committed entry or know that it lacks it, without asking
-   * any disk: a member of the open term that never stopped, or one already chosen to succeed it.
+   * any disk: a member of the open term and of any early one that never stopped, or one already
+   * chosen to succeed it.
    */
   static @Nullable String survivor(ShardState state, Hosts hosts) {
     if (state.hasNext()
@@ -114,6 +126,7 @@ final class Succession {
       return firstPlaced(state, hosts);
     }
     return state.getOpen().getMembersList().stream()
+        .filter(member -> !state.hasEarly() || Terms.has(state.getEarly(), member))
         .filter(hosts::stillRuns)
         .map(ShardMember::getHost)
         .max(Comparator.comparingInt(host -> merit(state, host)))
@@ -130,6 +143,16 @@ final class Succession {
    */
   static @Nullable String latestDisk(
       ShardState state, List<String> asked, Map<String, DiskReport> answers, Hosts hosts) {
+    ShardTerm early = state.getEarly();
+    for (ShardMember member : early.getMembersList()) {
+      DiskReport report = answers.get(member.getHost());
+      if (report != null && hosts.stillRuns(member) && report.getTerm() >= early.getNumber()) {
+        return member.getHost();
+      }
+    }
+    if (state.hasEarly() && !showsWhatEarlyTermDid(state, answers, hosts)) {
+      return null;
+    }
     long open = state.getOpen().getNumber();
     List<Map.Entry<String, DiskReport>> reached =
         answers.entrySet().stream()
@@ -150,6 +173,32 @@ final class Succession {
                 .thenComparingInt(answer -> merit(state, answer.getKey())))
         .map(Map.Entry::getKey)
         .orElse(null);
+  }
+
+  /**
+   * Whether, if the early term committed anything, one of these disks has it. A member that it left
+   * out cannot tell, and one that was wiped looks like one that never joined.
+   */
+  private static boolean showsWhatEarlyTermDid(
+      ShardState state, Map<String, DiskReport> answers, Hosts hosts) {
+    boolean over = false;
+    boolean everyone = true;
+    int reached = 0;
+    int sound = 0;
+    for (ShardMember member : state.getEarly().getMembersList()) {
+      DiskReport report = answers.get(member.getHost());
+      boolean givenUp = hosts.givenUp(member.getHost());
+      over |= givenUp || (report != null && !hosts.stillRuns(member));
+      everyone &= givenUp || report != null;
+      if (report != null && hosts.stillRuns(member)) {
+        // It never stopped, so its word is as good as two disks'.
+        sound += 2;
+      } else if (report != null && report.getTerm() >= state.getOpen().getNumber()) {
+        reached++;
+        sound += report.getInDoubt() ? 0 : 1;
+      }
+    }
+    return over && (sound >= 2 || (everyone && reached > 0));
   }
 
   /**
@@ -201,7 +250,19 @@ final class Succession {
             .setReplicas(placement.getReplicas());
     addMember(term, primary, placement, hosts);
     backups.forEach(host -> addMember(term, host, placement, hosts));
-    return term.build();
+    return term.setEarly(hosts.upgraded() && mayOpenEarly(state, term.getMembersList())).build();
+  }
+
+  /**
+   * Only the members that it shares with the open term can succeed an early one unasked. So there
+   * must be two, one of them its primary.
+   */
+  private static boolean mayOpenEarly(ShardState state, List<ShardMember> members) {
+    ShardTerm open = state.getOpen();
+    return !state.hasEarly()
+        && !state.getRecovering()
+        && Terms.has(open, members.getFirst())
+        && members.stream().filter(member -> Terms.has(open, member)).count() >= 2;
   }
 
   private static @Nullable Set<String> backups(ShardState state, String primary, Hosts hosts) {

@@ -191,9 +191,7 @@ public final class TermIssuer implements Succession.Hosts {
     if (!answers.keySet().containsAll(asked)) {
       return false;
     }
-    return primary == null
-        ? answers.values().stream().allMatch(disk -> disk.getTerm() < state.getOpen().getNumber())
-        : !coveredByNone(answers.get(primary), answers.values()).isEmpty();
+    return primary == null || !coveredByNone(answers.get(primary), answers.values()).isEmpty();
   }
 
   private static Ranges coveredByNone(@Nullable DiskReport primary, Collection<DiskReport> disks) {
@@ -206,10 +204,11 @@ public final class TermIssuer implements Succession.Hosts {
   }
 
   private Map<String, DiskReport> askDisks(ShardId shard, ShardState state, List<String> hosts) {
+    List<Peer> processes = hosts.stream().map(this::usable).filter(Objects::nonNull).toList();
+    long since = Math.max(state.getOpen().getNumber(), map.recoveredAt());
+    // An early term may commit until one of its members is gone, so that voids the answers too.
     return canvass.answers(
-        shard,
-        Math.max(state.getOpen().getNumber(), map.recoveredAt()),
-        hosts.stream().map(this::usable).filter(Objects::nonNull).toList());
+        shard, state.hasEarly() ? List.of(since, hosts, processes) : since, processes);
   }
 
   private @Nullable String chooseByDisk(ShardId shard, ShardState state, TermIssue.Builder issue) {
@@ -235,7 +234,7 @@ public final class TermIssuer implements Succession.Hosts {
                 .filter(host -> state.hasOpen() || host.up())
                 .map(host -> host.peer().name())
                 .toList()
-            : Terms.hosts(state.getOpen());
+            : Terms.holders(state);
     return hosts.stream().filter(host -> !givenUp(host)).toList();
   }
 
@@ -279,6 +278,11 @@ public final class TermIssuer implements Succession.Hosts {
         .whenDone(
             done -> reviewAgain.run(),
             refusal -> ports.scheduler().after(RETRY_NANOS, reviewAgain));
+  }
+
+  @Override
+  public boolean upgraded() {
+    return controller.clusterRuns(Release.V0_3);
   }
 
   @Override
