@@ -6,6 +6,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
@@ -180,14 +181,23 @@ public final class ClusterRpc {
 
   private Async<ClusterAnswer> receive(ClusterRequest request) {
     return Refusals.harmless(
-        group.catchUp(request.getVersion()).then(caughtUp -> deliver(request)));
+        group.catchUp(request.getVersion()).then(caughtUp -> deliverWhenServed(request)));
   }
 
-  private Async<ClusterAnswer> deliver(ClusterRequest request) {
+  /** One that a player waits for sees a change of primary out, as a client's call does. */
+  private Async<ClusterAnswer> deliverWhenServed(ClusterRequest request) {
+    ShardId shard = servedShards.shardOf(request.getTable(), hash(request));
+    Async<Done> failover =
+        isBackground(request) || servedShards.at(shard) != null
+            ? null
+            : servedShards.failover(shard);
+    return failover == null ? deliver(shard, request) : failover.then(_ -> deliver(shard, request));
+  }
+
+  private Async<ClusterAnswer> deliver(ShardId shard, ClusterRequest request) {
     if (!configView.isOurs(request.getToSeat())) {
       throw misdirected();
     }
-    ShardId shard = servedShards.shardOf(request.getTable(), hash(request));
     ServedShard served = servedShards.at(shard);
     if (served != null) {
       return isBackground(request)

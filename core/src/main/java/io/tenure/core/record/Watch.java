@@ -9,18 +9,21 @@ import java.util.function.BooleanSupplier;
 
 /** Ends the wait for a call that may rightly take long, once its receiver is known to be gone. */
 final class Watch {
-  private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+  // Often at first, since a failover takes little longer, and less so for a claim that waits long.
+  private static final long FIRST_PERIOD_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long LAST_PERIOD_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Scheduler scheduler;
   private final Async<?> call;
   private final BooleanSupplier gone;
+  private long periodNanos = FIRST_PERIOD_NANOS;
   private Scheduler.Timer next;
 
   private Watch(Scheduler scheduler, Async<?> call, BooleanSupplier gone) {
     this.scheduler = scheduler;
     this.call = call;
     this.gone = gone;
-    next = scheduler.after(PERIOD_NANOS, this::look);
+    next = scheduler.after(periodNanos, this::look);
   }
 
   static <T> Async<T> over(Scheduler scheduler, Async<T> call, BooleanSupplier gone) {
@@ -33,7 +36,8 @@ final class Watch {
     if (gone.getAsBoolean()) {
       call.refuse(new Refusal(ErrorCode.UNKNOWN, "the host that had the call is gone"));
     } else {
-      next = scheduler.after(PERIOD_NANOS, this::look);
+      periodNanos = Math.min(periodNanos + periodNanos / 16, LAST_PERIOD_NANOS);
+      next = scheduler.after(periodNanos, this::look);
     }
   }
 }

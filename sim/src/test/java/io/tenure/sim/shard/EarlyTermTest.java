@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** {@code d} replaces {@code c}, which is paused, and the controller never hears how that went. */
 class EarlyTermTest extends OnSpareHosts {
   private final SimNetwork network = cluster.world.network();
-  private final SimNetwork.Fault unreported;
+  private SimNetwork.Fault unreported;
 
   EarlyTermTest() {
     cluster.save("k", "one");
@@ -105,6 +105,14 @@ class EarlyTermTest extends OnSpareHosts {
 
   @Test
   void butNotWhileItMayStillJoin() {
+    // Two that are left out, which would be witnesses enough of the open term.
+    unreported.heal();
+    cluster.place(a, b, c, e);
+    cluster.settle();
+    unreported = network.drop(flight -> flight.body() instanceof ControlSubmit);
+    cluster.machine(e).pause();
+    cluster.machine(c).pause();
+    cluster.until(() -> !usable(e));
     SimDisk.Snapshot before = cluster.machine(a).disk().snapshot();
     SimNetwork.Fault unsent = cluster.drop(ShardBatch.class, d);
     replaceThePausedMember();
@@ -116,6 +124,7 @@ class EarlyTermTest extends OnSpareHosts {
                 List.of(a, b).contains(flight.from().name())
                     && !members.contains(flight.to().name()));
     cluster.until(() -> !usable(a) && !usable(b));
+    cluster.machine(e).resume();
     cluster.machine(c).resume();
     cluster.world.runFor(ofSeconds(2));
     unsent.heal();
