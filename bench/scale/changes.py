@@ -15,6 +15,21 @@ def sleep_until(moment: float) -> None:
     time.sleep(max(0, moment - time.time()))
 
 
+def ask(url: str, body: object = None) -> Any:
+    request = urllib.request.Request(
+        url,
+        None if body is None else json.dumps(body).encode(),
+        {"Content-Type": "application/json"},
+    )
+    try:
+        with urllib.request.urlopen(request, timeout=30) as answer:
+            return json.loads(answer.read() or "{}")
+    except urllib.error.HTTPError as refused:
+        return {"error": refused.read().decode()}
+    except OSError as failed:
+        return {"error": str(failed)}
+
+
 class Operator:
     def __init__(self, http: dict[str, dict[str, str]], play: Play) -> None:
         self.http, self.play = http, play
@@ -23,6 +38,14 @@ class Operator:
         with ThreadPoolExecutor(len(self.play.events) + 1) as pool:
             events = list(pool.map(self._follow, self.play.events))
         return {"from": self.play.time_of(0), "seconds": self.play.seconds, "events": events}
+
+    def await_safe(self, cluster: str) -> bool:
+        """False if the run ends before the cluster is safe to switch off."""
+        while time.time() < self.play.time_of(self.play.seconds):
+            if cluster in self._ask("use", "/v1/config/status").get("safeToSwitchOff", []):
+                return True
+            time.sleep(2)
+        return False
 
     def _follow(self, event: Event) -> dict[str, Any]:
         began = self.play.time_of(event.second)
@@ -39,6 +62,11 @@ class Operator:
             if seen["version"] is None:
                 return seen | {"refused": answer}
             seen["unfinished"] = self._count(began, self._unfinished)
+        elif event.kind == "off":
+            safe = self.await_safe(event.what)
+            changes = (each for each in self.play.events if each[1:] == ("retire", event.what))
+            since = self.play.time_of(max((each.second for each in changes), default=0))
+            seen["safeSAfterRetiring"] = round(time.time() - since, 1) if safe else None
         elif event.loses_racks():
             clusters = {rack.partition("/")[0] for rack in event.what.split(",")}
             time.sleep(5)
@@ -67,15 +95,4 @@ class Operator:
 
     def _ask(self, cluster: str, path: str, body: object = None) -> Any:
         """Asks a host in the first rack, so a run should fail the others."""
-        request = urllib.request.Request(
-            f"http://{self.http[cluster]['r1']}{path}",
-            None if body is None else json.dumps(body).encode(),
-            {"Content-Type": "application/json"},
-        )
-        try:
-            with urllib.request.urlopen(request, timeout=30) as answer:
-                return json.load(answer)
-        except urllib.error.HTTPError as refused:
-            return {"error": refused.read().decode()}
-        except OSError as failed:
-            return {"error": str(failed)}
+        return ask(f"http://{self.http[cluster]['r1']}{path}", body)

@@ -1,4 +1,4 @@
-"""Deals a run's faults to this machine's hosts. It works from outside, so on any release."""
+"""Deals a run's faults to this machine's hosts. All but `sicken` work on any release."""
 
 import os
 import shutil
@@ -12,14 +12,18 @@ from pathlib import Path
 from typing import Any
 
 from scale import costs
-from scale.changes import sleep_until
+from scale.changes import Operator, ask, sleep_until
 from scale.plan import THRESHOLD_MIB, Event, Play
 
 SIGNALS = {"freeze": signal.SIGSTOP, "kill": signal.SIGKILL, "stop": signal.SIGTERM}
 SPINNERS_PER_CORE = 8
+HEALTHY = {"lateMs": 0, "diskMs": 0, "stallMs": 0, "everyMs": 1000, "speed": 1}
+SICKNESSES = [{"lateMs": 20}, {"diskMs": 40}, {"stallMs": 200}]
 
 
-def deal(play: Play, lab: Path, hosts: Callable[[], Any], start: Callable[[str], int]) -> None:
+def deal(
+    play: Play, lab: Path, hosts: Callable[[], Any], start: Callable[[str], int], operator: Operator
+) -> None:
     with ThreadPoolExecutor(len(play.events) + 1) as pool:
         for event in play.events:
             sleep_until(play.time_of(event.second))
@@ -37,6 +41,10 @@ def deal(play: Play, lab: Path, hosts: Callable[[], Any], start: Callable[[str],
                 pool.submit(_stall, pids, _healed_at(play, event))
             elif event.kind == "starve":
                 pool.submit(_starve, _healed_at(play, event))
+            elif event.kind == "sicken":
+                pool.submit(_sicken, named, event, _healed_at(play, event))
+            elif event.kind == "off":
+                pool.submit(_switch_off, pids, event.what, operator)
             elif event.kind == "fill":
                 _fill_disk(lab)
 
@@ -57,6 +65,22 @@ def _stall(pids: list[int], until: int) -> None:
         time.sleep(0.2)
         _signal(pids, signal.SIGCONT)
         time.sleep(0.8)
+
+
+def _sicken(hosts: Any, event: Event, until: int) -> None:
+    order = event.what.split(",")
+    for host in hosts:
+        name = costs.host_id(host)
+        how = SICKNESSES[order.index(name) % len(SICKNESSES) if name in order else 0]
+        print(name, "sickens:", how, ask(f"{host['http']}/v1/lab/slow", HEALTHY | how))
+    sleep_until(until)
+    for host in hosts:
+        ask(f"{host['http']}/v1/lab/slow", HEALTHY)
+
+
+def _switch_off(pids: list[int], cluster: str, operator: Operator) -> None:
+    if operator.await_safe(cluster):
+        _signal(pids, signal.SIGKILL)
 
 
 def _starve(until: int) -> None:

@@ -47,6 +47,18 @@ class Machine:
         options = ["--preload-only", "--preloaded", str(preloaded)]
         return self._load("preload", {}, options, history) if self.drives else 0
 
+    def read_back(self, without: list[str]) -> int:
+        """The objects of a cluster that is off are asked for at the next one, its heir."""
+        clusters = self.plan["workload"]["clusters"]
+        names = list(clusters)
+        asked = {
+            name: next(clusters[each] for each in (names * 2)[place:] if each not in without)
+            for place, name in enumerate(names)
+        }
+        if not self.drives:
+            return 0
+        return self._load("read-back", {"clusters": asked}, ["--read-back"], history=True)
+
     def play(self, play: Play) -> int:
         with ThreadPoolExecutor(8) as pool:
             parts = [pool.submit(self._trace, play)]
@@ -104,7 +116,8 @@ class Machine:
         (self.out / f"{play.name}.trace.gz").write_bytes(gzip.compress(json.dumps(whole).encode()))
 
     def _deal_faults(self, play: Play) -> None:
-        faults.deal(play, self.lab, self._hosts, lambda host: self._lab("start", host))
+        operator = Operator(self.plan["http"], play)
+        faults.deal(play, self.lab, self._hosts, lambda host: self._lab("start", host), operator)
 
     def _watch(self, play: Play) -> None:
         """Costs are those before the first event; the logs are read after the last."""

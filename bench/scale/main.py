@@ -23,9 +23,12 @@ def main() -> int:
     plan.add_options(step("plan", "write the topology and the workload", on_machine=False))
     step("up", "start this machine's hosts, or those of them that have stopped")
     step("idle", "measure what this machine's hosts cost for 20 s")
-    preload = step("preload", "create the objects, or read back those that exist")
+    preload = step("preload", "create the objects that are missing")
     preload.add_argument("--history", action="store_true", help="record the calls")
     preload.add_argument("--preloaded", type=int, default=0, help="the last plan's --objects")
+    step("read-back", "check that every object is there, and whole").add_argument(
+        "--without", default="", metavar="CLUSTER,...", help="those that are switched off"
+    )
     play = step("play", "offer load while the events happen")
     play.add_argument("name", help="names the results")
     play.add_argument("--start-at", type=int, required=True, help="in seconds since 1970")
@@ -38,10 +41,12 @@ def main() -> int:
         action="append",
         default=[],
         metavar="SECOND:EVENT",
-        help="rate=N, add=CLUSTER, retire=CLUSTER, mark=NAME (only starts a phase), or a fault: "
+        help="rate=N, add=CLUSTER, retire=CLUSTER, off=CLUSTER (kills it once it is safe to "
+        "switch off), mark=NAME (only starts a phase), or a fault: "
         "freeze, kill, stop (SIGTERM), start, stall (0.2 s in each second), starve (of CPU), "
-        "heal or fill (its disk), as FAULT=WHO, where WHO lists clusters, "
-        "racks and hosts, as in jpn or use/r2,deu/h7",
+        "sicken (by turns a late link, a slow disk and stalls), heal or fill (its disk), as "
+        "FAULT=WHO, where WHO lists clusters, racks and hosts, as in jpn or use/r2,deu/h7, or is "
+        "a share of all hosts, as in 1%%",
     )
     step("scan", "list the states on the disks of this machine's stopped hosts")
     summary = step("report", "sum up the machines' folders, gathered in --out", on_machine=False)
@@ -61,7 +66,7 @@ def main() -> int:
         return copies.judge(args.out, args.before)
     machine = Machine(args.machine, args.dir, args.out)
     if args.step == "play":
-        events = sorted(plan.Event.parse(text) for text in args.at)
+        events = sorted(plan.Event.parse(text).among(machine.plan["hosts"]) for text in args.at)
         return machine.play(
             plan.Play(
                 args.name,
@@ -73,6 +78,8 @@ def main() -> int:
                 args.workload,
             )
         )
+    if args.step == "read-back":
+        return machine.read_back(args.without.split(","))
     if args.step == "preload":
         return machine.preload(args.history, args.preloaded)
     return {"up": machine.up, "idle": machine.idle, "scan": machine.scan}[args.step]()

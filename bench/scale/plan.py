@@ -2,7 +2,9 @@
 
 import argparse
 import json
+import math
 import os
+import re
 import subprocess
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -20,6 +22,8 @@ KINDS = (
     "fill",
     "stall",
     "starve",
+    "sicken",
+    "off",
     "heal",
     "stop",
     "start",
@@ -44,6 +48,14 @@ class Event(NamedTuple):
         cluster = host["cluster"]
         known_as = {cluster, f"{cluster}/{host['rack']}", f"{cluster}/{host['name']}"}
         return bool(known_as & set(self.what.split(",")))
+
+    def among(self, hosts: list[str]) -> "Event":
+        """Puts names for a share such as 1%: that many of the hosts, evenly spread, or one."""
+        if not re.fullmatch(r"[1-9]\d?%", self.what):
+            return self
+        count = math.ceil(len(hosts) * int(self.what[:-1]) / 100)
+        chosen = (hosts[(2 * i + 1) * len(hosts) // (2 * count)] for i in range(count))
+        return self._replace(what=",".join(chosen))
 
     def loses_racks(self) -> bool:
         return self.kind in ("freeze", "kill") and "/r" in self.what
@@ -152,6 +164,7 @@ def write(args: argparse.Namespace) -> int:
     plan = {
         "workload": workload,
         "drivers": parts(shares, args.drivers),
+        "hosts": [f"{host['cluster']}/{host['name']}" for host in hosts],
         "threads": args.threads,
         "sample": args.sample,
         "http": {name: {host["rack"]: host["http"] for host in seeds[name]} for name in sized},

@@ -75,6 +75,10 @@ final class Driver implements AutoCloseable {
     return forEach(at -> Preload.create(at.site(), pool, existing, progress));
   }
 
+  CompletableFuture<?> readBack(Region.Pool pool, LongAdder progress) {
+    return forEach(at -> Preload.readBack(at.site(), pool, progress));
+  }
+
   CompletableFuture<?> holdResidents(LongAdder progress) {
     return forEach(at -> Preload.holdResidents(at.site(), progress));
   }

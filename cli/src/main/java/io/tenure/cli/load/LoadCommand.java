@@ -74,6 +74,11 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
   @Option(names = "--preload-only", description = "Create the objects, and stop.")
   boolean preloadOnly;
 
+  @Option(
+      names = "--read-back",
+      description = "Check that every preloaded object is there and whole, and stop.")
+  boolean readBack;
+
   @Option(names = "--skip-preload", description = "The objects are there from an earlier run.")
   boolean skipPreload;
 
@@ -104,15 +109,23 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
       results.write(save);
     }
     Report report = Report.of(results);
-    out.print(report, () -> preloadOnly ? "The objects are loaded." : report.describe());
-    boolean served = preloadOnly || report.total().granted() > 0;
+    String otherwise = readBack ? "Every object is there." : "The objects are loaded.";
+    out.print(report, () -> offersLoad() ? report.describe() : otherwise);
+    boolean served = !offersLoad() || report.total().granted() > 0;
     return served && report.wrongAnswers().isEmpty() ? 0 : CommandFailure.REFUSED;
+  }
+
+  private boolean offersLoad() {
+    return !preloadOnly && !readBack;
   }
 
   private void checkOptions() {
     require(threads >= 1 && threads <= MAX_THREADS, "--threads must be from 1 to " + MAX_THREADS);
     require(sample >= 1, "--sample must be 1 or more");
     require(!(preloadOnly && skipPreload), "--preload-only and --skip-preload leave nothing to do");
+    require(
+        !readBack || !(preloadOnly || skipPreload || preloaded != 0 || !merge.isEmpty()),
+        "--read-back goes with no option about preloading, nor with --merge");
     require(merge.isEmpty() || file == null, "--merge offers no load, so it takes no workload");
     requireWritable(save);
     requireWritable(history);
@@ -158,13 +171,15 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
       Results results;
       try {
         run.connect();
-        if (!preloadOnly) {
+        if (offersLoad()) {
           run.requireClasses(workload.classes());
         }
-        if (!skipPreload) {
+        if (readBack) {
+          run.readBack();
+        } else if (!skipPreload) {
           run.preload(preloaded);
         }
-        if (!preloadOnly) {
+        if (offersLoad()) {
           run.offer(startAt);
         }
       } finally {

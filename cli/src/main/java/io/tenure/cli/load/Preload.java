@@ -27,6 +27,7 @@ final class Preload {
 
   private final Site site;
   private final Region.Pool pool;
+  private final boolean creates;
   private final BiConsumer<Holding, Callback<Empty>> lastStep;
   private final LongAdder progress;
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
@@ -38,10 +39,12 @@ final class Preload {
       Site site,
       Region.Pool pool,
       int skipped,
+      boolean creates,
       LongAdder progress,
       BiConsumer<Holding, Callback<Empty>> lastStep) {
     this.site = site;
     this.pool = pool;
+    this.creates = creates;
     this.progress = progress;
     this.lastStep = lastStep;
     next = loaded = skipped;
@@ -51,7 +54,12 @@ final class Preload {
   /** Leaves each object free. Those that a workload of {@code existing} objects has are skipped. */
   static CompletableFuture<Boolean> create(
       Site site, Region.Pool pool, long existing, LongAdder progress) {
-    return new Preload(site, pool, site.count(pool, existing), progress, Holding::release).start();
+    return new Preload(site, pool, site.count(pool, existing), true, progress, Holding::release).start();
+  }
+
+  /** Fails unless each object is there already, with a state that a run wrote. */
+  static CompletableFuture<Boolean> readBack(Site site, Region.Pool pool, LongAdder progress) {
+    return new Preload(site, pool, 0, false, progress, Holding::release).start();
   }
 
   /** Leaves each resident held, until its client closes. */
@@ -61,7 +69,7 @@ final class Preload {
           site.keep(holding);
           then.done(Empty.getDefaultInstance());
         };
-    return new Preload(site, Region.Pool.RESIDENT, 0, progress, keep).start();
+    return new Preload(site, Region.Pool.RESIDENT, 0, true, progress, keep).start();
   }
 
   private CompletableFuture<Boolean> start() {
@@ -91,14 +99,8 @@ final class Preload {
             window = Math.max(FEWEST_AT_ONCE, window - 1);
             site.loop.after(PAUSE_NANOS, () -> load(id, began, tries));
           } else {
-            finished.completeExceptionally(
-                CommandFailure.refused(
-                    "%s/%s cannot be preloaded: %s: %s"
-                        .formatted(
-                            site.workload.inventoryClass,
-                            id,
-                            failure.getCode(),
-                            failure.getMessage())));
+            String what = creates ? "preloaded" : "read back";
+            fail(id, "cannot be %s: %s: %s".formatted(what, failure.getCode(), failure.getMessage()));
           }
         };
     site.servers
@@ -106,19 +108,18 @@ final class Preload {
         .activate(
             site.workload.inventoryClass,
             id,
-            Claim.WAIT.orCreate(),
+            creates ? Claim.WAIT.orCreate() : Claim.WAIT,
             Callback.of(holding -> fill(holding, began, again), again));
   }
 
   private void fill(Holding holding, long began, Consumer<Failure> again) {
     long version = holding.contents().getVersion();
     if (!States.genuine(holding.id(), version, holding.contents().getState())) {
-      finished.completeExceptionally(
-          CommandFailure.refused(
-              "%s/%s has a state that `load` did not write; give the workload classes of its own"
-                  .formatted(holding.className(), holding.id())));
+      fail(holding.id(), "has a state that `load` did not write; give the workload classes of its own");
     } else if (version > 0) {
       settle(holding, began, again);
+    } else if (!creates) {
+      fail(holding.id(), "has no state");
     } else {
       holding.write(
           States.make(holding.id(), 1, site.draws.inventoryBytes(), site.draws.random()),
@@ -126,6 +127,11 @@ final class Preload {
               written -> settle(holding, began, again),
               failure -> site.release(holding, released -> again.accept(failure))));
     }
+  }
+
+  private void fail(String id, String why) {
+    finished.completeExceptionally(
+        CommandFailure.refused(site.workload.inventoryClass + "/" + id + " " + why));
   }
 
   private void settle(Holding holding, long began, Consumer<Failure> again) {

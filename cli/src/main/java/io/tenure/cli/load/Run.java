@@ -39,6 +39,14 @@ record Run(Workload workload, List<Driver> drivers, Consumer<String> progress) {
     }
   }
 
+  void readBack() throws InterruptedException {
+    var done = new LongAdder();
+    Supplier<String> status = announce("Reading back", done, Pool.values());
+    for (Pool pool : Pool.values()) {
+      await(driver -> driver.readBack(pool, done), status);
+    }
+  }
+
   /** The measured window starts on a whole second, so that the series of processes line up. */
   void offer(@Nullable Instant startAt) throws InterruptedException {
     holdResidents();

@@ -77,6 +77,12 @@ class LoadCommandTest {
     try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
       String host = lab.host("use/h1").http();
       run("load", small, "--host", host, "--preload-only");
+      run("load", small, "--host", host, "--read-back");
+      String[] tooMany = {"load", large.toString(), "--host", host, "--read-back"};
+      var err = new StringWriter();
+      assertThat(Main.commandLine(tooMany).setErr(new PrintWriter(err)).execute(tooMany))
+          .isEqualTo(CommandFailure.REFUSED);
+      assertThat(err.toString()).contains("cannot be read back: NOT_FOUND");
       run("load", large, "--host", host, "--preload-only", "--preloaded=700", "--history", history);
       assertThat(history).content().contains("use-p400\"").doesNotContain("use-p0\"");
       // A missing object would be a wrong answer.
