@@ -56,6 +56,8 @@ public final class Rehearsal {
     Thread.ofPlatform().start(() -> run("load", workload, "--skip-preload", "--host", url));
     Thread.sleep(Duration.ofSeconds(3));
 
+    run("backup", folder.resolve("backup").toString(), "--host", url);
+
     // First the leader, so that another is elected; then a host that is taken for a silent one.
     sicken(hosts.getFirst(), new Slowness(0, 40, 0, 1_000, 1));
     sicken(hosts.get(2), new Slowness(800, 0, 0, 1_000, 1));

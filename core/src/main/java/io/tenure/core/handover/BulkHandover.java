@@ -13,6 +13,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.work.Work;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -118,6 +119,8 @@ public final class BulkHandover {
   private void review() {
     Set<Duty> before = duties;
     duties = new LinkedHashSet<>(Duty.all(configView, settings));
+    boolean unhurried = duties.stream().allMatch(duty -> duty.onlyShares(configView));
+    pace.setKind(unhurried ? Work.SHARING : Work.HANDOVER);
     cohorts.forEach(cohort -> cohort.retain(duties));
     cohorts.removeIf(Cohort::isEmpty);
     var added = new LinkedHashMap<Cohort.Kind, Cohort>();

@@ -74,6 +74,14 @@ record Duty(
     return duties;
   }
 
+  /** Whether it only spreads the directory's load, so that no retired cluster waits for it. */
+  boolean onlyShares(ConfigView configView) {
+    return role == Role.SHIP
+        && configView.unfinished(configView.chain(table, subject)).stream()
+            .flatMap(list -> list.getMembersList().stream())
+            .allMatch(keeper -> configView.seat(keeper).getRemovedVersion() == 0);
+  }
+
   boolean covers(Key key) {
     return key.subject() == subject
         && switch (role) {

@@ -27,8 +27,8 @@ public final class Pace {
 
   private final Scheduler scheduler;
   private final WorkScheduler work;
-  private final Work kind;
   private final Queue<Runnable> waiting = new ArrayDeque<>(0);
+  private Work kind;
   private double width = AT_FIRST;
   private long open;
   private long stepBytes;
@@ -38,6 +38,11 @@ public final class Pace {
   public Pace(Scheduler scheduler, WorkScheduler work, Work kind) {
     this.scheduler = scheduler;
     this.work = work;
+    this.kind = kind;
+  }
+
+  /** The class of the steps that have yet to ask for the thread. */
+  public void setKind(Work kind) {
     this.kind = kind;
   }
 

@@ -19,6 +19,8 @@ public enum Work {
   HANDOVER(0.04, Manner.GENTLE),
   /** Moving objects into or out of the group. */
   BULK(0.04),
+  /** Shipping an added cluster its share of the directory, for which nobody waits. */
+  SHARING(0.005, Manner.GENTLE),
   /** What only needs doing some time: clearing up, checking for damage. */
   TIDY(0.005, Manner.GENTLE);
 
