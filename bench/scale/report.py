@@ -83,6 +83,8 @@ def _phases(run: Any, series: Any, apart: Any, traces: Any) -> None:
     ends = [second for second, _ in starts[1:]] + [run["seconds"]]
     for phase, ((start, label), end) in enumerate(zip(starts, ends, strict=True)):
         span = range(run["from"] + start, run["from"] + end)
+        if not span:
+            continue
         points = [point for point in series["all"] if point["epochSecond"] in span]
         granted = sum(point["granted"] for point in points) // max(1, len(span))
         refused = sum(point["refused"] for point in points)

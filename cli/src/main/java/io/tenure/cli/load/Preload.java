@@ -54,7 +54,8 @@ final class Preload {
   /** Leaves each object free. Those that a workload of {@code existing} objects has are skipped. */
   static CompletableFuture<Boolean> create(
       Site site, Region.Pool pool, long existing, LongAdder progress) {
-    return new Preload(site, pool, site.count(pool, existing), true, progress, Holding::release).start();
+    return new Preload(site, pool, site.count(pool, existing), true, progress, Holding::release)
+        .start();
   }
 
   /** Fails unless each object is there already, with a state that a run wrote. */
@@ -100,7 +101,9 @@ final class Preload {
             site.loop.after(PAUSE_NANOS, () -> load(id, began, tries));
           } else {
             String what = creates ? "preloaded" : "read back";
-            fail(id, "cannot be %s: %s: %s".formatted(what, failure.getCode(), failure.getMessage()));
+            fail(
+                id,
+                "cannot be %s: %s: %s".formatted(what, failure.getCode(), failure.getMessage()));
           }
         };
     site.servers
@@ -115,7 +118,9 @@ final class Preload {
   private void fill(Holding holding, long began, Consumer<Failure> again) {
     long version = holding.contents().getVersion();
     if (!States.genuine(holding.id(), version, holding.contents().getState())) {
-      fail(holding.id(), "has a state that `load` did not write; give the workload classes of its own");
+      fail(
+          holding.id(),
+          "has a state that `load` did not write; give the workload classes of its own");
     } else if (version > 0) {
       settle(holding, began, again);
     } else if (!creates) {
