@@ -2,6 +2,7 @@ package io.tenure.core.catalog;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Directory;
+import io.tenure.core.move.Arrivals;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -48,6 +49,7 @@ public final class Pages {
   private final ConfigView configView;
   private final ServedShards servedShards;
   private final ClusterRpc rpc;
+  private final Arrivals arrivals;
   private final LinkedHashMap<Long, Cursor> cursors = new LinkedHashMap<>();
 
   /** A scan under way, with the keys that it has met but not yet listed. */
@@ -67,7 +69,8 @@ public final class Pages {
   /** One page. The next begins at the same hash with the cursor, or else at {@code nextHash}. */
   public record Page(List<ObjectInfo> objects, String cursor, long nextHash) {}
 
-  public Pages(Ports ports, ConfigView configView, ServedShards servedShards, ClusterRpc rpc) {
+  public Pages(Ports ports, ConfigView configView, ServedShards servedShards, ClusterRpc rpc, Arrivals arrivals) {
+    this.arrivals = arrivals;
     this.ports = ports;
     this.configView = configView;
     this.servedShards = servedShards;
@@ -133,8 +136,7 @@ public final class Pages {
   }
 
   private long endOfShardAt(long hash) {
-    int shards = servedShards.shardCount();
-    return Math.ceilDiv((Ids.shard(hash, shards) + 1L) << 32, shards);
+    return servedShards.firstHash(Ids.shard(hash, servedShards.shardCount()) + 1);
   }
 
   private Async<Page> readPart(int table, int seat, int asked, PageRequest.Builder request) {
@@ -195,9 +197,12 @@ public final class Pages {
     if (cursor == null || cursor.served() != served) {
       throw Refusals.unavailable("the listing of this shard was interrupted; begin it again");
     }
-    int shards = servedShards.shardCount();
-    var page =
-        PageAnswer.newBuilder().setNextHash(Math.ceilDiv((served.index() + 1L) << 32, shards));
+    var page = PageAnswer.newBuilder().setNextHash(servedShards.firstHash(served.index() + 1));
+    if (request.getTravellers() && request.getCursor() == 0) {
+      arrivals
+          .expectedSinceBefore(served, remote.getVersion())
+          .forEach(id -> page.addListed(PageAnswer.Listed.newBuilder().setId(id)));
+    }
     if (fill(page, cursor, request)) {
       page.setCursor(ports.random().nextLong(1, Long.MAX_VALUE));
       cursors.put(page.getCursor(), cursor);
@@ -220,12 +225,24 @@ public final class Pages {
       var listed = PageAnswer.Listed.newBuilder().setTable(cursor.served().table()).setId(key.id());
       if (hash >= request.getHash()
           && hash < request.getEndHash()
-          && list(listed, cursor.served(), key, request.getStates())) {
+          && (request.getTravellers()
+              ? listTraveller(listed, cursor.served(), key)
+              : list(listed, cursor.served(), key, request.getStates()))) {
         page.addListed(listed);
         bytes += listed.getState().size();
       }
     }
     return true;
+  }
+
+  /** An object that is still at its first generation was created where it is. */
+  private static boolean listTraveller(PageAnswer.Listed.Builder listed, ServedShard served, Key key) {
+    if (key.kind() != Key.Kind.HOME) {
+      return false;
+    }
+    Head head = served.read(key.bytes(), Head.getDefaultInstance());
+    listed.setHead(Head.newBuilder().setGeneration(head.getGeneration()));
+    return head.getKind() != Head.Kind.HELD || head.getGeneration() > 1;
   }
 
   /** Fills in what this record says of its name; false if it says nothing of use. */

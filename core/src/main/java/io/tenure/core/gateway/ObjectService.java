@@ -34,6 +34,7 @@ import io.tenure.core.move.Prefetches;
 import io.tenure.core.move.Salvage;
 import io.tenure.core.move.Scouts;
 import io.tenure.core.move.Survey;
+import io.tenure.core.move.Travellers;
 import io.tenure.core.ownership.Announcements;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Mints;
@@ -108,7 +109,7 @@ public final class ObjectService {
     new Departures(configView, records, grants, owners, waiters, arrivals, salvage, announcements)
         .serve(rpc);
     var scouts = new Scouts(ports.probe(), configView, rpc);
-    var detours = new Detours(ports, survey);
+    var detours = new Detours(ports, survey, new Travellers(ports, configView, rpc, servedShards, arrivals));
     var activations =
         new Activations(
             ports,
@@ -145,7 +146,7 @@ public final class ObjectService {
             chores);
 
     inspector = new Inspector(configView, directory, survey);
-    pages = new Pages(ports, configView, servedShards, rpc);
+    pages = new Pages(ports, configView, servedShards, rpc, arrivals);
     restorer = new Restorer(configView, rpc, records, directory, survey);
     importer = new Importer(work, configView, rpc, records, restorer);
 

@@ -16,6 +16,7 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.ListChain;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -29,9 +30,16 @@ public final class Arrivals {
   private final ClusterRpc rpc;
   private final SeatRecords records;
   private final Directory directory;
-  private final Map<Name, Integer> expected = new HashMap<>();
+  private final Map<Name, Calls> expected = new HashMap<>();
 
   private record Name(int table, String id) {}
+
+  /** The open calls for a name, none of which began under an earlier configuration. */
+  private record Calls(int count, long version) {
+    Calls plus(int more) {
+      return new Calls(count + more, version);
+    }
+  }
 
   public Arrivals(
       Probe probe,
@@ -56,11 +64,19 @@ public final class Arrivals {
     return expected.containsKey(new Name(served.table(), id));
   }
 
+  /** The table's names that calls of an earlier configuration may still bring here. */
+  public List<String> expectedSinceBefore(ServedShard served, long version) {
+    return expected.entrySet().stream()
+        .filter(open -> open.getKey().table() == served.table() && open.getValue().version() < version)
+        .map(open -> open.getKey().id())
+        .toList();
+  }
+
   <T> Async<T> expecting(ServedShard served, String id, Supplier<Async<T>> calls) {
     var name = new Name(served.table(), id);
-    expected.merge(name, 1, Integer::sum);
+    expected.merge(name, new Calls(1, configView.version()), (open, one) -> open.plus(1));
     Async<T> result = Async.attempt(calls);
-    result.always(() -> expected.computeIfPresent(name, (same, n) -> n == 1 ? null : n - 1));
+    result.always(() -> expected.computeIfPresent(name, (same, open) -> open.count() == 1 ? null : open.plus(-1)));
     return result;
   }
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A dark cluster blocks thousands of claims a second, so surveys are rationed. One that has to
  * wait stands in line, and its claim is refused as {@code UNAVAILABLE}, which clients repeat. The
- * survey runs in its turn whether or not the claim is back, and the repeat finds its result.
+ * survey runs in its turn whether or not the claim is back, and the repeat finds its result. Once
+ * the dark cluster is retired, {@link Travellers} spares most claims a survey.
  */
 public final class Detours {
   /** For how long a survey that found no way round is believed. */
@@ -32,9 +33,11 @@ public final class Detours {
   private static final long IDLE_EARNING_NANOS = Duration.ofMillis(5).toNanos();
 
   private static final int MAX_NAMES = 50_000;
+  private static final int TURNS_AT_ONCE = 64;
 
   private final Ports ports;
   private final Survey survey;
+  private final Travellers travellers;
   private final Allowance allowance = new Allowance();
 
   /** The surveys that were put off, the earliest first. */
@@ -57,7 +60,8 @@ public final class Detours {
    */
   private record Finding(Block block, Lead best, @Nullable Refusal doubt, long atNanos) {}
 
-  public Detours(Ports ports, Survey survey) {
+  public Detours(Ports ports, Survey survey, Travellers travellers) {
+    this.travellers = travellers;
     this.ports = ports;
     this.survey = survey;
   }
@@ -65,9 +69,16 @@ public final class Detours {
   /** Called for each activation that this host serves. */
   void earn() {
     allowance.earn();
-    while (!line.isEmpty() && mayAsk()) {
-      Map.Entry<Name, Block> first = line.pollFirstEntry();
-      ask(first.getKey(), first.getValue());
+    for (int turns = 0; turns < TURNS_AT_ONCE && !line.isEmpty(); turns++) {
+      Map.Entry<Name, Block> first = line.firstEntry();
+      boolean needless = isRuledOut(first.getKey(), first.getValue());
+      if (!needless && !mayAsk()) {
+        return;
+      }
+      line.pollFirstEntry();
+      if (!needless) {
+        ask(first.getKey(), first.getValue());
+      }
     }
   }
 
@@ -90,6 +101,12 @@ public final class Detours {
     if (finding != null && settles(finding, block)) {
       return conclude(finding, block, refusal);
     }
+    if (isRuledOut(name, block)) {
+      return Async.refused(refusal);
+    }
+    if (block.stranded()) {
+      travellers.request(table, id);
+    }
     Async<Finding> asked = underWay.get(name);
     if (asked != null) {
       return asked.then(found -> around(table, id, blocked, refusal));
@@ -108,6 +125,10 @@ public final class Detours {
                 "the object's last known home was retired while dark, and the other clusters have"
                     + " yet to be asked whether it had left in time")
             : refusal);
+  }
+
+  private boolean isRuledOut(Name name, Block block) {
+    return block.stranded() && travellers.rulesOut(name.table(), name.id(), block.lead());
   }
 
   /** A way round never goes out of date. Only a survey made for the purpose proves a stranding. */

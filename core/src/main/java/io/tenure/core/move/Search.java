@@ -229,8 +229,9 @@ final class Search {
     if (!unreachable || Announcements.isPrefetch(claim)) {
       throw refusal;
     }
-    if (hint.generation() > blocked.generation()) {
-      return follow(hint);
+    Lead known = hint.orLater(inherited());
+    if (known.generation() > blocked.generation()) {
+      return follow(known);
     }
     return parts
         .detours()

@@ -47,6 +47,11 @@ public final class ServedShards {
     return new ShardId(table, Ids.shard(hash, controller.shardCount()));
   }
 
+  /** Where a shard's range of hashes begins, and so where that of the one before it ends. */
+  public long firstHash(int shardIndex) {
+    return Math.ceilDiv((long) shardIndex << 32, shardCount());
+  }
+
   /** Whether this host has been judged sick, so that requests had better go through others. */
   boolean isSetAside() {
     return shards.health().verdict(ports.self().name()) != null;

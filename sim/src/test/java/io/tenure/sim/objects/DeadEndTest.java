@@ -7,6 +7,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.gateway.ObjectService;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.protocol.wire.ErrorCode;
@@ -41,7 +42,7 @@ class DeadEndTest {
   }
 
   @Test
-  void aRushForStrandedObjectsAsksTheSeatsOnceForEachName() {
+  void aRushForStrandedObjectsAsksTheSeatsAtMostOnceForEachName() {
     List<String> ids = createAtA(600);
     stage.darken("a");
     stage.retire("b", "a", "b");
@@ -55,7 +56,7 @@ class DeadEndTest {
         .isBetween(1L, 3L * ids.size());
     claims.forEach(claim -> assertThat(stage.refusal(claim)).isEqualTo(ErrorCode.STRANDED));
     assertThat(stage.world.probe("survey_put_off")).isPositive();
-    assertThat(stage.world.probe("search_surveyed_seats")).isEqualTo(600);
+    assertThat(stage.world.probe("search_surveyed_seats")).isBetween(1L, 600L);
   }
 
   @Test
@@ -71,6 +72,46 @@ class DeadEndTest {
         .subList(0, 500)
         .forEach(claim -> assertThat(stage.refusal(claim)).isEqualTo(ErrorCode.STRANDED));
     assertThat(stage.world.probe("survey_put_off")).isPositive();
+  }
+
+  @Test
+  void onceAShardsTravellersAreListedStrandedIsSaidWithoutASurvey() {
+    List<String> ids = createAtA(700);
+    List<String> left = ids.subList(600, 700);
+    strandAOnceTheyHaveLeftForC(left);
+    claimAtB(ids.subList(0, 20)).forEach(stage::refusal);
+    stage.run(1);
+    List<ClusterRequest> requests = watchRequestsBetweenClusters();
+
+    claimAtB(ids.subList(20, 600))
+        .forEach(claim -> assertThat(stage.refusal(claim)).isEqualTo(ErrorCode.STRANDED));
+    assertThat(requests).noneMatch(ClusterRequest::hasPeek);
+    claimAtB(left).forEach(stage::await);
+  }
+
+  @Test
+  void anObjectThatArrivesElsewhereAfterItsShardWasListedIsNotCalledStranded() {
+    List<String> ids = createAtA(20);
+    stage.run(1);
+    loseHints();
+    // Its claim has a long wait, which keeps the call open while the answer is held up.
+    var late =
+        stage
+            .world
+            .network()
+            .hold(flight -> flight.body() instanceof ClusterAnswer answer && answer.getHead().getMovedTo() != 0);
+    Async<Holding> roamer = stage.client("c").activate("inventory", "p0", Claim.WAIT);
+    stage.run(1);
+    stage.world.network().cut(stage.group.site("a"), stage.group.site("b"));
+    stage.run(8);
+    stage.retire("b", "a", "b");
+    claimAtB(ids.subList(1, 20)).forEach(stage::refusal);
+    stage.run(1);
+    assertThat(stage.world.probe("travellers_listed")).isEqualTo(2);
+
+    late.heal();
+    stage.await(roamer);
+    assertThat(stage.refusal(claimAtB(List.of("p0")).getFirst())).isEqualTo(ErrorCode.OWNED);
   }
 
   @Test
