@@ -69,7 +69,12 @@ public final class Pages {
   /** One page. The next begins at the same hash with the cursor, or else at {@code nextHash}. */
   public record Page(List<ObjectInfo> objects, String cursor, long nextHash) {}
 
-  public Pages(Ports ports, ConfigView configView, ServedShards servedShards, ClusterRpc rpc, Arrivals arrivals) {
+  public Pages(
+      Ports ports,
+      ConfigView configView,
+      ServedShards servedShards,
+      ClusterRpc rpc,
+      Arrivals arrivals) {
     this.arrivals = arrivals;
     this.ports = ports;
     this.configView = configView;
@@ -236,7 +241,8 @@ public final class Pages {
   }
 
   /** An object that is still at its first generation was created where it is. */
-  private static boolean listTraveller(PageAnswer.Listed.Builder listed, ServedShard served, Key key) {
+  private static boolean listTraveller(
+      PageAnswer.Listed.Builder listed, ServedShard served, Key key) {
     if (key.kind() != Key.Kind.HOME) {
       return false;
     }

@@ -109,7 +109,8 @@ public final class ObjectService {
     new Departures(configView, records, grants, owners, waiters, arrivals, salvage, announcements)
         .serve(rpc);
     var scouts = new Scouts(ports.probe(), configView, rpc);
-    var detours = new Detours(ports, survey, new Travellers(ports, configView, rpc, servedShards, arrivals));
+    var detours =
+        new Detours(ports, survey, new Travellers(ports, configView, rpc, servedShards, arrivals));
     var activations =
         new Activations(
             ports,

@@ -67,7 +67,8 @@ public final class Arrivals {
   /** The table's names that calls of an earlier configuration may still bring here. */
   public List<String> expectedSinceBefore(ServedShard served, long version) {
     return expected.entrySet().stream()
-        .filter(open -> open.getKey().table() == served.table() && open.getValue().version() < version)
+        .filter(
+            open -> open.getKey().table() == served.table() && open.getValue().version() < version)
         .map(open -> open.getKey().id())
         .toList();
   }
@@ -76,7 +77,10 @@ public final class Arrivals {
     var name = new Name(served.table(), id);
     expected.merge(name, new Calls(1, configView.version()), (open, one) -> open.plus(1));
     Async<T> result = Async.attempt(calls);
-    result.always(() -> expected.computeIfPresent(name, (same, open) -> open.count() == 1 ? null : open.plus(-1)));
+    result.always(
+        () ->
+            expected.computeIfPresent(
+                name, (same, open) -> open.count() == 1 ? null : open.plus(-1)));
     return result;
   }
 

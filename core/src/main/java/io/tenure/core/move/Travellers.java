@@ -147,11 +147,15 @@ public final class Travellers {
               }
               page.getListedList().forEach(listed -> note(roll, listed));
               if (page.getCursor() != 0) {
-                return read(seat, shard, range.toBuilder().setCursor(page.getCursor()).build(), roll);
+                return read(
+                    seat, shard, range.toBuilder().setCursor(page.getCursor()).build(), roll);
               }
               // The other cluster's shards may be smaller than this one's.
-              PageRequest rest = range.toBuilder().clearCursor().setHash(page.getNextHash()).build();
-              return rest.getHash() < rest.getEndHash() ? read(seat, shard, rest, roll) : Async.DONE;
+              PageRequest rest =
+                  range.toBuilder().clearCursor().setHash(page.getNextHash()).build();
+              return rest.getHash() < rest.getEndHash()
+                  ? read(seat, shard, rest, roll)
+                  : Async.DONE;
             });
   }
 

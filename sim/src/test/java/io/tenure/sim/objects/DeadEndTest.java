@@ -99,7 +99,10 @@ class DeadEndTest {
         stage
             .world
             .network()
-            .hold(flight -> flight.body() instanceof ClusterAnswer answer && answer.getHead().getMovedTo() != 0);
+            .hold(
+                flight ->
+                    flight.body() instanceof ClusterAnswer answer
+                        && answer.getHead().getMovedTo() != 0);
     Async<Holding> roamer = stage.client("c").activate("inventory", "p0", Claim.WAIT);
     stage.run(1);
     stage.world.network().cut(stage.group.site("a"), stage.group.site("b"));
