@@ -44,14 +44,15 @@ public final class Node {
     Roster roster = controller.roster();
     group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
-    shards =
-        new ShardService(ports, messenger, work, controller, roster, new LogStore(ports, work));
+    var store = new LogStore(ports, work);
+    shards = new ShardService(ports, messenger, work, controller, roster, store);
     new Reopener(ports.scheduler(), controller, group, shards.map()).listen();
     layout =
         new Layout(
             ports,
             messenger,
             work.memory(),
+            store,
             controller,
             roster,
             group,

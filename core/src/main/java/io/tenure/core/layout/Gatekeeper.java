@@ -13,6 +13,7 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
@@ -25,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +52,7 @@ final class Gatekeeper implements HostPolicy {
   private final Tables tables;
   private final Orders orders;
   private final Memory memory;
-  private final BooleanSupplier storeHasRoom;
+  private final Store store;
   private final Pacer pacer;
   private final TermJudge terms;
   // Worse news goes at once, as the leader's own reading may be old.
@@ -80,12 +80,12 @@ final class Gatekeeper implements HostPolicy {
       Tables tables,
       Orders orders,
       Memory memory,
-      BooleanSupplier storeHasRoom) {
-    this.storeHasRoom = storeHasRoom;
+      Store store) {
+    this.store = store;
     this.ports = ports;
     this.messenger = messenger;
     this.controller = controller;
-    disk = new OwnDisk(ports, roster, tables);
+    disk = new OwnDisk(ports, store, roster, tables);
     this.tables = tables;
     this.orders = orders;
     this.memory = memory;
@@ -102,7 +102,7 @@ final class Gatekeeper implements HostPolicy {
 
   @Override
   public @Nullable String objection(int table) {
-    if (storeHasRoom.getAsBoolean() && disk.excluding(table, 0, 2 * Terrain.HEADROOM) == null) {
+    if (store.hasRoom() && disk.excluding(table, 0, 2 * Terrain.HEADROOM) == null) {
       return null;
     }
     checkRoom();
@@ -155,7 +155,7 @@ final class Gatekeeper implements HostPolicy {
   }
 
   private void checkRoom() {
-    if (!storeHasRoom.getAsBoolean() && !toldExhausted) {
+    if (!store.hasRoom() && !toldExhausted) {
       notice.request();
     }
   }
@@ -201,7 +201,7 @@ final class Gatekeeper implements HostPolicy {
 
   /** Goes on after the replicas have gone, or a stale reading would bring them straight back. */
   private void notifyLeader() {
-    boolean exhausted = !storeHasRoom.getAsBoolean();
+    boolean exhausted = !store.hasRoom();
     if (exhausted) {
       exhaustedAtBytes = Math.max(exhaustedAtBytes, ports.disk().freeBytes());
       tables.all().forEach(table -> refusedBytes.putIfAbsent(table.number(), 0L));
@@ -218,7 +218,7 @@ final class Gatekeeper implements HostPolicy {
       messenger.send(
           leader,
           DiskNotice.newBuilder()
-              .setFreeBytes(ports.disk().freeBytes())
+              .setFreeBytes(disk.freeBytes())
               .setCapacityBytes(ports.disk().capacityBytes())
               .setExhausted(exhausted)
               .addAllFullTables(refusedBytes.keySet())

@@ -17,6 +17,7 @@ import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.LayoutCommand;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.ShardState;
@@ -53,6 +54,7 @@ public final class Layout {
       Ports ports,
       Messenger messenger,
       Memory memory,
+      Store store,
       Controller controller,
       Roster roster,
       Group group,
@@ -69,8 +71,7 @@ public final class Layout {
     roster.domains().define(tables::domainsOf);
     surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
     gatekeeper =
-        new Gatekeeper(
-            ports, messenger, controller, roster, tables, orders, memory, shards::hasRoom);
+        new Gatekeeper(ports, messenger, controller, roster, tables, orders, memory, store);
     map.onChange(gatekeeper::shardsChanged);
     previews = new Previews(cluster, messenger, controller, group, this::terrain);
     new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health).watch();

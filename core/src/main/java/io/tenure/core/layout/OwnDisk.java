@@ -3,6 +3,7 @@ package io.tenure.core.layout;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Ports;
+import io.tenure.core.store.Store;
 import io.tenure.placement.Rule;
 import io.tenure.placement.Site;
 import java.util.Map;
@@ -11,20 +12,27 @@ import org.jspecify.annotations.Nullable;
 /** Judges this host by the strict rules, and by its disk as it is now. */
 final class OwnDisk {
   private final Ports ports;
+  private final Store store;
   private final Roster roster;
   private final Tables tables;
   private @Nullable Site self;
 
-  OwnDisk(Ports ports, Roster roster, Tables tables) {
+  OwnDisk(Ports ports, Store store, Roster roster, Tables tables) {
+    this.store = store;
     this.ports = ports;
     this.roster = roster;
     this.tables = tables;
     roster.onChange(() -> self = null);
   }
 
+  /** What is free, and will stay so if no more is saved. */
+  long freeBytes() {
+    return Math.max(0, ports.disk().freeBytes() - store.owedBytes());
+  }
+
   /** This host, as it would be with so much less free space. */
   Site site(long lessBytes) {
-    return withFree(ports.disk().freeBytes() - lessBytes);
+    return withFree(freeBytes() - lessBytes);
   }
 
   /** The strict rule that this host would break with so much less free space. */

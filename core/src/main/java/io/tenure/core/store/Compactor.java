@@ -25,6 +25,9 @@ final class Compactor {
   /** One part in this many of the free space may go to making compactions cheaper. */
   private static final int SPARE_ROOM_PARTS = 16;
 
+  /** As much as two other hosts' primaries may have appended and not yet committed. */
+  private static final long UNDER_WAY_BYTES = 96 << 20;
+
   private final Ports ports;
   private final WorkScheduler work;
   private final Log log;
@@ -44,6 +47,7 @@ final class Compactor {
   private boolean wanted;
   private long reserveBytes;
   private long usefulSpareBytes;
+  private long owedBytes;
   private boolean hasRoom = true;
 
   Compactor(
@@ -65,6 +69,10 @@ final class Compactor {
     return hasRoom;
   }
 
+  long owedBytes() {
+    return owedBytes;
+  }
+
   void keepFree(LongUnaryOperator wantedBytes) {
     wantedFreeBytes = wantedBytes;
   }
@@ -77,6 +85,7 @@ final class Compactor {
   /** Cheap, for when the log has not grown and only others can have used the disk. */
   void checkRoom() {
     hasRoom = segments.roomBytes() > reserveBytes;
+    owedBytes = segments.spares.missingBytes();
   }
 
   /** A burst of writes leaves more spare files than will be needed. They go one at a time. */
@@ -92,7 +101,7 @@ final class Compactor {
     checkRoom();
     long room = segments.roomBytes();
     if (room < checkpoint + segmentBytes) {
-      segments.spares.hold(0);
+      hold(0, 0);
       return;
     }
     long newest = Segment.numberOf(log.end());
@@ -110,10 +119,9 @@ final class Compactor {
     // No compaction frees anything until there is this much more garbage, so that needs room as
     // well.
     long unripe = Math.max(0, Math.min(slack + checkpoint / 4, live) - garbage);
-    long held = kept == 0 ? 0 : least + unripe;
-    segments.spares.hold(held);
-    segments.spares.fill(segments.targetBytes(), kept);
-    // What garbage may take: the disk above the bound, less the next compaction's own room.
+    long held = hold(least + unripe, kept);
+    segments.spares.fill(segments.targetBytes());
+    // What garbage may take: the disk above the bound, less what is held.
     long usable = Math.max(0, room - kept - held);
     // As much garbage as data, unless the disk is short. A small store may have what it writes
     // between checkpoints, since freeing that sooner would only add passes over the index.
@@ -148,11 +156,24 @@ final class Compactor {
    */
   private void steer(Compaction running, long room, long kept) {
     long left = Math.max(0, sweepBytes - running.writtenBytes());
-    segments.spares.hold(kept == 0 ? 0 : left);
+    long held = hold(left, kept);
     // At its usual pace clients add as much as it has left to write, or more.
-    if (room < kept + 3 * left) {
+    if (room < kept + Math.max(held, left) + 2 * left) {
       running.hurry();
     }
+  }
+
+  /**
+   * Under a bound, holds room for all that must still be written once saves are refused: a
+   * compaction, a grant of every record, and the saves that primaries took before they heard. A
+   * small store holds little for those, or an empty host would need a large disk. Returns the sum.
+   */
+  private long hold(long compactionBytes, long kept) {
+    long underWay = Math.min(UNDER_WAY_BYTES, segments.liveBytes() / 2);
+    long bytes = kept == 0 ? 0 : compactionBytes + segments.futureHeadBytes() + underWay;
+    segments.spares.hold(bytes, kept == 0 ? 0 : kept + log.unsyncedBytes());
+    owedBytes = segments.spares.missingBytes();
+    return bytes;
   }
 
   /** Every segment that is nearly empty, and more until enough is freed or too much must move. */

@@ -169,6 +169,8 @@ final class Index {
     }
     if (!row.isOneFrame()) {
       charge(row.headAt(), sign * row.headBytes());
+    } else {
+      segments.chargeFutureHead(sign * row.headBytes());
     }
     if (row.isDamaged()) {
       damaged += sign;

@@ -9,6 +9,7 @@ import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,6 +165,11 @@ final class Log {
     return appendedBytes;
   }
 
+  /** The disk's free space may not show these yet. */
+  long unsyncedBytes() {
+    return Stream.concat(atDisk.stream(), unwritten.stream()).mapToLong(Batch::bytes).sum();
+  }
+
   boolean isSynced() {
     return atDisk.isEmpty() && unwritten.isEmpty();
   }
@@ -181,7 +187,7 @@ final class Log {
     var header =
         new SegmentHeader(
             Segment.numberOf(end) + 1, ports.random().nextInt(), Segment.offsetOf(end), replayFrom);
-    Segment segment = segments.begin(header);
+    Segment segment = segments.begin(header, unsyncedBytes());
     active = segment;
     segmentLimit = (int) Math.max(segments.targetBytes(), segment.file.size() - Batch.PAGE_BYTES);
     end = beginBatch(segment, 0).end();

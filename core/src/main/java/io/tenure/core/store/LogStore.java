@@ -100,6 +100,11 @@ public final class LogStore implements Store {
   }
 
   @Override
+  public long owedBytes() {
+    return compactor.owedBytes();
+  }
+
+  @Override
   public void keepFree(LongUnaryOperator wantedBytes) {
     compactor.keepFree(wantedBytes);
   }

@@ -21,6 +21,7 @@ final class Segments {
       new Long2ObjectLinkedOpenHashMap<>(4);
   private long liveBytes;
   private long checkpointBytes;
+  private long futureHeadBytes;
   private long rows;
   private boolean foundBadHeader;
 
@@ -72,8 +73,8 @@ final class Segments {
     return byNumber.isEmpty() ? null : byNumber.get(byNumber.lastLongKey());
   }
 
-  Segment begin(SegmentHeader header) {
-    String name = spares.take();
+  Segment begin(SegmentHeader header, long unsyncedBytes) {
+    String name = spares.take(unsyncedBytes + targetBytes());
     var segment = new Segment(name, disk.open(name), header);
     byNumber.put(header.number(), segment);
     return segment;
@@ -99,6 +100,16 @@ final class Segments {
   void chargeRows(int count) {
     rows += count;
     chargeCheckpoint(count * Row.BYTES);
+  }
+
+  /** Counts a head that still shares its body's frame; if negative, one that no longer does. */
+  void chargeFutureHead(int bytes) {
+    futureHeadBytes += bytes;
+  }
+
+  /** What the records would grow by if each were granted, which writes its head again. */
+  long futureHeadBytes() {
+    return futureHeadBytes;
   }
 
   long rows() {

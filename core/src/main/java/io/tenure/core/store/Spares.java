@@ -9,9 +9,9 @@ import java.util.Deque;
  * The log's files that hold nothing. They are kept because a sync that overwrites blocks costs a
  * third to a half of one that allocates them.
  *
- * <p>Some may be <i>held</i> for the next compaction, which must write before it can free. That
+ * <p>Some may be <i>held</i> for writes that cannot be refused, such as the next compaction's. That
  * room is then missing from every reading of the disk, so no copy, neighbour or other program is
- * promised it, and the compaction itself lowers the free space no further.
+ * promised it, and those writes lower the free space no further.
  */
 final class Spares {
   private static final String PREFIX = "log-";
@@ -23,6 +23,7 @@ final class Spares {
   private final Deque<String> names = new ArrayDeque<>(0);
   private long lastName;
   private long heldBytes;
+  private long keptFreeBytes;
   private boolean filling;
 
   Spares(Disk disk) {
@@ -43,24 +44,40 @@ final class Spares {
     names.push(name);
   }
 
-  /** A file for a new segment: a spare that is not held, or else a new one. */
-  String take() {
-    return hasUnheld() ? names.pop() : newName();
+  /**
+   * A file for a new segment: a spare that is not held, a new one if the disk has room for so many
+   * more bytes, or else a held one.
+   */
+  String take(long comingBytes) {
+    return hasUnheld() || !(names.isEmpty() || fits(comingBytes)) ? names.pop() : newName();
   }
 
   long bytes() {
     return names.stream().mapToLong(name -> disk.open(name).size()).sum();
   }
 
-  void hold(long bytes) {
+  /**
+   * @param keptFree how much of the disk new files should leave free
+   */
+  void hold(long bytes, long keptFree) {
     heldBytes = bytes;
+    keptFreeBytes = keptFree;
+    // A file that is used again may grow, which held files can only make up for by going.
+    long lacking = keptFree - disk.freeBytes();
+    while (lacking > 0 && !names.isEmpty()) {
+      lacking -= disk.open(names.getLast()).size();
+      disk.delete(names.removeLast());
+    }
   }
 
-  /**
-   * Makes files until the held bytes are there, as long as that leaves so much of the disk free.
-   */
-  void fill(int fileBytes, long freeBytes) {
-    if (!filling && bytes() + fileBytes <= heldBytes && disk.freeBytes() - fileBytes > freeBytes) {
+  /** What should be held and is not there. */
+  long missingBytes() {
+    return heldBytes == 0 ? 0 : Math.max(0, heldBytes - bytes());
+  }
+
+  /** Makes files until the held bytes are there, as long as they fit. */
+  void fill(int fileBytes) {
+    if (!filling && missingBytes() >= fileBytes && fits(fileBytes)) {
       filling = true;
       String name = newName();
       writeZeros(
@@ -69,7 +86,7 @@ final class Spares {
           () -> {
             filling = false;
             add(name);
-            fill(fileBytes, freeBytes);
+            fill(fileBytes);
           });
     }
   }
@@ -91,6 +108,10 @@ final class Spares {
   /** What is held is rounded down to whole files, so that a small store holds none. */
   private boolean hasUnheld() {
     return !names.isEmpty() && (heldBytes == 0 || bytes() > heldBytes);
+  }
+
+  private boolean fits(long bytes) {
+    return disk.freeBytes() - bytes > keptFreeBytes;
   }
 
   private void writeZeros(Disk.File file, int bytes, Runnable done) {

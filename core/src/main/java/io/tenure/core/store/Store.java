@@ -53,6 +53,14 @@ public interface Store {
    */
   default void keepFree(LongUnaryOperator wantedBytes) {}
 
+  /**
+   * The room for writes that cannot be refused which the store has not yet taken from the disk.
+   * Zero unless something is to be {@linkplain #keepFree kept free}.
+   */
+  default long owedBytes() {
+    return 0;
+  }
+
   /** Told, never from inside a call to the store, when a replica has a newly damaged record. */
   void onDamage(Consumer<Replica> listener);
 

@@ -1,0 +1,93 @@
+package io.tenure.sim.layout;
+
+import static io.tenure.sim.layout.Rig.BY_RACK;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.rpc.Async;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Three hosts, none of which can relieve another, are filled until they refuse. */
+class DiskBoundTest {
+  private static final long MIB = 1 << 20;
+  private static final long BOUND = 20 * MIB;
+  private static final String RULE = "freedisk > 20MiB";
+
+  private final Rig rig = Rig.of(3, 3, 8, BY_RACK, RULE);
+  private final LongSummaryStatistics free = new LongSummaryStatistics();
+  private final List<String> refusals = new ArrayList<>();
+  private SimClient client;
+
+  @BeforeEach
+  void watchTheDisks() {
+    // A store sizes its segments for the disk that it starts on.
+    rig.hosts().forEach(host -> host.disk().capacity(64 * MIB));
+    rig.hosts().forEach(Machine::restart);
+    rig.settle();
+    rig.hosts().forEach(host -> host.disk().watch(_ -> free.accept(host.disk().freeBytes())));
+    client = rig.group.client("use");
+  }
+
+  @Test
+  void writesUnderWayDoNotPassTheBound() {
+    int saved = fill(40, 100_000);
+
+    assertThat(free.getMin()).isGreaterThan(BOUND);
+    assertThat(saved * 100_000L).as("bytes saved").isGreaterThan((64 * MIB - BOUND) / 2);
+  }
+
+  @Test
+  void norDoGrantsAndReleasesOfEveryObject() {
+    int saved = fill(200, 1_000);
+    long compactions = rig.world.probe("store_swept");
+    refusals.clear();
+
+    for (int first = 0; first < 2 * saved; first += 200) {
+      together(
+          first,
+          200,
+          n -> client.activate(Rig.CLASS, rig.id(n % saved), Claim.FAIL).then(client::release));
+    }
+
+    assertThat(refusals).isEmpty();
+    assertThat(rig.world.probe("store_swept")).isGreaterThan(compactions);
+    assertThat(free.getMin()).isGreaterThan(BOUND);
+  }
+
+  /** Saves new objects, so many at a time, until some are refused. Returns how many came before. */
+  private int fill(int atOnce, int bytes) {
+    var state = ByteString.copyFrom(new byte[bytes]);
+    int saved = -atOnce;
+    while (refusals.isEmpty()) {
+      saved += atOnce;
+      together(saved, atOnce, n -> create(n).then(held -> client.writeAndRelease(held, state)));
+    }
+    rig.world.runFor(ofSeconds(3));
+    assertThat(refusals).anyMatch(refusal -> refusal.contains(RULE));
+    return saved;
+  }
+
+  private Async<Holding> create(int object) {
+    return client.activate(Rig.CLASS, rig.id(object), Claim.FAIL.orCreate());
+  }
+
+  private void together(int first, int count, IntFunction<Async<?>> call) {
+    List<Async<Boolean>> calls =
+        IntStream.range(first, first + count)
+            .mapToObj(call)
+            .map(each -> each.map(_ -> true).recover(no -> Async.of(refusals.add(no.reason()))))
+            .toList();
+    calls.forEach(rig.world::await);
+  }
+}
