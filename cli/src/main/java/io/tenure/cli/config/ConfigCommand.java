@@ -74,6 +74,22 @@ public final class ConfigCommand implements Subcommand {
     }
   }
 
+  /** A command that makes a new version. */
+  abstract static class Change implements Runnable {
+    @Mixin ChangeOptions change;
+    @Mixin HostOption host;
+    @Mixin Output out;
+
+    void send(String path, ChangeBodies.Body body) {
+      change.report(host.client(), host.client().post(path, body, ConfigDocument.class), out);
+    }
+  }
+
+  /** A change that is stated relative to the latest version. */
+  abstract static class Step extends Change {
+    @Mixin Precondition only;
+  }
+
   /** The options of a change that may remove clusters. */
   static final class Removal {
     @Option(
@@ -91,7 +107,7 @@ public final class ConfigCommand implements Subcommand {
   @Command(
       name = "inject",
       description = "Sets the whole list of clusters, either adding some or removing some.")
-  static final class Inject implements Runnable {
+  static final class Inject extends Change {
     @Parameters(arity = "1..*", split = ",", paramLabel = "CLUSTER", description = "The new list.")
     List<String> clusters;
 
@@ -103,72 +119,55 @@ public final class ConfigCommand implements Subcommand {
     long after;
 
     @Mixin Removal removal;
-    @Mixin ChangeOptions change;
-    @Mixin HostOption host;
-    @Mixin Output out;
 
     @Override
     public void run() {
       var body =
           new ChangeBodies.Inject(
               clusters, after, change.comment, removal.strand, removal.heir, null, change.dryRun);
-      send(host, "/v1/config", body, change, out);
+      send("/v1/config", body);
     }
   }
 
   @Command(name = "add", description = "Joins clusters that are running and initialised.")
-  static final class Add implements Runnable {
+  static final class Add extends Step {
     @Parameters(arity = "1..*", split = ",", paramLabel = "CLUSTER", description = "Who joins.")
     List<String> clusters;
-
-    @Mixin Precondition only;
-    @Mixin ChangeOptions change;
-    @Mixin HostOption host;
-    @Mixin Output out;
 
     @Override
     public void run() {
       var body = new ChangeBodies.Add(clusters, only.after, change.comment, change.dryRun);
-      send(host, "/v1/config/add", body, change, out);
+      send("/v1/config/add", body);
     }
   }
 
   @Command(name = "retire", description = "Removes clusters, and hands their objects to an heir.")
-  static final class Retire implements Runnable {
+  static final class Retire extends Step {
     @Parameters(arity = "1..*", split = ",", paramLabel = "CLUSTER", description = "Who leaves.")
     List<String> clusters;
 
-    @Mixin Precondition only;
     @Mixin Removal removal;
-    @Mixin ChangeOptions change;
-    @Mixin HostOption host;
-    @Mixin Output out;
 
     @Override
     public void run() {
       var body =
           new ChangeBodies.Retire(
               clusters, only.after, change.comment, removal.strand, removal.heir, change.dryRun);
-      send(host, "/v1/config/retire", body, change, out);
+      send("/v1/config/retire", body);
     }
   }
 
   @Command(
       name = "abandon",
       description = "Gives up a retired cluster's stranded objects. They are lost for good.")
-  static final class Abandon implements Runnable {
+  static final class Abandon extends Step {
     @Parameters(paramLabel = "CLUSTER", description = "A retired cluster that will not return.")
     String cluster;
-
-    @Mixin Precondition only;
-    @Mixin ChangeOptions change;
-    @Mixin HostOption host;
-    @Mixin Output out;
 
     @Override
     public void run() {
       var body = new ChangeBodies.Abandon(cluster, only.after, change.comment, change.dryRun);
-      send(host, "/v1/config/abandon", body, change, out);
+      send("/v1/config/abandon", body);
     }
   }
 
@@ -179,24 +178,14 @@ public final class ConfigCommand implements Subcommand {
         "Objects that no other cluster has are lost for good. The cluster's sessions end within a"
             + " minute."
       })
-  static final class GiveUp implements Runnable {
+  static final class GiveUp extends Step {
     @Parameters(paramLabel = "CLUSTER", description = "The cluster of the host that is asked.")
     String cluster;
-
-    @Mixin Precondition only;
-    @Mixin ChangeOptions change;
-    @Mixin HostOption host;
-    @Mixin Output out;
 
     @Override
     public void run() {
       var body = new ChangeBodies.Abandon(cluster, only.after, change.comment, change.dryRun);
-      send(host, "/v1/config/give-up", body, change, out);
+      send("/v1/config/give-up", body);
     }
-  }
-
-  private static void send(
-      HostOption host, String path, ChangeBodies.Body body, ChangeOptions change, Output out) {
-    change.report(host.client(), host.client().post(path, body, ConfigDocument.class), out);
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.core.session;
 
+import com.google.protobuf.Message;
 import io.tenure.core.Settings;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
@@ -45,7 +46,7 @@ public final class ClusterSessions implements Sessions {
   private final Group group;
   private final SessionTable table = new SessionTable();
   private final Function<SessionCommand, Async<SessionResult>> commit;
-  private final Set<Async<Lease>> forwarded = new LinkedHashSet<>();
+  private final Set<Async<?>> forwarded = new LinkedHashSet<>();
   private @Nullable Leases leases;
 
   public ClusterSessions(
@@ -92,7 +93,6 @@ public final class ClusterSessions implements Sessions {
    * @return whether it has ended
    */
   public Async<Boolean> dismiss(long session) {
-    Address leader = controller.leader();
     if (foreign(session)) {
       return Async.refused(expired(session));
     }
@@ -100,27 +100,19 @@ public final class ClusterSessions implements Sessions {
       return Async.refused(
           new Refusal(ErrorCode.CHANGE_PENDING, "every host of the cluster must first run 0.3"));
     }
-    if (leader == null) {
-      return Async.refused(leaderless());
-    }
     var dismissal = SessionDismissal.newBuilder().setSession(session).build();
-    return messenger
-        .call(leader, dismissal, SessionResult.class, Timings.RENEWAL_FORWARD_NANOS)
+    return askLeader(dismissal, SessionResult.class, this::dismissHere)
         .map(result -> result.getSession() == 0);
   }
 
   private Async<SessionResult> dismissHere(SessionDismissal dismissal) {
-    return controller
-        .confirmLeadership()
+    return confirmedLeases()
         .map(
-            confirmed -> {
-              if (leases == null) {
-                throw leaderless();
-              }
+            term -> {
               if (live(dismissal.getSession()) == null) {
                 return SessionResult.getDefaultInstance();
               }
-              leases.stopRenewing(dismissal.getSession());
+              term.stopRenewing(dismissal.getSession());
               return SessionResult.newBuilder().setSession(dismissal.getSession()).build();
             });
   }
@@ -164,15 +156,7 @@ public final class ClusterSessions implements Sessions {
       return Async.refused(expired(session));
     }
     var renewal = SessionRenewal.newBuilder().setSession(session).setPrincipal(principal).build();
-    Address leader = controller.leader();
-    if (leader == null || leader.equals(ports.self().address())) {
-      return renewHere(renewal);
-    }
-    Async<Lease> answer =
-        messenger.call(leader, renewal, Lease.class, Timings.RENEWAL_FORWARD_NANOS);
-    forwarded.add(answer);
-    answer.always(() -> forwarded.remove(answer));
-    return answer;
+    return askLeader(renewal, Lease.class, this::renewHere);
   }
 
   @Override
@@ -266,23 +250,46 @@ public final class ClusterSessions implements Sessions {
     }
     leases = controller.leading() ? new Leases(ports, settings, controller, table, commit) : null;
     // Their owners had better ask again than wait for a leader that may be dead.
-    List.copyOf(forwarded).forEach(renewal -> renewal.refuse(leaderless()));
+    List.copyOf(forwarded).forEach(call -> call.refuse(leaderless()));
+  }
+
+  /**
+   * @param here answers if this host leads, and refuses if none does
+   */
+  private <Q extends Message, A extends Message> Async<A> askLeader(
+      Q request, Class<A> answerType, Function<Q, Async<A>> here) {
+    Address leader = controller.leader();
+    if (leader == null || leader.equals(ports.self().address())) {
+      return here.apply(request);
+    }
+    Async<A> answer = messenger.call(leader, request, answerType, Timings.RENEWAL_FORWARD_NANOS);
+    forwarded.add(answer);
+    answer.always(() -> forwarded.remove(answer));
+    return answer;
   }
 
   /** Even a refusal waits for the quorum, since a deposed leader may not know the session. */
-  private Async<Lease> renewHere(SessionRenewal renewal) {
+  private Async<Leases> confirmedLeases() {
     Leases term = leases;
     if (term == null) {
       return Async.refused(leaderless());
     }
-    long session = renewal.getSession();
     return controller
         .confirmLeadership()
-        .then(
+        .map(
             confirmed -> {
               if (!term.equals(leases)) {
                 throw leaderless();
               }
+              return term;
+            });
+  }
+
+  private Async<Lease> renewHere(SessionRenewal renewal) {
+    long session = renewal.getSession();
+    return confirmedLeases()
+        .then(
+            term -> {
               if (!term.renewable(session)) {
                 throw expired(session);
               }
