@@ -44,6 +44,9 @@ final class Compactor {
   /** What the compaction under way was expected to write in all. */
   private long sweepBytes;
 
+  /** What it will free when it ends. */
+  private long condemnedBytes;
+
   private boolean wanted;
   private long reserveBytes;
   private long usefulSpareBytes;
@@ -108,14 +111,14 @@ final class Compactor {
     List<Segment> sealed = segments.all().stream().filter(s -> s.number() < newest).toList();
     long garbage = garbageBytes(sealed) - checkpoint;
     long kept = wantedFreeBytes.applyAsLong(room + garbage);
-    if (compaction != null) {
-      steer(compaction, room, kept);
-      return;
-    }
     // A compaction that may move less than this could never be worth its checkpoint.
     long leastMovable = Math.min(checkpoint / 2 + slack, (room - checkpoint) / 2);
     long live = segments.liveBytes();
     long least = Compaction.withClientsBytes(checkpoint + Math.min(leastMovable, live));
+    if (compaction != null) {
+      steer(compaction, room, kept, least);
+      return;
+    }
     // No compaction frees anything until there is this much more garbage, so that needs room as
     // well.
     long unripe = Math.max(0, Math.min(slack + checkpoint / 4, live) - garbage);
@@ -138,14 +141,16 @@ final class Compactor {
 
     boolean due = wanted || (newest - sweptThrough) * segmentBytes > stride;
     if (due || garbage > allowed) {
-      long movable = Math.min(stride, leastMovable + usable / 2);
+      long borrowable = kept == 0 ? 0 : segments.futureHeadBytes();
+      long movable = Math.min(stride, leastMovable + borrowable + usable / 2);
       movable = Math.min(movable, (room - checkpoint) / 2);
       List<Segment> condemned = sparsest(sealed, garbage + checkpoint - allowed * 3 / 4, movable);
       if (due || garbageBytes(condemned) > wasteBytes(condemned, checkpoint)) {
         sweepBytes = writtenBytes(condemned, checkpoint);
+        condemnedBytes = condemned.stream().mapToLong(segment -> segment.file.size()).sum();
         long clientsBytes = Math.min(stride, spareRoom) - sweepBytes;
         Compaction begun = begin(condemned, (double) clientsBytes / sweepBytes);
-        steer(begun, room, kept);
+        steer(begun, room, kept, least);
         begun.step();
       }
     }
@@ -153,12 +158,15 @@ final class Compactor {
 
   /**
    * A compaction frees nothing until it ends, and what clients add meanwhile could pass the bound.
+   * Grants come slowly, so it may borrow their room, as far as it will free more than the next one
+   * needs.
    */
-  private void steer(Compaction running, long room, long kept) {
+  private void steer(Compaction running, long room, long kept, long nextBytes) {
     long left = Math.max(0, sweepBytes - running.writtenBytes());
-    long held = hold(left, kept);
+    long borrowed = Math.clamp(condemnedBytes - nextBytes, 0, segments.futureHeadBytes());
+    long held = hold(left - borrowed, kept);
     // At its usual pace clients add as much as it has left to write, or more.
-    if (room < kept + Math.max(held, left) + 2 * left) {
+    if (room < kept + Math.max(held + borrowed, left) + 2 * left) {
       running.hurry();
     }
   }

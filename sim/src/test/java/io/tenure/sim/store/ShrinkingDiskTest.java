@@ -2,10 +2,13 @@ package io.tenure.sim.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.wire.ShardEntry;
+import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +67,40 @@ class ShrinkingDiskTest {
     for (; small.world.probe("store_swept") < compactions + 8; next += 1000) {
       writeRound.accept(next);
     }
+    assertThat(free.getMin()).isGreaterThan(bound);
+  }
+
+  /** No few segments then free as much as a checkpoint takes, so it must move many at once. */
+  @Test
+  void garbageThatLoadingSpreadEvenlyIsCollectedBeforeSavesAreRefused() {
+    var loaded = new Rig(1, 2L << 30);
+    int records = 100_000;
+    long bound = 40L << 20;
+    IntConsumer visit =
+        n -> {
+          loaded.put(n % 8, n, 70);
+          loaded.commit(n % 8, ShardEntry.Kind.HEAD, n, 0);
+          if (n % 20 == 0) {
+            loaded.sync();
+          }
+        };
+    for (int n = 0; n < records; n++) {
+      loaded.put(8 + n % 8, n, 0);
+      loaded.put(n % 8, n, 100);
+      visit.accept(n);
+    }
+    loaded.rest();
+    SimDisk disk = loaded.machine.disk();
+    // A store sizes its segments for the disk that it starts on.
+    disk.capacity(140L << 20);
+    loaded.restart();
+    loaded.store().keepFree(reachable -> bound * 110 / 100);
+    visit.accept(0);
+    loaded.rest();
+    disk.fillUntilFree(bound * 115 / 100);
+    var free = new LongSummaryStatistics();
+    disk.watch(_ -> free.accept(disk.freeBytes() - loaded.store().owedBytes()));
+    loaded.random.ints(records, 0, records).forEach(visit);
     assertThat(free.getMin()).isGreaterThan(bound);
   }
 
