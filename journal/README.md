@@ -53,6 +53,7 @@ models are not in this repository.
 | [forgetting-tombstones](forgetting-tombstones.md) | A shard forgets tombstones below a horizon |
 | [values-by-meaning](values-by-meaning.md) | Rules and tags compare a canonical form, and keep the text that was written |
 | [placer](placer.md) | Every rule is a cap on groups of hosts, and the search is complete |
+| [finishing-a-drain](finishing-a-drain.md) | A drain is finished when the copies are replaced, not when the hosts have left |
 | [repair-and-balance](repair-and-balance.md) | A substitute at once, a copy in a minute; a drain is a wish |
 | [spreading-by-itself](spreading-by-itself.md) | Copies, voters and the directory are spread over failure domains without a rule |
 | [stopping-and-starting](stopping-and-starting.md) | A host gives its work up, and takes it back, a little at a time; clients are told |
@@ -64,7 +65,7 @@ models are not in this repository.
 | Entry | Decision |
 |---|---|
 | [store](store.md) | One log with an index in memory, raced against RocksDB |
-| [store-damage](store-damage.md) | A replica that may have lost a frame is dropped, not rolled back |
+| [store-damage](store-damage.md) | A replica that may have lost a frame is dropped, not rolled back; a last write is mended from parity |
 | [full-disk](full-disk.md) | A write that finds no room spends a reserve, and then waits |
 | [one-thread](one-thread.md) | One thread runs the core and its links; a second, game servers' connections |
 | [speed-cycles](speed-cycles.md) | Where a cycle's CPU time goes; prefetching, small slices and the collector's threshold |

@@ -99,3 +99,33 @@ meant moving again whatever had been moved in among its rows.
 
 Two designs were not built. Subtracting the sweep's need from each reading would touch every report of a disk, and neighbours on one disk
 would still count the same room as theirs. Freeing one segment at a time needs a smaller reserve, but also a checkpoint that advances replica by replica.
+
+## Room for grants, and for saves under way
+
+A host stopped saves at its bound, and then passed it by what was already on its way and by the heads that grants add.
+
+| Option | |
+|---|---|
+| A backup turns away what does not fit | The entry is in the primary's tail already, so the shard stalls, grants too |
+| Members lend primaries credits | Sound for any burst. But idle peers' credits must be recalled, and a share of the margin is small: with 100 peers, a 4 MiB state needs 400 MiB of margin, so hosts that are not yet being relieved refuse writes that fit. Not built |
+| Stop saves a fixed share above the bound | The need depends on the records, not on the bound |
+| **Hold that room as a compaction's is, and count what is missing as used** | No new message. A burst larger than the room can still pass |
+
+Real hosts with a quota and `freedisk > 400MiB`, one run each on a shared machine. "Before" is 0.3 without this change.
+
+| | 0.2.0 | Before | Now |
+|---|---|---|---|
+| Three hosts filled by 400 writes a second, of 128 KiB at the median: least free, against the bound | 40 MiB under | 27 under | 40 over |
+| One host with 2 million rows, restarted 59 MiB over its bound, at 5,000 activations a second: least free | 184 under | 30 under | 69 over |
+| Its writes refused or unknown (in 110 s, 80 s and 80 s) | 402,855 | 135,646 | 0 |
+| Its holds lost | 17,602 | 0 | 0 |
+
+The price is disk: that host used 932 MiB after loading, against 757 before and 564 on 0.2.0.
+
+Two things were wrong at first:
+
+- **Held files did not stop the disk from filling.** A file that is used again grows when its last frame overshoots, and a burst begins many
+  segments before the disk shows any. Spare files now go back as the disk passes the 10% mark, and unsynced bytes count.
+- **The real host refused 145,000 writes with 230 MiB of garbage**, though the simulator's case had passed. Loading spreads garbage evenly, and
+  a store with no checkpoint on disk must free more than one to gain anything. The 52 MiB that a compaction might move never did, so none began.
+  It may now borrow the room held for grants.

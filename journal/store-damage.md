@@ -72,3 +72,12 @@ ignores it. A write is longer by 0.6 to 1.1 KiB, plus 4 bytes a sector, before i
 - Sealed segments are mended too. A second crash can come before the mend is written back, and the next segment's header then vouches for those bytes.
 
 What is left cannot be decided with one sync: two sectors that were lost after the sync look just like two that never arrived.
+
+The first parity loop went byte by byte, on the guess that the compiler would vectorise it. It took 0.5 µs a KiB, again for each queued batch,
+and was 37% of the core's thread on a host that took in 3 KiB states. By words it takes 0.1 µs (the best of 60 timed loops), and a queued batch carries the parity on.
+
+## A head that is damaged on every replica
+
+A standby has the state but not the owner or the epoch, since grants do not leave the cluster. Any open session could be the owner, and nothing bounds how long it lives.
+So the record cannot be mended in the background without risking two owners. Retiring the cluster already ends its sessions and has the standbys
+hand over at a new generation, so that is the remedy, and no code was added (`StateRepairTest`).
