@@ -115,6 +115,16 @@ class SuccessionTest implements Succession.Hosts {
   }
 
   @Test
+  void soDoesASickOneThatHasASubstitute() {
+    sick.add("c");
+    assertThat(Succession.withoutSick(shard.build(), this).usable("c")).isNotNull();
+    place("a", "b", "d");
+    assertThat(Succession.withoutSick(shard.build(), this).usable("c")).isNull();
+    shard.clearComplete().addComplete("c");
+    assertThat(Succession.withoutSick(shard.build(), this).usable("c")).isNotNull();
+  }
+
+  @Test
   void aMemberGoesOnAloneOnlyOnceTheOthersAreGivenUp() {
     runs.keySet().retainAll(Set.of("a"));
     givenUp.add("b");
@@ -132,6 +142,11 @@ class SuccessionTest implements Succession.Hosts {
   @Override
   public boolean givenUp(String host) {
     return givenUp.contains(host);
+  }
+
+  @Override
+  public boolean sick(String host) {
+    return sick.contains(host);
   }
 
   private void restart(String host) {
