@@ -82,6 +82,6 @@ class SiteTest {
   }
 
   private <T> T onLoop(Supplier<T> work) {
-    return CompletableFuture.supplyAsync(work, loop::execute).join();
+    return CompletableFuture.supplyAsync(work, loop).join();
   }
 }
