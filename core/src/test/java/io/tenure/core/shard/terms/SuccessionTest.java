@@ -149,6 +149,11 @@ class SuccessionTest implements Succession.Hosts {
     return sick.contains(host);
   }
 
+  @Override
+  public boolean upgraded() {
+    return true;
+  }
+
   private void restart(String host) {
     runs.merge(host, 1L, Long::sum);
   }
