@@ -86,7 +86,7 @@ public final class Host implements AutoCloseable {
   private Host(HostSpec spec, Consumer<Throwable> onBug) throws IOException {
     loop = new Loop(onBug);
     boolean roomy = Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_TWO_LOOPS;
-    clients = roomy ? new Loop("clients", onBug) : loop;
+    clients = roomy ? loop.feeder("clients") : loop;
     http = new Loop("http", onBug);
     this.spec = spec;
     guard = spec.tls() == null ? Guard.NONE : secure(spec.tls());

@@ -17,6 +17,14 @@ public interface Scheduler {
   void soon(Runnable task);
 
   /**
+   * How far apart to start work whose cost is mostly fixed, such as syncs. It is zero unless the
+   * thread is so far behind that what waits for that work would wait anyway.
+   */
+  default long spacingNanos() {
+    return 0;
+  }
+
+  /**
    * Runs a long computation where it holds nothing up, and then hands over its result. It may read
    * only what nothing changes meanwhile, and use no port.
    */

@@ -3,6 +3,7 @@ package io.tenure.core.store;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ShardEntry;
@@ -57,12 +58,15 @@ final class Log {
   private long writtenEnd;
   private long syncedEnd;
   private long appendedBytes;
+  private long writeBeganNanos;
+  private boolean spacing;
   private boolean quick;
   private boolean pumpScheduled;
 
   Log(Ports ports, Segments segments) {
     this.ports = ports;
     this.segments = segments;
+    writeBeganNanos = ports.scheduler().nowNanos();
     unawaited = new Coalesced(ports.scheduler(), UNAWAITED_NANOS, this::startWrite);
     Segment newest = segments.newest();
     replayFrom = newest == null ? 0 : newest.header.replayFrom();
@@ -220,7 +224,7 @@ final class Log {
   private void pump() {
     if (end - writtenEnd > UNAWAITED_BYTES
         || (!waiters.isEmpty() && waiters.getLast().end() > writtenEnd)) {
-      startWrite();
+      startWriteWhenDue();
     } else if (!unwritten.isEmpty()) {
       unawaited.request();
     }
@@ -230,11 +234,29 @@ final class Log {
     }
   }
 
+  private void startWriteWhenDue() {
+    Scheduler scheduler = ports.scheduler();
+    long early = scheduler.spacingNanos() - (scheduler.nowNanos() - writeBeganNanos);
+    // A full batch can take no more, so it has nothing to wait for.
+    if (early <= 0 || unwritten.size() > 1) {
+      startWrite();
+    } else if (!spacing) {
+      spacing = true;
+      scheduler.after(
+          early,
+          () -> {
+            spacing = false;
+            pump();
+          });
+    }
+  }
+
   private void startWrite() {
     if (!unwritten.isEmpty() && mayQueue(unwritten.getFirst())) {
       Batch batch = unwritten.removeFirst();
       writtenEnd = batch.end();
       long began = ports.scheduler().nowNanos();
+      writeBeganNanos = began;
       batch.write(atDisk, segmentLimit, () -> written(began));
       atDisk.add(batch);
     }

@@ -7,6 +7,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategy;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -15,14 +17,18 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.port.Scheduler;
+import java.nio.channels.spi.SelectorProvider;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One of a host's threads. A turn handles whatever the sockets, timers and disk have ready, then
@@ -45,6 +51,8 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   private final Consumer<Throwable> onBug;
   private final ArrayDeque<Runnable> putOff = new ArrayDeque<>();
   private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
+  private final Gathering gathering = new Gathering();
+  private final @Nullable Loop served;
   private boolean endOfTurnQueued;
 
   /** {@code onBug} is given any exception that escapes the core, and must stop the process. */
@@ -54,13 +62,31 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   /** The thread starts with its first task. */
   public Loop(String name, Consumer<Throwable> onBug) {
+    this(name, onBug, null);
+  }
+
+  private Loop(String name, Consumer<Throwable> onBug, @Nullable Loop served) {
     this.onBug = onBug;
+    this.served = served;
+    SelectStrategyFactory resting = () -> this::select;
     group =
         new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory(name),
-            epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            epoll
+                ? EpollIoHandler.newFactory(0, resting)
+                : NioIoHandler.newFactory(SelectorProvider.provider(), resting));
     thread = group.next();
+  }
+
+  /** A loop that feeds this one, and so may as well rest while this one is behind. */
+  public Loop feeder(String name) {
+    return new Loop(name, onBug, this);
+  }
+
+  @Override
+  public long spacingNanos() {
+    return gathering.spacingNanos();
   }
 
   @Override
@@ -125,6 +151,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   /** Netty logs an exception and carries on, which a core in an unknown state must not do. */
   public void guard(Runnable task) {
+    gathering.task(nowNanos());
     try {
       task.run();
     } catch (RuntimeException | Error bug) {
@@ -180,6 +207,18 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
             .channel(EpollSocketChannel.class)
             .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
         : dialer.channel(NioSocketChannel.class);
+  }
+
+  /**
+   * Netty asks before each turn. Nothing wakes a thread that rests, which spares the senders too.
+   */
+  private int select(IntSupplier pollSockets, boolean hasTasks) throws Exception {
+    if (hasTasks) {
+      return pollSockets.get();
+    }
+    long rest = gathering.idle(nowNanos());
+    LockSupport.parkNanos(served == null ? rest : served.spacingNanos() * 2 / 3);
+    return SelectStrategy.SELECT;
   }
 
   private void queueEndOfTurn() {

@@ -216,7 +216,14 @@ final class Faults {
       }
       case 2 -> host.stutter(dice.millis(50, 600), Duration.ofSeconds(1));
       case 3 -> host.stutter(Duration.ofMillis(45), Duration.ofMillis(50));
-      default -> host.stutter(Duration.ofMillis(5), Duration.ofMillis(10));
+      default -> {
+        host.spaceWork(Duration.ofMillis(3));
+        Runnable cure = host.stutter(Duration.ofMillis(5), Duration.ofMillis(10));
+        yield () -> {
+          host.spaceWork(Duration.ZERO);
+          cure.run();
+        };
+      }
     };
   }
 

@@ -31,6 +31,7 @@ public final class Machine<T> {
   private boolean powered = true;
   private long wallErrorMillis;
   private long lateNanos;
+  private long spacingNanos;
 
   /** The connections that this machine has opened, by their far end. */
   final Map<Machine<?>, SimNetwork.Link> links = new LinkedHashMap<>();
@@ -158,6 +159,15 @@ public final class Machine<T> {
   public void sendLate(Duration delay) {
     world.trace().note(this + " sends " + delay.toMillis() + " ms late");
     lateNanos = delay.toNanos();
+  }
+
+  /** Has its processes space their syncs, as a real one does while it is behind. */
+  public void spaceWork(Duration apart) {
+    spacingNanos = apart.toNanos();
+  }
+
+  long spacingNanos() {
+    return spacingNanos;
   }
 
   /**

@@ -183,6 +183,11 @@ final class SimProcess implements Scheduler, Network {
   }
 
   @Override
+  public long spacingNanos() {
+    return machine.spacingNanos();
+  }
+
+  @Override
   public void soon(Runnable task) {
     if (alive) {
       soon.add(task);
