@@ -123,10 +123,18 @@ final class Link implements Connection.Listener {
       transmit(
           next.call(),
           ports.nowNanos() + next.timeoutNanos(),
-          response -> {
-            uploadingBytes -= bytes;
-            ports.after(0, this::upload);
-            next.answer().accept(response);
+          new Routed() {
+            @Override
+            public boolean overtaken() {
+              return isOvertaken(next.answer());
+            }
+
+            @Override
+            public void accept(Response response) {
+              uploadingBytes -= bytes;
+              ports.after(0, Link.this::upload);
+              next.answer().accept(response);
+            }
           });
     }
   }
@@ -207,11 +215,7 @@ final class Link implements Connection.Listener {
     attempts.clear();
     var unsent = new ArrayList<>(held);
     held.clear();
-    unsent.forEach(
-        write ->
-            write
-                .answer()
-                .accept(Failures.response(ErrorCode.UNAVAILABLE, address + ": " + reason)));
+    failUnsent(unsent, reason);
     fail(orphans, reached ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE, reason);
   }
 
@@ -228,18 +232,21 @@ final class Link implements Connection.Listener {
     return watching;
   }
 
-  /** Stops waiting for the calls whose shard has moved on. They end as {@code UNKNOWN}. */
+  /** Stops waiting for the calls whose shard has moved on. Those sent end as {@code UNKNOWN}. */
   void dropOvertaken() {
-    if (attempts.isEmpty()) {
+    if (idle()) {
       return;
     }
-    var overtaken = new ArrayList<Attempt>();
-    attempts
-        .values()
-        .removeIf(
-            each ->
-                each.answer() instanceof Routed call && call.overtaken() && overtaken.add(each));
-    fail(overtaken, ErrorCode.UNKNOWN, "the shard has a new primary");
+    var sent = new ArrayList<Attempt>();
+    attempts.values().removeIf(each -> isOvertaken(each.answer()) && sent.add(each));
+    var unsent = new ArrayList<Held>();
+    held.removeIf(each -> isOvertaken(each.answer()) && unsent.add(each));
+    failUnsent(unsent, "the shard has a new primary");
+    fail(sent, ErrorCode.UNKNOWN, "the shard has a new primary");
+  }
+
+  private static boolean isOvertaken(Consumer<Response> answer) {
+    return answer instanceof Routed call && call.overtaken();
   }
 
   /** A request with no call. */
@@ -283,6 +290,12 @@ final class Link implements Connection.Listener {
     }
     keepTicking();
     fail(expired, ErrorCode.UNKNOWN, "no answer in time");
+  }
+
+  private void failUnsent(List<Held> unsent, String reason) {
+    for (Held write : unsent) {
+      write.answer().accept(Failures.response(ErrorCode.UNAVAILABLE, address + ": " + reason));
+    }
   }
 
   private void fail(List<Attempt> failed, ErrorCode code, String reason) {

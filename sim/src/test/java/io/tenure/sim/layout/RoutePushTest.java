@@ -11,10 +11,15 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ControlPush;
 import io.tenure.core.wire.ForwardedCall;
 import io.tenure.core.wire.RaftEnvelope;
+import io.tenure.protocol.Ids;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients are told of new primaries, and need not find them out. */
 class RoutePushTest {
@@ -48,16 +53,32 @@ class RoutePushTest {
     late.heal();
     voting.heal();
 
-    assertDoneSoonAfterItsShardsLeave(killed, writes);
+    assertDoneSoonAfterItsShardsLeave(killed, writes, ofMillis(50));
   }
 
-  @Test
-  void callsInFlightToASilentHostMoveAsSoonAsItsShardsDo() {
+  /** The largest states fill a connection's window, so that some are not even sent. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100_000, 1_000_000})
+  void callsInFlightToASilentHostMoveAsSoonAsItsShardsDo(int bytes) {
     Machine<Node> silent = follower();
-    silent.pause();
-    List<? extends Async<?>> writes = held.stream().map(each -> client.write(each, "x")).toList();
+    String state = "x".repeat(bytes);
 
-    assertDoneSoonAfterItsShardsLeave(silent, writes);
+    silent.pause();
+    List<? extends Async<?>> writes =
+        IntStream.range(0, held.size())
+            .filter(object -> leads(silent, rig.shardOf(object)))
+            .mapToObj(object -> client.write(held.get(object), state))
+            .toList();
+    // Only a host that waits for it notices.
+    held.stream()
+        .filter(each -> !leads(silent, Ids.shard(Ids.hash(each.id()), 16)))
+        .forEach(each -> client.write(each, "x"));
+    assertThat(writes).hasSizeGreaterThan(5);
+    assertDoneSoonAfterItsShardsLeave(silent, writes, ofMillis(50 + bytes / 5_000));
+  }
+
+  private boolean leads(Machine<Node> host, int shard) {
+    return rig.shards().get(shard).getOpen().getMembers(0).getHost().equals(host.name());
   }
 
   private Machine<Node> follower() {
@@ -68,14 +89,14 @@ class RoutePushTest {
   }
 
   private void assertDoneSoonAfterItsShardsLeave(
-      Machine<Node> lost, List<? extends Async<?>> writes) {
+      Machine<Node> lost, List<? extends Async<?>> writes, Duration soon) {
     rig.world.runUntil(
         ofSeconds(5),
         () ->
             rig.shards().stream()
                 .flatMap(shard -> shard.getOpen().getMembersList().stream())
                 .noneMatch(member -> member.getHost().equals(lost.name())));
-    rig.world.runFor(ofMillis(50));
+    rig.world.runFor(soon);
 
     assertThat(writes).allMatch(Async::isDone);
     writes.forEach(rig.world::await);
