@@ -1,5 +1,6 @@
 clusters:
-  use: {hosts: 4}
+  # Enough shards that replacing a host is compiled before a real one needs it.
+  use: {hosts: 4, shards: 512}
   usc: {hosts: 2}
   can: {hosts: 2}
   usw: {hosts: 2}

@@ -80,9 +80,18 @@ public final class Terms {
   /** Whether any of these hosts is placed, a member, or about to be one. */
   public static boolean involves(ShardState state, Set<String> hosts) {
     return !Collections.disjoint(hosts, state.getPlacement().getHostsList())
-        || !Collections.disjoint(hosts, hosts(state.getOpen()))
-        || !Collections.disjoint(hosts, hosts(state.getEarly()))
-        || !Collections.disjoint(hosts, hosts(state.getNext()));
+        || involves(state.getOpen(), hosts)
+        || involves(state.getEarly(), hosts)
+        || involves(state.getNext(), hosts);
+  }
+
+  private static boolean involves(ShardTerm term, Set<String> hosts) {
+    for (int at = 0; at < term.getMembersCount(); at++) {
+      if (hosts.contains(term.getMembers(at).getHost())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The member's process, if the roster has it as up and not restarted since. */

@@ -57,9 +57,8 @@ final class Prober {
     if (waitedNanos >= patienceNanos.getAsLong()) {
       finding.complete(Finding.SILENT);
     } else if (!finding.isDone()) {
-      scheduler.after(
-          Lateness.TICK_NANOS,
-          () -> await(finding, waitedNanos + Lateness.TICK_NANOS, patienceNanos));
+      long step = Math.min(Lateness.TICK_NANOS, patienceNanos.getAsLong() - waitedNanos);
+      scheduler.after(step, () -> await(finding, waitedNanos + step, patienceNanos));
     }
   }
 }

@@ -147,12 +147,12 @@ public final class TermIssuer implements Succession.Hosts {
   }
 
   private @Nullable TermIssue plan(ShardId shard, ShardState state) {
+    if (awaitsSubstitute(state)) {
+      return null;
+    }
     Succession.Hosts hosts = Succession.withoutSick(state, this);
     if (Succession.stands(state, hosts)) {
       canvass.forget(shard);
-      return null;
-    }
-    if (awaitsSubstitute(state)) {
       return null;
     }
     TermIssue.Builder issue = Succession.issueAfter(state, controller.position());
