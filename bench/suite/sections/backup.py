@@ -3,7 +3,7 @@
 import hashlib
 import json
 import os
-import shutil
+import tempfile
 import time
 from pathlib import Path
 
@@ -13,50 +13,52 @@ from suite.lab import group
 from suite.load import offering
 
 CLUSTERS = ["use", "uks"]
-STEADY_SECONDS = 12
-BACKUPS = 2
-GAP_SECONDS = 12
+STEADY_SECONDS = 10
 BLOCK_BYTES = 1 << 20
+# A backup belongs on another machine. Memory stands in for that: it holds up no host's syncs.
+ELSEWHERE = "/dev/shm"
 
 
 def under_load(bench: Bench) -> Json:
-    """Backs two clusters up twice under the standard workload, and then restores them."""
-    objects = bench.machine.scaled(300_000)
+    """Backs two clusters up under the standard workload, and again when idle; restores them."""
+    objects = bench.machine.scaled(bench.seconds(100_000, 300_000))
     workload = world.workload(CLUSTERS, bench.machine.scaled(3_000)) | {"objects": objects}
-    folders = [bench.new_path("backup") for _ in range(BACKUPS)]
-    seconds = STEADY_SECONDS + BACKUPS * GAP_SECONDS
-    with group(bench, world.topology(bench, CLUSTERS)) as lab:
-        with offering(lab, workload, 25, seconds) as load:
-            runs = []
-            for number, folder in enumerate(folders):
-                load.wait_until(STEADY_SECONDS + number * GAP_SECONDS)
-                began = time.time()
-                manifest = json.loads(lab.command("backup", folder, "--json"))
-                runs.append((began, time.time(), manifest))
+    with (
+        group(bench, world.topology(bench, CLUSTERS)) as lab,
+        tempfile.TemporaryDirectory(dir=ELSEWHERE) as elsewhere,
+    ):
+        with offering(
+            lab, workload, bench.seconds(15, 25), STEADY_SECONDS + bench.seconds(20, 45)
+        ) as load:
+            load.wait_until(STEADY_SECONDS)
+            began = time.time()
+            manifest = json.loads(lab.command("backup", elsewhere, "--json"))
+            ended = time.time()
             report = load.report()
         saved = sum(part["objects"] for part in manifest["parts"])
         if saved < objects:
             raise Failed(f"the backup has {saved} of {objects} objects")
+        folder = bench.new_path("backup")
+        idle = timed(lambda: lab.command("backup", folder))
         size = sum(file.stat().st_size for file in folder.iterdir())
-        plain = _write_plainly(bench.new_path("plain"), size)
-        restore = timed(lambda: lab.command("restore", folder, "--overwrite"))
-    for each in folders:
-        shutil.rmtree(each)
-    first = runs[0][0]
-    steady = report.typical_5s(before=first)
-    return {
-        "objects": saved,
-        "megabytes": size / 1e6,
-        "seconds": [ended - began for began, ended, _ in runs],
-        "plainWriteSeconds": plain,
-        "pausedMs": [manifest["pausedMs"] for _, _, manifest in runs],
-        "steadyP99Ms": steady,
-        "steadyWorstRatio": report.worst_5s(0, first) / steady,
-        # Every window that overlaps the backup.
-        "p99Ratio": [report.worst_5s(began - 4, ended + 5) / steady for began, ended, _ in runs],
-        "evicted": report.evicted,
-        "restoreSeconds": restore,
-    }
+        steady = report.typical_5s(before=began)
+        figures = {
+            "objects": saved,
+            "megabytes": size / 1e6,
+            "seconds": ended - began,
+            "pausedMs": manifest["pausedMs"],
+            "steadyP99Ms": steady,
+            "steadyWorstRatio": report.worst_5s(0, began) / steady,
+            # Every window that overlaps the backup, or the clearing up after it.
+            "p99Ratio": report.worst_5s(began - 4, time.time()) / steady,
+            "p99MsBySecond": [each["localP99Ms"] for each in report.seconds(began - 2, ended + 3)],
+            "evicted": report.evicted,
+            "idleSeconds": idle,
+            "plainWriteSeconds": _write_plainly(bench.new_path("plain"), size),
+        }
+        if not bench.quick:
+            figures["restoreSeconds"] = timed(lambda: lab.command("restore", folder, "--overwrite"))
+        return figures
 
 
 def _write_plainly(file: Path, size: int) -> float:

@@ -21,6 +21,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.SessionRef;
+import io.tenure.protocol.wire.Written;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
@@ -283,6 +284,41 @@ class BackupTest {
     stage.world.after(Duration.ofMillis(700), late::heal);
     assertThatThrownBy(keeper::cut).hasMessageContaining("half second");
     assertThat(stage.await(stage.client("use").write(holding, "sword")).getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void onlyWritesWaitForThePause() {
+    stage.put("use", "inventory", "free", "sword");
+    SimClient client = stage.client("use");
+    Holding held = stage.hold("use", "inventory", "held");
+    var written = new Async<Written>();
+    var visited = new Async<Boolean>();
+    stage.group.hosts("jpn").forEach(host -> host.sendLate(Duration.ofMillis(60)));
+    stage
+        .world
+        .network()
+        .drop(
+            flight -> {
+              if (flight.body() instanceof Muster muster
+                  && muster.getStep() == Muster.Step.MARK
+                  && !muster.getPassedOn()
+                  && flight.to().cluster().equals("jpn")) {
+                stage.world.after(
+                    Duration.ofMillis(10),
+                    () -> {
+                      client.write(held, "bow").forwardTo(written);
+                      client
+                          .activate("inventory", "free", Claim.FAIL)
+                          .then(client::release)
+                          .map(_ -> !written.isDone())
+                          .forwardTo(visited);
+                    });
+              }
+              return false;
+            });
+    keeper.cut();
+    assertThat(stage.await(visited)).as("a visit ended while a write waited").isTrue();
+    assertThat(stage.await(written).getVersion()).isEqualTo(1);
   }
 
   @Test
