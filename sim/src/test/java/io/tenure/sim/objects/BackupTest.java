@@ -368,10 +368,10 @@ class BackupTest {
     var escrows = new ArrayList<Holding>();
     for (int i = 0; i < 40; i++) {
       escrows.add(stage.await(client.mint("escrow")));
-      stage.await(client.write(escrows.getLast(), "sword"));
+      stage.await(client.write(escrows.getLast(), "sword".repeat(20_000)));
     }
     Backups.Taken cut = keeper.cut();
-    // Each shard's scan begins with its first page, and so will not meet later images.
+    // A shard has several pages. Its scan begins with the first, and will not meet later images.
     keeper.afterFirstPage =
         (source, className) -> {
           if (source.cluster().equals("use") && className.equals("escrow") && !escrows.isEmpty()) {
