@@ -16,6 +16,7 @@ import io.tenure.core.wire.CutPageRequest;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -85,8 +86,7 @@ public final class Backups {
         .forEach(type -> holders.put(type.getName(), Holder.ofAll(configView, type.getTable())));
     long id = ports.random().nextLong(1, 1L << 53);
     long version = configuration.getVersion();
-    return musters
-        .askAll(seats, step(Muster.Step.PREPARE, id, version).build())
+    return prepare(seats, id, version)
         .then(
             prepared ->
                 markAndResume(prepared, id, version)
@@ -149,6 +149,29 @@ public final class Backups {
   private Async<Done> tell(Muster.Step step, long cut, List<Source> sources) {
     List<Seat> seats = sources.stream().map(source -> configView.seat(source.seat())).toList();
     return musters.askAll(seats, step(step, cut, configView.version()).build()).map(_ -> Done.DONE);
+  }
+
+  /** Also a rehearsal: if the round is too slow now, answers would pause in vain. */
+  private Async<List<Musters.Present>> prepare(List<Seat> seats, long id, long version) {
+    long began = ports.scheduler().nowNanos();
+    var prepared = new ArrayList<Async<Musters.Present>>();
+    for (Seat seat : seats) {
+      prepared.add(
+          musters
+              .ask(seat, step(Muster.Step.PREPARE, id, version).build())
+              .map(
+                  present -> {
+                    Duration took = Duration.ofNanos(ports.scheduler().nowNanos() - began);
+                    if (took.toNanos() > Cut.PAUSE_NANOS) {
+                      throw new Refusal(
+                          ErrorCode.CHANGE_PENDING,
+                          "waiting for the hosts of cluster %s to answer within the half second that writes may pause; they took %d ms"
+                              .formatted(seat.getCluster(), took.toMillis()));
+                    }
+                    return present;
+                  }));
+    }
+    return Async.all(prepared);
   }
 
   private Async<List<Musters.Present>> markAndResume(

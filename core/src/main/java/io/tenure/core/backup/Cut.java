@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One host's part of a cut: the pause, the shards that keep it, and how long they do. */
 final class Cut {
   /** Under half a second, even by a slow clock. */
-  private static final long PAUSE_NANOS = Duration.ofMillis(450).toNanos();
+  static final long PAUSE_NANOS = Duration.ofMillis(450).toNanos();
 
   /** After so much silence from its reader, a cut gives way to another backup. */
   private static final long FORSAKEN_NANOS = Duration.ofSeconds(30).toNanos();

@@ -119,8 +119,11 @@ final class Musters {
   }
 
   Async<List<Present>> askAll(List<Seat> seats, Muster muster) {
-    return Async.all(
-        seats.stream().map(seat -> Async.attempt(() -> ask(seat, contact(seat), muster))).toList());
+    return Async.all(seats.stream().map(seat -> ask(seat, muster)).toList());
+  }
+
+  Async<Present> ask(Seat seat, Muster muster) {
+    return Async.attempt(() -> ask(seat, contact(seat), muster));
   }
 
   Async<Present> ask(Seat seat, Address contact, Muster muster) {

@@ -287,6 +287,15 @@ class BackupTest {
   }
 
   @Test
+  void aSlowClusterIsWaitedForWithoutAPause() {
+    List<Machine<Node>> slow = stage.group.hosts("jpn");
+    slow.forEach(host -> host.sendLate(Duration.ofMillis(200)));
+    stage.world.after(
+        Duration.ofSeconds(4), () -> slow.forEach(host -> host.sendLate(Duration.ZERO)));
+    assertThat(keeper.cut().pausedMs()).isLessThan(500);
+  }
+
+  @Test
   void onlyWritesWaitForThePause() {
     stage.put("use", "inventory", "free", "sword");
     SimClient client = stage.client("use");
