@@ -1,6 +1,7 @@
 package io.tenure.core.move;
 
 import io.tenure.core.directory.Directory;
+import io.tenure.core.ownership.Announcements;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Waiters;
 import io.tenure.core.port.Ports;
@@ -31,8 +32,9 @@ public record Activations(
     Grants grants,
     Directory directory,
     Arrivals arrivals,
-    Survey survey,
-    Scouts scouts) {
+    Detours detours,
+    Scouts scouts,
+    Announcements announcements) {
 
   public Activations {
     Poll.INSTANCE.use(configView, rpc);
