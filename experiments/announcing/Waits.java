@@ -129,7 +129,8 @@ public class Waits {
     List<Wait> steady = waits.stream().filter(wait -> isSteady(wait.dueSeconds())).toList();
     System.out.printf(
         "announced %.1f, wrong %.1f: p99 local %.1f, all %.1f; minted p50 %.1f, p99 %.1f; %.2f%% took over 10 ms;"
-            + " %d wide-area bytes each; worst 5 s: steady %.1f, add %.1f, retire %.1f%n",
+            + " %d wide-area bytes each; worst 5 s: steady %.1f, add %.1f, retire %.1f;"
+            + " %d of %d prefetches given up%n",
         announced,
         wrong,
         percentile(steady, wait -> wait.kind().equals("local"), 0.99),
@@ -140,7 +141,9 @@ public class Waits {
         wideBytes / steady.size(),
         worstFiveSeconds(0, STEADY),
         worstFiveSeconds(added, retired),
-        worstFiveSeconds(retired, retired + RETIRE));
+        worstFiveSeconds(retired, retired + RETIRE),
+        world.probe("prefetch_given_up"),
+        world.probe("prefetch_given_up") + world.probe("prefetch_done"));
   }
 
   void preload() {
