@@ -30,6 +30,7 @@ models are not in this repository.
 | [reading-a-list](reading-a-list.md) | An heir reads the old holder alone, or else all its standbys |
 | [pacing-handover](pacing-handover.md) | Handover goes in bundles, at the pace of the host that receives them |
 | [sending-records-unasked](sending-records-unasked.md) | A retired holder answers the heir before it is asked, and an arrival costs one sync |
+| [listing-travellers](listing-travellers.md) | One listing of a shard's moved names spares each stranded claim a survey |
 | [forgetting-minted-ids](forgetting-minted-ids.md) | A deleted minted id leaves nothing behind, and that rests on no clock |
 | [minted-ids-name-the-group](minted-ids-name-the-group.md) | Minted ids name their group, so that a backup can be restored into another |
 | [backups](backups.md) | A backup pauses answers for one round trip, and a restore begins an era |
