@@ -204,6 +204,19 @@ class IntakeTest {
     assertThat(refusals).as("the room of those that were shed is free again").hasSize(12_000);
   }
 
+  @Test
+  void aDecisionAboutANameIsNotShedWithTheClaims() {
+    uncommitted = 20_000;
+    var done = new ArrayList<Boolean>();
+    for (boolean decided : List.of(false, true)) {
+      var remote = ClusterRequest.newBuilder();
+      remote.getDirectoryBuilder().getEntryBuilder().setDecided(decided);
+      intake.admit(remote.build(), () -> Async.of(decided)).whenDone(done::add, refusals::add);
+    }
+    assertThat(done).containsExactly(true);
+    assertThat(refusals).hasSize(1);
+  }
+
   private void offer(Request request, int times) {
     for (int i = 0; i < times; i++) {
       Async.attempt(() -> intake.admit(request, () -> Async.of(request)))
