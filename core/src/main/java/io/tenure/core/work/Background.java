@@ -42,7 +42,10 @@ final class Background {
   private static final long GENTLE_SLICE_NANOS = 4 * SLICE_NANOS;
 
   /** A gentle class gains its floor once more for each such time that its work has lasted. */
-  private static final double GROWTH_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final double GROWTH_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Handover then has a quarter of the thread. */
+  private static final double MOST_GROWTH = 6.25;
 
   /** Clients have gone, or a class's work has ended, once there has been none for so long. */
   private static final long LULL_NANOS = Duration.ofSeconds(2).toNanos();
@@ -63,16 +66,12 @@ final class Background {
     /** When its floor alone would let it run again. */
     long owedAtNanos;
 
-    /** Until then it gets only its floor, however idle the thread is. */
-    long heldUntilNanos;
-
     long busySinceNanos;
     long lastRanNanos;
 
     Lane(Work kind, long now) {
       this.kind = kind;
       owedAtNanos = now;
-      heldUntilNanos = now;
       lastRanNanos = now - LULL_NANOS;
     }
 
@@ -83,8 +82,8 @@ final class Background {
       lastRanNanos = now;
     }
 
-    double gentleShare() {
-      return kind.floor * (1 + (lastRanNanos - busySinceNanos) / GROWTH_NANOS);
+    double growth() {
+      return Math.min(MOST_GROWTH, 1 + (lastRanNanos - busySinceNanos) / GROWTH_NANOS);
     }
   }
 
@@ -138,13 +137,12 @@ final class Background {
     long now = scheduler.nowNanos();
     Lane lane = laneOf(kind);
     // While clients are turned away there is nothing to spare, and only the floors are left.
-    double turns = clients.isPressed(now) ? Double.MAX_VALUE : (double) lag.nanos() / SLICE_NANOS;
+    boolean pressed = clients.isPressed(now);
+    double turns = pressed ? Double.MAX_VALUE : (double) lag.nanos() / SLICE_NANOS;
     double rest = Math.clamp(turns, LEAST_REST, 1 / kind.floor);
     restedAtNanos = later(restedAtNanos, now, now, nanos * rest);
-    lane.owedAtNanos = later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, nanos / kind.floor);
-    if (isGentle(lane, now)) {
-      lane.heldUntilNanos = later(lane.heldUntilNanos, now, now, nanos / lane.gentleShare());
-    }
+    double floor = kind.floor * (isGentle(lane, now) && !pressed ? lane.growth() : 1);
+    lane.owedAtNanos = later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, nanos / floor);
   }
 
   private boolean isGentle(Lane lane, long now) {
@@ -177,7 +175,7 @@ final class Background {
       if (now - lane.owedAtNanos >= 0) {
         return lane;
       }
-      first = first == null && now - lane.heldUntilNanos >= 0 ? lane : first;
+      first = first == null && !isGentle(lane, now) ? lane : first;
     }
     return now - restedAtNanos >= 0 ? first : null;
   }
@@ -220,7 +218,7 @@ final class Background {
     long delay = Long.MAX_VALUE;
     for (Lane lane : lanes.values()) {
       if (!lane.jobs.isEmpty()) {
-        long spareIn = Math.max(restedAtNanos - now, lane.heldUntilNanos - now);
+        long spareIn = isGentle(lane, now) ? Long.MAX_VALUE : restedAtNanos - now;
         delay = Math.min(delay, Math.max(0, Math.min(spareIn, lane.owedAtNanos - now)));
       }
     }

@@ -28,7 +28,7 @@ public enum Work {
   enum Manner {
     /** It takes whatever they leave of the thread. */
     EAGER,
-    /** It keeps to its floor at first, and takes more only as the work drags on. */
+    /** It keeps to its floor, which grows as the work drags on. */
     GENTLE
   }
 

@@ -65,9 +65,7 @@ class WorkSchedulerTest {
   @Test
   void aGentleClassStillGetsItsWholeFloor() {
     keepBusy(Work.HANDOVER);
-    thread.every(SECOND, work::noteClaim);
-    thread.run(2 * SECOND, 20 * MILLI);
-    usedNanos.clear();
+    work.noteClaim();
     thread.run(SECOND, 20 * MILLI);
     assertThat(share(Work.HANDOVER)).isBetween(0.025, 0.045);
   }
@@ -85,8 +83,14 @@ class WorkSchedulerTest {
   void aGentleClassTakesMoreAsItsWorkDragsOn() {
     keepBusy(Work.HANDOVER);
     thread.every(SECOND, work::noteClaim);
-    assertThat(shareAfter(19, Work.HANDOVER)).isBetween(0.05, 0.08);
-    assertThat(shareAfter(39, Work.HANDOVER)).isBetween(0.10, 0.16);
+    assertThat(shareAfter(9, Work.HANDOVER)).isBetween(0.05, 0.08);
+    thread.run(60 * SECOND, 5 * MILLI);
+    usedNanos.clear();
+    thread.run(SECOND, 5 * MILLI);
+    assertThat(share(Work.HANDOVER)).as("on a busy thread too").isBetween(0.15, 0.25);
+
+    thread.every(SECOND / 10, () -> work.shed(Work.CLAIM));
+    assertThat(shareAfter(1, Work.HANDOVER)).as("but not in overload").isBetween(0.025, 0.045);
   }
 
   @Test
