@@ -160,6 +160,31 @@ class SickHostsTest {
   }
 
   @Test
+  void aLeaderThatIsSlowWhileItChangesTermsKeepsItsOffice() {
+    start(12, 4);
+    Machine<Node> leader = leader();
+    Sickness.DISK.afflict(outsideTheLeadersRack());
+    play(1);
+    Runnable caughtUp = leader.stutter(Duration.ofMillis(45), Duration.ofMillis(50));
+    playUntil(() -> verdicts().containsKey(leader.name()));
+    caughtUp.run();
+    play(3);
+    assertThat(leader()).isEqualTo(leader);
+  }
+
+  @Test
+  void aLeaderThatStaysStarvedGivesUpItsOfficeThoughItWasBusy() {
+    start(12, 4);
+    Machine<Node> leader = leader();
+    Sickness.DISK.afflict(outsideTheLeadersRack());
+    play(1);
+    leader.stutter(Duration.ofMillis(95), Duration.ofMillis(100));
+    play(8);
+    assertThat(leader()).isNotEqualTo(leader);
+    assertThat(verdicts()).containsKey(leader.name());
+  }
+
+  @Test
   void hostsThatRelapsedKeepNoSickOneInItsShards() {
     start(8, 4);
     List<Machine<Node>> hosts = group.hosts().subList(1, 4);

@@ -37,6 +37,9 @@ final class Probation {
   /** One less than makes a host slow, so that one on the border does not come and go. */
   private static final int SLOW_ANSWERS = 3;
 
+  /** Half of the last sixteen. A leader's own work comes in shorter bursts. */
+  private static final int MOST_ANSWERS = 8;
+
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   /**
@@ -85,12 +88,14 @@ final class Probation {
     quarantine.whenFull(this::releaseTheBest);
   }
 
-  /** A host that is sick now does more harm than one that may relapse. */
+  /** A host that is sick now does more harm than one that may relapse, or seldom has. */
   private boolean releaseTheBest() {
     Optional<Trial> best =
         onTrial.values().stream()
             .filter(trial -> isDue(trial.process) && trial.wellForNanos() >= FIRST_PROOF_NANOS)
-            .max(Comparator.comparingLong(Trial::wellForNanos));
+            .max(
+                Comparator.<Trial>comparingInt(trial -> -trial.doublings)
+                    .thenComparingLong(Trial::wellForNanos));
     best.ifPresent(Trial::release);
     return best.isPresent();
   }
@@ -155,6 +160,7 @@ final class Probation {
     private final int doublings;
     private final long beganNanos = now();
     private final Timings syncs = new Timings();
+    private final Timings ownLags = new Timings();
     private Timings answers = new Timings();
     private long wellSinceNanos = now();
     private long answeredNanos = now();
@@ -169,7 +175,17 @@ final class Probation {
     }
 
     void probeSoon() {
-      ports.scheduler().after(REST_NANOS, this::probeNow);
+      long due = now() + REST_NANOS;
+      ports
+          .scheduler()
+          .after(
+              REST_NANOS,
+              () -> {
+                if (process.equals(ports.self())) {
+                  ownLags.add(now() - due);
+                }
+                probeNow();
+              });
     }
 
     private void probeNow() {
@@ -195,6 +211,10 @@ final class Probation {
       if (answer.tookNanos() > Lateness.quietNanos(usual)
           || answers.longest(SLOW_ANSWERS) > Lateness.slowNanos(usual)) {
         verdict = diagnose(verdict, answer, usual);
+        startAgain();
+      } else if (ownLags.longest(MOST_ANSWERS) > Lateness.slowNanos(0)) {
+        // From a starved leader every host seems as slow as itself, but its timers tell.
+        verdict = as(verdict, Verdict.Kind.STALLS, "it is short of processor time");
         startAgain();
       }
       if (wellForNanos() >= FIRST_PROOF_NANOS << (2 * doublings)) {

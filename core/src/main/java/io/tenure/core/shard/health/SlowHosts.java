@@ -19,8 +19,11 @@ import java.util.Set;
 
 /** Decides when enough hosts have called another slow. Each has weighed its own evidence. */
 final class SlowHosts {
-  /** A leader's own work seldom makes it take so many times the limit. */
+  /** A leader's everyday work seldom makes it take so many times the limit. */
   private static final double SEVERE = 2;
+
+  /** Changing terms can, on a small machine. A successor would have the same work, and be cold. */
+  private static final long BUSY_NANOS = SECONDS.toNanos(2);
 
   /** Just after it was elected it has the most work, and has yet to compile the code for it. */
   private static final double NEW_LEADERS_ALLOWANCE = 4;
@@ -37,12 +40,15 @@ final class SlowHosts {
   private final Map<String, Map<String, PeerComplaint>> charges = new HashMap<>();
   private final Map<String, Set<String>> primariesOf = new HashMap<>();
   private long countedNanos;
+  private long busyUntilNanos;
 
   SlowHosts(Ports ports, Quarantine quarantine, ShardMap map) {
     this.ports = ports;
     this.quarantine = quarantine;
     this.map = map;
     countedNanos = ports.scheduler().nowNanos() - RECOUNT_NANOS;
+    busyUntilNanos = countedNanos;
+    map.onChange(_ -> busyUntilNanos = ports.scheduler().nowNanos() + BUSY_NANOS);
   }
 
   void hear(String witness, String accused, PeerComplaint complaint) {
@@ -68,13 +74,14 @@ final class SlowHosts {
             .sorted(Comparator.comparingDouble(PeerComplaint::getSeverity))
             .toList()
             .get((witnesses.size() - 1) / 2);
-    boolean newLeader = host.equals(ports.self().name()) && quarantine.newInOffice();
-    if (!newLeader || middle.getSeverity() >= NEW_LEADERS_ALLOWANCE) {
+    boolean leads = host.equals(ports.self().name());
+    boolean busy = leads && ports.scheduler().nowNanos() - busyUntilNanos < 0;
+    if (!(leads && quarantine.newInOffice()) || middle.getSeverity() >= NEW_LEADERS_ALLOWANCE) {
       quarantine.setAside(
           process,
           Verdict.newBuilder()
               .setKind(Verdict.Kind.SLOW)
-              .setMild(middle.getSeverity() < SEVERE)
+              .setMild(busy || middle.getSeverity() < SEVERE)
               .setReason(
                   "it keeps taking about %s to answer, where others take %s"
                       .formatted(
