@@ -2,11 +2,13 @@ package io.tenure.sim.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +103,34 @@ class ShrinkingDiskTest {
     var free = new LongSummaryStatistics();
     disk.watch(_ -> free.accept(disk.freeBytes() - loaded.store().owedBytes()));
     loaded.random.ints(records, 0, records).forEach(visit);
+    assertThat(free.getMin()).isGreaterThan(bound);
+  }
+
+  /** The records are so small that a second head nearly doubles each. */
+  @Test
+  void grantsOfEveryRecordFitOnceSavesAreRefused() {
+    var full = new Rig(1, 64L << 20);
+    long bound = 10L << 20;
+    SimDisk disk = full.machine.disk();
+    full.store().keepFree(reachable -> bound * 110 / 100);
+    var free = new LongSummaryStatistics();
+    disk.watch(_ -> free.accept(disk.freeBytes()));
+    var entry = ShardEntry.newBuilder().setHead(full.bytes(400));
+    ObjIntConsumer<ShardEntry.Kind> change =
+        (kind, n) -> {
+          Store.Replica replica = full.replica(n % 8);
+          replica.append(
+              entry.setKind(kind).setKey(Rig.key(n)).setPosition(replica.last() + 1).build());
+          replica.commit(replica.last());
+          if (n % 20 == 0) {
+            full.sync();
+          }
+        };
+    int records = 0;
+    while (disk.freeBytes() - full.store().owedBytes() > bound) {
+      change.accept(ShardEntry.Kind.PUT, records++);
+    }
+    IntStream.range(0, records).forEach(n -> change.accept(ShardEntry.Kind.HEAD, n));
     assertThat(free.getMin()).isGreaterThan(bound);
   }
 
