@@ -84,7 +84,6 @@ public final class ObjectService {
       Layout layout) {
     var configView = new ConfigView(group, controller, ports.self().cluster());
     var servedShards = new ServedShards(ports, messenger, controller, group, shards);
-    var pace = new Pace(ports.scheduler(), work, Work.HANDOVER);
     var intake = new Intake(work, ports.probe());
     var rpc = new ClusterRpc(ports, messenger, configView, servedShards, work, intake::admit);
     var heir = new Heir(ports.probe(), settings, configView, rpc);
@@ -136,7 +135,7 @@ public final class ObjectService {
     tally = new HandoverTally(ports.scheduler(), messenger, controller, configView);
     bulkHandover =
         new BulkHandover(
-            ports, settings, pace, configView, shards, servedShards, chores, notices, tally);
+            ports, settings, work, configView, shards, servedShards, chores, notices, tally);
     housekeeper =
         new Housekeeper(
             ports.scheduler(),

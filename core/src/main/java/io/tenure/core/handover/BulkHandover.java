@@ -13,12 +13,13 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
+import io.tenure.core.work.WorkScheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,9 +37,6 @@ public final class BulkHandover {
   /** News comes in bursts, and each review goes through all duties. */
   private static final long REVIEW_NANOS = Duration.ofMillis(20).toNanos();
 
-  /** Clients get the thread between slices of shards, which cold code is slow to go through. */
-  private static final long SLICE_GAP_NANOS = Duration.ofMillis(5).toNanos();
-
   /** Enough to fill the widest window of the {@link Pace}. */
   private static final int SHARDS_AT_ONCE = 64;
 
@@ -47,6 +45,7 @@ public final class BulkHandover {
 
   private final Ports ports;
   private final Settings settings;
+  private final WorkScheduler work;
   private final Pace pace;
   private final ConfigView configView;
   private final Shards shards;
@@ -69,7 +68,7 @@ public final class BulkHandover {
   private final ArrayDeque<Sweep> queue = new ArrayDeque<>(0);
   private final List<Sweep> resting = new ArrayList<>();
   private int running;
-  private int slicesDue;
+  private int takingUp;
   private int ticksToReport;
   private long advancesReported;
   private boolean progressed;
@@ -77,7 +76,7 @@ public final class BulkHandover {
   public BulkHandover(
       Ports ports,
       Settings settings,
-      Pace pace,
+      WorkScheduler work,
       ConfigView configView,
       Shards shards,
       ServedShards servedShards,
@@ -86,7 +85,8 @@ public final class BulkHandover {
       HandoverTally tally) {
     this.ports = ports;
     this.settings = settings;
-    this.pace = pace;
+    this.work = work;
+    pace = new Pace(ports.scheduler(), work, Work.HANDOVER);
     this.configView = configView;
     this.shards = shards;
     this.servedShards = servedShards;
@@ -105,7 +105,7 @@ public final class BulkHandover {
   /** Some duties begin by the clock, and what failed is tried again. */
   private void tick() {
     review();
-    takeUp(List.copyOf(arrived).iterator(), List.copyOf(cohorts));
+    takeUp(List.copyOf(arrived), List.copyOf(cohorts));
     arrived.clear();
     queue.addAll(resting);
     resting.clear();
@@ -131,33 +131,26 @@ public final class BulkHandover {
     }
     cohorts.addAll(added.values());
     if (!added.isEmpty()) {
-      takeUp(shards.primaries().iterator(), List.copyOf(added.values()));
+      takeUp(List.copyOf(shards.primaries()), List.copyOf(added.values()));
     }
   }
 
-  private void takeUp(Iterator<PrimaryHandle> primaries, List<Cohort> news) {
-    if (news.isEmpty()) {
-      return;
-    }
-    for (int i = 0; i < SHARDS_AT_ONCE && primaries.hasNext(); i++) {
-      takeUp(primaries.next(), news);
-    }
-    if (primaries.hasNext()) {
-      slicesDue++;
-      ports
-          .scheduler()
-          .after(
-              SLICE_GAP_NANOS,
+  /** Urgent, as it is what tells a retired cluster's owners to leave. */
+  private void takeUp(List<PrimaryHandle> primaries, List<Cohort> news) {
+    if (!news.isEmpty()) {
+      takingUp++;
+      new Slices<PrimaryHandle, Done>(work, Work.URGENT, _ -> 0, primary -> takeUp(primary, news))
+          .run(primaries, WorkScheduler.NO_DEADLINE)
+          .always(
               () -> {
-                slicesDue--;
-                takeUp(primaries, news);
+                takingUp--;
+                startMore();
               });
     }
-    startMore();
   }
 
   /** New duties get a sweep of their own, since an older one may be stuck for long. */
-  private void takeUp(PrimaryHandle primary, List<Cohort> news) {
+  private Async<Done> takeUp(PrimaryHandle primary, List<Cohort> news) {
     var untaken = new ArrayList<Cohort>(1);
     for (Cohort cohort : news) {
       if (cohort.table() == primary.shard().table()) {
@@ -172,6 +165,7 @@ public final class BulkHandover {
     if (!untaken.isEmpty()) {
       queue.add(new Sweep(primary, untaken));
     }
+    return Async.DONE;
   }
 
   private void startMore() {
@@ -181,7 +175,7 @@ public final class BulkHandover {
       running++;
       Async.attempt(sweep::run).always(() -> ended(sweep));
     }
-    if (progressed && taken.isEmpty() && slicesDue == 0) {
+    if (progressed && taken.isEmpty() && takingUp == 0) {
       report();
     }
   }
