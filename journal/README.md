@@ -29,6 +29,7 @@ models are not in this repository.
 | [giving-up-shards](giving-up-shards.md) | A cluster that gives up lost shards takes a new seat, and inherits from itself |
 | [reading-a-list](reading-a-list.md) | An heir reads the old holder alone, or else all its standbys |
 | [pacing-handover](pacing-handover.md) | Handover goes in bundles, at the pace of the host that receives them |
+| [unfelt-changes](unfelt-changes.md) | Beside clients, handover keeps to a floor that grows with time; keepers help a leaver only when it shows no headway |
 | [sending-records-unasked](sending-records-unasked.md) | A retired holder answers the heir before it is asked, and an arrival costs one sync |
 | [listing-travellers](listing-travellers.md) | One listing of a shard's moved names spares each stranded claim a survey |
 | [forgetting-minted-ids](forgetting-minted-ids.md) | A deleted minted id leaves nothing behind, and that rests on no clock |

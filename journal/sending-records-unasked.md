@@ -23,6 +23,8 @@ window first counted steps, which let eight states of 1 MiB go at once from each
 
 ## How much a step is charged
 
+The weight was [later replaced](unfelt-changes.md).
+
 `bench/run --quick --only large-retirement`: 18 hosts on one 32-core virtual machine with one disk, 300,000 objects, 3,000
 activations a second. The heir takes 54,000 records. One run each, so small differences mean nothing. The ratios are the worst 5 s of local p99 over steady.
 
@@ -79,8 +81,8 @@ that is charged away to stand for slower processors. One seed each; the figures 
 | 2% | Unfinished after 900 s, 652,419 | | 209 s, 58,308 |
 
 So the time follows the receiver's share until it passes two minutes, and then grows sixfold. Refusing bundles sooner only made it worse.
-[Waiting an hour](../experiments/patient-keepers/README.md) removes the jump and passed 200 seeds, but a leaver that is cut off from the newcomer then holds its list up for that hour, and a test of `PlacesTest` fails. Neither was taken.
-The others should step in when the leaver makes no progress, not when time has passed; that needs a report of progress between clusters, and is not built.
+Waiting an hour removes the jump and passed 200 seeds, but a leaver that is cut off from the newcomer then holds its list up for that hour, and a test of `PlacesTest` fails. Neither was taken.
+The others now step in [when the leaver shows no headway](unfelt-changes.md#keepers-go-by-headway).
 
 Not shown: that `can` was at its floor, since neither its lateness nor its refusals of bundles were counted; how much the two minutes cost on real hosts, where the dark cluster's slots hide it; and how much moved primaries shipped again.
 The weighting of senders came later. It leaves the receiver's share as it was, and has not run on these hosts. Nor has a larger floor, which would be paid for in the heir's waits.

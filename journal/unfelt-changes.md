@@ -1,0 +1,81 @@
+# Changes that are hardly felt, and that end
+
+## The problem
+
+Once an added cluster took its share of the directory, an add raised the worst 5 s of local p99 to 2.2 to 2.4 times steady. In release 0.2.0,
+where it moved nothing, that was about 1. A retirement gave 2.4 to 3.2. And on [240 busy hosts](sending-records-unasked.md#on-240-busy-hosts) no handover ended at all.
+
+## What an add costs
+
+A profile of six single hosts, and [the script](../experiments/change-causes/README.md) with `stalls.patch` on 18 hosts and a quiet machine of 32 cores, showed three things.
+
+| Cause | Seen | Change |
+|---|---|---|
+| The host that is asked chooses the keepers on its core's thread | About 36 ms of CPU in one task, with six clusters. That cluster's p99 was 67 and 100 ms in that second, against about 20 | The next configuration is worked out on another thread |
+| Every shard commits, confirms and sends, however few names it has | The core threads went from 5.7 cores to between 8 and 10, for 4 s. Only a small part of that was inside the steps that the scheduler times | Gentle classes, below |
+| Java compiles | From about 1 core to 6 or 7, for 4 s. On six hosts, half of the optimised methods were the added cluster's, which had run nothing yet | A slower start spreads it. The rehearsal now adds a sixth cluster, so that a place passes on |
+
+Syncs and collections hardly grew, and thrown-away code was a small part: about 8 optimised methods a host, beside 100 new ones.
+
+## Gentle classes
+
+The scheduler judged by the thread's lag, and an idle thread has none. But a step's cost is mostly the messages, wake-ups and syncs that follow it at three replicas.
+
+| Option | |
+|---|---|
+| Charge a step four times its cost | What there was. Up to a fifth of the thread, in steps of which each has its own sync |
+| A slow start for all | [What 0.2.0 had](pacing-handover.md). An empty cluster then takes 28 s to retire |
+| Steer by the clients' own waits | They vary twofold from run to run with no change at all. Not built |
+| **Only the floor while game servers claim objects here, in slices that several steps share** | Chosen. A host without clients, such as a retired one, still goes at full speed |
+
+One run each, in this order, before parcels. The figures are the worst 5 s over steady, in the clusters that stay.
+
+| Share at first | Steady, ms | The add | The retirement | Its heir alone |
+|---|---|---|---|---|
+| 4% | 16.1 | 1.30 | 1.38 | 1.55 |
+| As before: a step is charged four times | 7.7 | 2.01 | 2.51 | 3.72 |
+| 1.3% | 7.4 | 1.54 | 1.65 | 2.55 |
+| 4% | 6.3 | 2.59 | 2.08 | 2.70 |
+
+The first row's steady p99 flatters it. Two more runs, one of them dark, were spoilt by the machine's other tenants.
+So 4% was no gain for an add, and a third of it was. Nobody waits for an add, so its class starts at 0.5%, unless a retired cluster's list stands behind it.
+A retirement keeps 4%, since 300,000 objects should take 15 s.
+
+## The floor must grow
+
+At first only the ceiling grew with time, and the lag still decided below it. That was a wrong guess: a host of two cores at peak always lags, and stayed at 4%.
+
+One run on 44 virtual machines of two cores, in eight clusters, with 1.32 million objects, 5,850 activations a second and one host sick. It had parcels.
+
+| Event | Median and worst 5 s of p99 in the clusters that stayed, ms | |
+|---|---|---|
+| Steady | 60, 100 | |
+| An add | 53, 68 | The added cluster's own players had 250, 848: its hosts were still compiling |
+| A live cluster of six hosts is retired to an heir of three | 63, 285 | Safe to switch off after 74 s, of which its owners used a minute. It was then killed |
+| A dark one is retired, and returns after 57 s | 99, 264; then 108, 414 | **12 of 14 lists were open after 112 s** |
+
+Every object was then read back, with the live one off, and no promise was broken. The dark one had kept 12 slots, which all their other keepers must ship.
+Clusters of three hosts did that at 1,200 to 1,400 names a second each. Two things were changed for it.
+
+- The floor itself now grows, to a quarter of the thread after 52 s, but not while calls are refused.
+- 15% of the entries that the add shipped were undecided, and each took a ballot among all keepers. A decision is told once, and keepers shed it like a claim
+  while the objects were loaded. It now counts as an owner's call. That they were shed is inferred from the code, not counted.
+
+## Keepers go by headway
+
+After two minutes the keepers that stay used to ship too, which divided a slow newcomer's pace by five. Waiting an hour instead let a leaver that is cut off hold its list up as long.
+
+| Option | |
+|---|---|
+| The leaver says when it is stuck | One whose controller has no leader answers gossip, but can say nothing |
+| Each keeper's hosts ask the leaver | Thousands of callers for one leader |
+| **The leaver raises a count on its card while it gets on** | Chosen. Silence means stuck, whatever the cause. It costs one flood of gossip in 20 s, and none for a shorter handover |
+
+`QuietHandoverTest` has a slow leaver that is left alone for 150 s, and a stuck one that is helped within 90 s.
+
+A shard's new duties also waited for its older pass to end. So a standby that could not reach an heir got no new standbys of its own. Each now has its own sweep.
+
+## What stays apart from the scheduler
+
+Handover's weight and its own timer between shards are gone. Three limits remain elsewhere, since none is about this host's thread: `Arrears` estimates another host's queue,
+`layout.Pacer` keeps the operator's limit in bytes, and `MoveBudget` is the planner's, for a whole cluster. `core.work` grew by about 60 lines.
