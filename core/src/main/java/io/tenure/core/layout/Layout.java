@@ -75,6 +75,7 @@ public final class Layout {
     map.onChange(gatekeeper::shardsChanged);
     previews = new Previews(cluster, messenger, controller, group, this::terrain);
     new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health).watch();
+    new Drill(ports, controller, roster, map, tables, surveyor, health).watch();
   }
 
   /** For the shard layer to consult. */

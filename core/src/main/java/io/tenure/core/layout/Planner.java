@@ -51,6 +51,8 @@ final class Planner {
   private static final long FOLLOW_UP_NANOS_PER_SHARD = 50_000;
 
   private static final long BREATH_NANOS = MILLISECONDS.toNanos(1);
+  // After a rescue the leader's machine has its terms to spread, and needs its processors for that.
+  private static final long AFTER_RESCUE_NANOS = MILLISECONDS.toNanos(250);
   private static final int SHARDS_PER_TURN = 1_024;
   private static final int SHARDS_PER_RESCUE = 4_096;
   private static final int MAX_TURNS = 4;
@@ -86,7 +88,8 @@ final class Planner {
   private int putOff;
   private boolean mapChanged;
   private boolean followingUp;
-
+  private boolean rescued;
+  private Scheduler.@Nullable Timer next;
   private boolean busy;
 
   Planner(
@@ -147,14 +150,20 @@ final class Planner {
       ramp.forget();
     }
     ramp.noteWell(well(), ports.scheduler().nowNanos());
+    if (next != null && hasUnplannedLoss()) {
+      // A further host is lost, so the planner's rest is over.
+      next.cancel();
+      next = null;
+    }
     planSoon();
   }
 
   private List<Peer> well() {
-    return roster.hosts().stream()
-        .filter(host -> host.up() && health.verdict(host.peer().name()) == null)
-        .map(Roster.Host::peer)
-        .toList();
+    return roster.hosts().stream().filter(this::isWell).map(Roster.Host::peer).toList();
+  }
+
+  private boolean isWell(Roster.Host host) {
+    return host.up() && health.verdict(host.peer().name()) == null;
   }
 
   private void configurationChanged() {
@@ -217,15 +226,27 @@ final class Planner {
 
   private void planAfter(long delayNanos) {
     // Knowing half of a lost rack, it would pick substitutes from the other half.
-    if (!busy && controller.leading() && !turns.isEmpty() && !health.callingRoll()) {
-      busy = true;
-      ports.scheduler().after(delayNanos, () -> plan().whenDone(_ -> finished(), _ -> failed()));
+    if (!busy && next == null && controller.leading() && !turns.isEmpty() && !health.callingRoll()) {
+      next = ports.scheduler().after(delayNanos, this::begin);
     }
+  }
+
+  private void begin() {
+    next = null;
+    busy = true;
+    plan().whenDone(_ -> finished(), _ -> failed());
   }
 
   private void finished() {
     busy = false;
-    planAfter(BREATH_NANOS);
+    boolean rests = rescued && rescues.isEmpty() && !hasUnplannedLoss();
+    rescued = false;
+    planAfter(rests ? AFTER_RESCUE_NANOS : BREATH_NANOS);
+  }
+
+  private boolean hasUnplannedLoss() {
+    return roster.hosts().stream()
+        .anyMatch(host -> !isWell(host) && !lostAtNanos.containsKey(host.peer().name()));
   }
 
   private void failed() {
@@ -354,6 +375,7 @@ final class Planner {
       log(outcome);
       moves.addAll(outcome.moves());
     }
+    rescued = turn.rescue() && moves.size() > FEW_SHARDS;
     return moves.isEmpty() ? Async.DONE : map.move(moves);
   }
 
