@@ -180,6 +180,15 @@ public final class Placer {
     }
   }
 
+  /** Makes a host seem to have so many more replicas, to balance but to no rule. */
+  public void weighDown(String name, int replicas) {
+    Host host = hosts.get(name);
+    if (host != null) {
+      host.load += replicas;
+      reoffer(host);
+    }
+  }
+
   /** A host's replicas of this class; 0 if it is not available. */
   public int load(String name) {
     Host host = hosts.get(name);

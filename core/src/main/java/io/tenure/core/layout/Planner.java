@@ -226,7 +226,11 @@ final class Planner {
 
   private void planAfter(long delayNanos) {
     // Knowing half of a lost rack, it would pick substitutes from the other half.
-    if (!busy && next == null && controller.leading() && !turns.isEmpty() && !health.callingRoll()) {
+    if (!busy
+        && next == null
+        && controller.leading()
+        && !turns.isEmpty()
+        && !health.callingRoll()) {
       next = ports.scheduler().after(delayNanos, this::begin);
     }
   }

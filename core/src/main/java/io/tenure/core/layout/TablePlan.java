@@ -107,6 +107,9 @@ final class TablePlan {
 
   /** Replaces the hosts that are lost or sick, and looks at no other shard. */
   void rescue(long effortLimit) {
+    // A host that is warming up is the lightest, and would get hundreds of shards in one moment.
+    int share = Math.ceilDiv(shards.size() * policy.replicas(), terrain.hostCount());
+    ages.nanos().keySet().forEach(host -> placer.weighDown(host, 2 * share));
     conform(0, effortLimit, shard -> !placed(shard).stream().allMatch(terrain::well));
   }
 

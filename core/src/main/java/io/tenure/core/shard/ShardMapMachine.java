@@ -2,6 +2,7 @@ package io.tenure.core.shard;
 
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.StateMachine;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ShardGivenUp;
@@ -34,10 +35,12 @@ public final class ShardMapMachine
   private final NavigableMap<ShardId, ShardState> states = new TreeMap<>();
   private final List<Consumer<List<ShardId>>> listeners = new ArrayList<>();
   private final Function<ShardMapCommand, Async<ShardMapResult>> commit;
+  private final Controller controller;
   private Async<?> plan = Async.DONE;
   private long recoveredAt;
 
   public ShardMapMachine(Controller controller) {
+    this.controller = controller;
     commit =
         controller.register(
             "shards",
@@ -122,7 +125,8 @@ public final class ShardMapMachine
   }
 
   @Override
-  public ShardMapResult apply(long position, ShardMapCommand command) {
+  public ShardMapResult apply(long position, ShardMapCommand sent) {
+    ShardMapCommand command = Squeezed.whole(sent);
     var changed = new ArrayList<ShardId>();
     for (ShardPlacement placement : command.getPlaceList()) {
       ShardId shard = ShardId.of(placement);
@@ -279,7 +283,9 @@ public final class ShardMapMachine
     var parts = new ArrayList<Async<ShardMapResult>>();
     for (int from = 0; from < items.size(); from += SHARDS_PER_COMMAND) {
       List<T> part = items.subList(from, Math.min(items.size(), from + SHARDS_PER_COMMAND));
-      parts.add(commit.apply(wrap.apply(part).build()));
+      ShardMapCommand command = wrap.apply(part).build();
+      parts.add(
+          commit.apply(controller.clusterRuns(Release.V0_3) ? Squeezed.ifLarge(command) : command));
     }
     return Async.all(parts).map(results -> Done.DONE);
   }

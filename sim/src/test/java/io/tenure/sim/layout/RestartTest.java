@@ -69,6 +69,28 @@ class RestartTest {
   }
 
   @Test
+  void whileItIsColdItStandsInForNoOtherHost() {
+    Rig rig = Rig.of(12, 4, 512, BY_RACK).settle();
+    Machine<Node> host = pick(rig, false);
+    handOver(rig, host);
+    host.restart();
+    rig.world.runFor(ofSeconds(1));
+
+    Machine<Node> lost =
+        rig.hosts().stream()
+            .filter(other -> !other.equals(host) && !other.get().controller().leading())
+            .findFirst()
+            .orElseThrow();
+    int shards = rig.loads().get(lost.name());
+    lost.kill();
+    rig.world.runFor(ofMillis(200));
+
+    assertThat(rig.loads()).doesNotContainKey(lost.name());
+    // It does get back the shards of its own that have now lost another host.
+    assertThat(rig.loads().getOrDefault(host.name(), 0)).isLessThan(shards / 2);
+  }
+
+  @Test
   void aNewLeaderKeepsItOnItsRamp() {
     Rig rig = Rig.of(8, 4, 512, BY_RACK).settle();
     Machine<Node> host = pick(rig, false);
