@@ -218,7 +218,7 @@ final class Gatekeeper implements HostPolicy {
       messenger.send(
           leader,
           DiskNotice.newBuilder()
-              .setFreeBytes(disk.freeBytes())
+              .setFreeBytes(disk.freeBytes(0))
               .setCapacityBytes(ports.disk().capacityBytes())
               .setExhausted(exhausted)
               .addAllFullTables(refusedBytes.keySet())

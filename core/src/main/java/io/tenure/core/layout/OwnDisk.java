@@ -25,23 +25,23 @@ final class OwnDisk {
     roster.onChange(() -> self = null);
   }
 
-  /** What is free, and will stay so if no more is saved. */
-  long freeBytes() {
-    return Math.max(0, ports.disk().freeBytes() - store.owedBytes());
+  /** What will stay free if only so much more is saved. */
+  long freeBytes(long moreBytes) {
+    return Math.max(0, ports.disk().freeBytes() - moreBytes - store.owedBytes(moreBytes));
   }
 
-  /** This host, as it would be with so much less free space. */
-  Site site(long lessBytes) {
-    return withFree(freeBytes() - lessBytes);
+  /** This host, as it would be with so much more saved. */
+  Site site(long moreBytes) {
+    return withFree(freeBytes(moreBytes));
   }
 
-  /** The strict rule that this host would break with so much less free space. */
-  @Nullable Rule excluding(int number, long lessBytes, double headroom) {
+  /** The strict rule that this host would break with so much more saved. */
+  @Nullable Rule excluding(int number, long moreBytes, double headroom) {
     Table table = tables.find(number);
     if (table == null) {
       return null;
     }
-    Site site = site(lessBytes).withHeadroom(headroom);
+    Site site = site(moreBytes).withHeadroom(headroom);
     for (Rule rule : table.policy().rules()) {
       // The planner's count of shards is exact, so a host has nothing to add to it.
       if (rule.strict()

@@ -28,6 +28,9 @@ final class Compactor {
   /** As much as two other hosts' primaries may have appended and not yet committed. */
   private static final long UNDER_WAY_BYTES = 96 << 20;
 
+  /** About what a small store holds for each byte of its records. */
+  private static final int MOST_HELD_PER_BYTE = 3;
+
   private final Ports ports;
   private final WorkScheduler work;
   private final Log log;
@@ -51,6 +54,10 @@ final class Compactor {
   private long reserveBytes;
   private long usefulSpareBytes;
   private long owedBytes;
+
+  /** A larger store holds less for each byte, so this overstates what more records need. */
+  private double heldPerLiveByte;
+
   private boolean hasRoom = true;
 
   Compactor(
@@ -72,8 +79,8 @@ final class Compactor {
     return hasRoom;
   }
 
-  long owedBytes() {
-    return owedBytes;
+  long owedBytes(long moreBytes) {
+    return owedBytes + (long) (moreBytes * heldPerLiveByte);
   }
 
   void keepFree(LongUnaryOperator wantedBytes) {
@@ -88,7 +95,7 @@ final class Compactor {
   /** Cheap, for when the log has not grown and only others can have used the disk. */
   void checkRoom() {
     hasRoom = segments.roomBytes() > reserveBytes;
-    owedBytes = segments.spares.missingBytes();
+    owedBytes = segments.spares.missingBytes(segments.targetBytes());
   }
 
   /** A burst of writes leaves more spare files than will be needed. They go one at a time. */
@@ -123,6 +130,7 @@ final class Compactor {
     // well.
     long unripe = Math.max(0, Math.min(slack + checkpoint / 4, live) - garbage);
     long held = hold(least + unripe, kept);
+    heldPerLiveByte = kept == 0 ? 0 : Math.min(MOST_HELD_PER_BYTE, (held + 1.0) / live);
     segments.spares.fill(segments.targetBytes());
     // What garbage may take: the disk above the bound, less what is held.
     long usable = Math.max(0, room - kept - held);
@@ -180,7 +188,7 @@ final class Compactor {
     long underWay = Math.min(UNDER_WAY_BYTES, segments.liveBytes() / 2);
     long bytes = kept == 0 ? 0 : compactionBytes + segments.futureHeadBytes() + underWay;
     segments.spares.hold(bytes, kept == 0 ? 0 : kept + log.unsyncedBytes());
-    owedBytes = segments.spares.missingBytes();
+    owedBytes = segments.spares.missingBytes(segments.targetBytes());
     return bytes;
   }
 

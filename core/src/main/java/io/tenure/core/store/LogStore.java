@@ -100,8 +100,8 @@ public final class LogStore implements Store {
   }
 
   @Override
-  public long owedBytes() {
-    return compactor.owedBytes();
+  public long owedBytes(long moreBytes) {
+    return compactor.owedBytes(moreBytes);
   }
 
   @Override

@@ -70,14 +70,14 @@ final class Spares {
     }
   }
 
-  /** What should be held and is not there. */
-  long missingBytes() {
-    return heldBytes == 0 ? 0 : Math.max(0, heldBytes - bytes());
+  /** What should be held and is not there, in whole files. */
+  long missingBytes(int fileBytes) {
+    return heldBytes == 0 ? 0 : Math.max(0, heldBytes - bytes()) / fileBytes * fileBytes;
   }
 
   /** Makes files until the held bytes are there, as long as they fit. */
   void fill(int fileBytes) {
-    if (!filling && missingBytes() >= fileBytes && fits(fileBytes)) {
+    if (!filling && missingBytes(fileBytes) > 0 && fits(fileBytes)) {
       filling = true;
       String name = newName();
       writeZeros(

@@ -56,8 +56,10 @@ public interface Store {
   /**
    * The room for writes that cannot be refused which the store has not yet taken from the disk.
    * Zero unless something is to be {@linkplain #keepFree kept free}.
+   *
+   * @param moreBytes of records that it is taken to have besides its own
    */
-  default long owedBytes() {
+  default long owedBytes(long moreBytes) {
     return 0;
   }
 

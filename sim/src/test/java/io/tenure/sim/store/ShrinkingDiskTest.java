@@ -101,7 +101,7 @@ class ShrinkingDiskTest {
     loaded.rest();
     disk.fillUntilFree(bound * 115 / 100);
     var free = new LongSummaryStatistics();
-    disk.watch(_ -> free.accept(disk.freeBytes() - loaded.store().owedBytes()));
+    disk.watch(_ -> free.accept(disk.freeBytes() - loaded.store().owedBytes(0)));
     loaded.random.ints(records, 0, records).forEach(visit);
     assertThat(free.getMin()).isGreaterThan(bound);
   }
@@ -127,7 +127,7 @@ class ShrinkingDiskTest {
           }
         };
     int records = 0;
-    while (disk.freeBytes() - full.store().owedBytes() > bound) {
+    while (disk.freeBytes() - full.store().owedBytes(0) > bound) {
       change.accept(ShardEntry.Kind.PUT, records++);
     }
     IntStream.range(0, records).forEach(n -> change.accept(ShardEntry.Kind.HEAD, n));
