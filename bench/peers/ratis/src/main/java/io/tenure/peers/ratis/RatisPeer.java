@@ -2,6 +2,8 @@ package io.tenure.peers.ratis;
 
 import io.tenure.peers.common.OwnershipPeer;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.apache.ratis.client.RaftClient;
@@ -14,18 +16,29 @@ import org.apache.ratis.retry.RetryPolicies;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.TimeDuration;
 
-/** Pipelines calls on the library's ordered stream. */
+/**
+ * Pipelines calls on several of the library's ordered streams, each of which is served in series.
+ */
 final class RatisPeer extends OwnershipPeer {
-  private final RaftClient client;
+  private static final int STREAMS = 32;
 
-  /** One thread sends, so that the stream is written in the order of its numbers. */
+  private final List<RaftClient> clients = new ArrayList<>();
+  private int next;
+
+  /** One thread sends, so that a stream is written in the order of its numbers. */
   private final Executor sender = Executors.newSingleThreadExecutor();
 
   RatisPeer(RaftGroup group, int inFlight) throws IOException {
+    for (int i = 0; i < STREAMS; i++) {
+      clients.add(connect(group, inFlight));
+    }
+  }
+
+  private static RaftClient connect(RaftGroup group, int inFlight) throws IOException {
     var properties = new RaftProperties();
     RaftClientConfigKeys.Async.setOutstandingRequestsMax(properties, 2 * inFlight);
     RaftClientConfigKeys.Rpc.setRequestTimeout(properties, TimeDuration.ONE_MINUTE);
-    client =
+    RaftClient client =
         RaftClient.newBuilder()
             .setRaftGroup(group)
             .setProperties(properties)
@@ -34,6 +47,7 @@ final class RatisPeer extends OwnershipPeer {
             .build();
     // Waits for a leader.
     client.io().watch(0, ReplicationLevel.MAJORITY);
+    return client;
   }
 
   @Override
@@ -43,7 +57,8 @@ final class RatisPeer extends OwnershipPeer {
 
   private void sendNow(Message request) {
     var _ =
-        client
+        clients
+            .get(next++ % STREAMS)
             .async()
             .send(request)
             .thenAccept(reply -> answer(reply.getMessage().getContent().toByteArray()))

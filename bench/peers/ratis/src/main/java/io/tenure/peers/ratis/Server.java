@@ -52,6 +52,8 @@ final class Server extends BaseStateMachine {
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, TimeDuration.ONE_SECOND.multiply(4));
     if (Boolean.parseBoolean(args[4])) {
       RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+      RaftServerConfigKeys.Log.Appender.setWaitTimeMin(
+          properties, TimeDuration.ONE_MILLISECOND.multiply(5));
       RaftServerConfigKeys.Log.setForceSyncNum(properties, 4096);
       RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.ONE_SECOND);
     }
