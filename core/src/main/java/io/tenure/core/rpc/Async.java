@@ -134,7 +134,15 @@ public final class Async<T> {
   }
 
   public <U> Async<U> then(Function<? super T, Async<U>> next) {
-    return handle(next, Async::refused);
+    // Most steps follow one that is done. Kept short, so that the compiler can fold them together.
+    if (value == null) {
+      return handle(next, Async::refused);
+    }
+    try {
+      return next.apply(value);
+    } catch (Refusal thrown) {
+      return refused(thrown);
+    }
   }
 
   public <U> Async<U> map(Function<? super T, ? extends U> change) {
@@ -148,7 +156,7 @@ public final class Async<T> {
   }
 
   public Async<T> recover(Function<Refusal, Async<T>> fallback) {
-    return handle(Async::of, fallback);
+    return value != null ? this : handle(Async::of, fallback);
   }
 
   public <U> Async<U> handle(
