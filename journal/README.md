@@ -47,8 +47,9 @@ models are not in this repository.
 | [sessions](sessions.md) | Renewals stay out of the log, and a lapse is final |
 | [replacing-a-member](replacing-a-member.md) | A shard writes to all members, and a substitute counts at once |
 | [stand-ins](stand-ins.md) | Stand-ins hide a late member, but more shards would be lost with their hosts, so the judge works alone |
-| [shared-syncs](shared-syncs.md) | Writes and releases wait up to 2 ms to share a sync; grants never wait |
-| [sharing-packets](sharing-packets.md) | What no player waits for lingers to share a packet; shards stay scattered |
+| [gathering](gathering.md) | Only a host that is short of processor time lets work gather; what a packet and a sync cost |
+| [shared-syncs](shared-syncs.md) | Writes and releases waited to share a sync; since dropped |
+| [sharing-packets](sharing-packets.md) | They also waited to share a packet, and no longer do; shards stay scattered |
 | [light-grants](light-grants.md) | Grants and releases carry only the record's head |
 | [judging-hosts](judging-hosts.md) | Peers compare each other, and a sick host leaves only the shards that have a substitute |
 | [blaming-a-host](blaming-a-host.md) | The leader tries an accused host itself before replacing it |

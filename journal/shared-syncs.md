@@ -1,5 +1,7 @@
 # Sharing syncs
 
+This design was later [replaced](gathering.md), since writes paid too much for it.
+
 **Problem.** At the target's load, 133 activations a second on each host, a sync is over before the next
 change comes. So every grant, write and release had three syncs of its own: about ten for an activation,
 each with two hand-overs between threads. Yet a player waits only for the grant.

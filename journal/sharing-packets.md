@@ -1,5 +1,7 @@
 # Sharing packets
 
+Lingering was later [replaced](gathering.md), since writes paid too much for it.
+
 ## The problem
 
 Flat out on loopback, a cycle costs 50 µs. At the target's 133 activations a second on each host it costs thirty times
