@@ -5,12 +5,10 @@ import io.tenure.core.directory.Directory;
 import io.tenure.core.directory.FastBallots;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
-import io.tenure.core.record.Key;
 import io.tenure.core.record.RecordBatch;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
-import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -47,7 +45,6 @@ public final class Importer {
   private final WorkScheduler work;
   private final ConfigView configView;
   private final ClusterRpc rpc;
-  private final SeatRecords records;
   private final FastBallots ballots;
   private final Restorer restorer;
 
@@ -60,10 +57,11 @@ public final class Importer {
     this.work = work;
     this.configView = configView;
     this.rpc = rpc;
-    this.records = records;
     this.restorer = restorer;
     ballots = new FastBallots(configView, rpc);
-    rpc.serveParcels(ClusterRequest.KindCase.RESTORE, this::open);
+    rpc.serveParcels(
+        ClusterRequest.KindCase.RESTORE,
+        (served, request) -> records.open(served, request, Importer::take));
   }
 
   /**
@@ -122,28 +120,13 @@ public final class Importer {
             });
   }
 
-  /** Creates the items that have a head, and compares the states of the others. */
-  private Async<Set<String>> open(ServedShard served, ClusterRequest request) {
-    int seat = request.getSubject();
-    int since = records.holderSince(served, seat);
-    return records.inBatch(
-        served,
-        batch -> {
-          for (Parcel.Item item : request.getParcel().getItemsList()) {
-            batch.offer(
-                new Key(Key.Kind.HOME, seat, since, item.getId()),
-                // An heir would have to look in the earlier lists for a record that it lacks.
-                record -> since == 0 && take(batch, record, item));
-          }
-          return batch.commitOrConfirm();
-        });
-  }
-
+  /** Creates an item that has a head, and compares the state of any other. */
   private static boolean take(RecordBatch batch, SeatRecord record, Parcel.Item item) {
     if (!item.hasHead()) {
       return Restorer.hasState(record, item.getBody()) && !record.head().getUnconfirmed();
     }
-    if (!Restorer.isUnused(record)) {
+    // An heir would have to look in the earlier lists for a record that it lacks.
+    if (!Restorer.isUnused(record) || record.list().getHolderSince() > 0) {
       return false;
     }
     batch.change(record, item.getHead().toBuilder(), item.getBody());

@@ -66,6 +66,9 @@ record Intake(WorkScheduler work, Probe probe) {
     if (remote.getFetch().hasClaim() && Announcements.isPrefetch(remote.getFetch().getClaim())) {
       return Work.PREFETCH;
     }
+    if (remote.hasParcel()) {
+      return Work.OWNER; // It is no claim, and goes on to wait as background work.
+    }
     // A decision is told only once. A keeper that missed it needs a ballot to ship the name.
     boolean decided = remote.getDirectory().getEntry().getDecided();
     return remote.getTable() == ShardId.DIRECTORY && !decided ? Work.CLAIM : Work.OWNER;

@@ -152,26 +152,18 @@ public final class Bequests {
   }
 
   private Async<Set<String>> adoptAll(ServedShard served, ClusterRequest request) {
-    int seat = request.getSubject();
-    int since = records.holderSince(served, seat);
     // The old holder has noted whom it gave the records to, so no other may take them.
-    if (request.getList() != current(served.table(), seat).getIndex()) {
+    if (request.getList() != current(served.table(), request.getSubject()).getIndex()) {
       throw Refusals.superseded();
     }
     int from = request.getAdopt().getHolderSince();
-    return records.inBatch(
+    return records.open(
         served,
-        batch -> {
-          for (Parcel.Item item : request.getParcel().getItemsList()) {
-            batch.offer(
-                new Key(Key.Kind.HOME, seat, since, item.getId()),
-                record ->
-                    record.head().getKind() == Head.Kind.NONE
-                        ? item.hasHead() && heir.accept(batch, record, from, item)
-                        : !record.head().getUnconfirmed());
-          }
-          return batch.commit();
-        });
+        request,
+        (batch, record, item) ->
+            record.head().getKind() == Head.Kind.NONE
+                ? item.hasHead() && heir.accept(batch, record, from, item)
+                : !record.head().getUnconfirmed());
   }
 
   private KeeperList current(int table, int seat) {

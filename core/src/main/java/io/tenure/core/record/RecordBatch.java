@@ -88,7 +88,7 @@ public final class RecordBatch {
   }
 
   /** As {@link #commit}, and with no change it confirms what was read. */
-  public Async<Set<String>> commitOrConfirm() {
+  Async<Set<String>> commitOrConfirm() {
     return finish(keys.commitOrConfirm());
   }
 

@@ -8,8 +8,10 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.Parcel;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -31,6 +33,11 @@ public final class SeatRecords {
     public static Terms of(IfOwned ifOwned) {
       return new Terms(ifOwned, UnaryOperator.identity());
     }
+  }
+
+  /** What to do with one item of a parcel. Says whether it is taken. */
+  public interface ItemStep {
+    boolean take(RecordBatch batch, SeatRecord record, Parcel.Item item);
   }
 
   private final ConfigView configView;
@@ -83,9 +90,28 @@ public final class SeatRecords {
   }
 
   /**
+   * For the seat's present holder: offers the record of each of a parcel's items to the step, and
+   * gives the ids that are left. A missing record has not been inherited.
+   */
+  public Async<Set<String>> open(ServedShard served, ClusterRequest request, ItemStep step) {
+    int seat = request.getSubject();
+    int since = holderSince(served, seat);
+    return inBatch(
+        served,
+        batch -> {
+          for (Parcel.Item item : request.getParcel().getItemsList()) {
+            batch.offer(
+                new Key(Key.Kind.HOME, seat, since, item.getId()),
+                record -> step.take(batch, record, item));
+          }
+          return batch.commitOrConfirm();
+        });
+  }
+
+  /**
    * The list that this cluster's keys of a seat's records name; refuses unless it is the holder.
    */
-  public int holderSince(ServedShard served, int seat) {
+  private int holderSince(ServedShard served, int seat) {
     KeeperList list = ConfigView.current(configView.chain(served.table(), seat));
     if (!configView.isOurs(ConfigView.holder(list))) {
       throw Refusals.superseded();

@@ -41,6 +41,9 @@ final class Background {
   /** A gentle class runs for so long at a time, and pays for all of it however little it did. */
   private static final long GENTLE_SLICE_NANOS = 4 * SLICE_NANOS;
 
+  /** With no clients to feel it, a slice of parcels is long, so that many share each sync. */
+  private static final long UNWATCHED_SLICE_NANOS = 40 * SLICE_NANOS;
+
   /** A gentle class gains its floor once more for each such time that its work has lasted. */
   private static final double GROWTH_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -139,7 +142,10 @@ final class Background {
     // While clients are turned away there is nothing to spare, and only the floors are left.
     boolean pressed = clients.isPressed(now);
     double turns = pressed ? Double.MAX_VALUE : (double) lag.nanos() / SLICE_NANOS;
-    double rest = Math.clamp(turns, LEAST_REST, 1 / kind.floor);
+    double rest =
+        isUnwatched(lane, now) && !pressed
+            ? LEAST_REST
+            : Math.clamp(turns, LEAST_REST, 1 / kind.floor);
     restedAtNanos = later(restedAtNanos, now, now, nanos * rest);
     double floor = kind.floor * (isGentle(lane, now) && !pressed ? lane.growth() : 1);
     lane.owedAtNanos = later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, nanos / floor);
@@ -147,6 +153,12 @@ final class Background {
 
   private boolean isGentle(Lane lane, long now) {
     return lane.kind.manner == Work.Manner.GENTLE && now - lastClaimNanos < LULL_NANOS;
+  }
+
+  /** Whether a class that goes in parcels has the host to itself. */
+  private boolean isUnwatched(Lane lane, long now) {
+    return (lane.kind == Work.BULK || lane.kind == Work.HANDOVER)
+        && now - lastClaimNanos >= LULL_NANOS;
   }
 
   private static long later(long time, long notBefore, long now, double byNanos) {
@@ -192,11 +204,12 @@ final class Background {
     long began = scheduler.nowNanos();
     long owedBefore = lane.owedAtNanos;
     long leastNanos = isGentle(lane, began) ? GENTLE_SLICE_NANOS : 0;
+    long mostNanos = isUnwatched(lane, began) ? UNWATCHED_SLICE_NANOS : leastNanos;
     lane.noteRun(began);
     long spentNanos = 0;
     do {
       spentNanos += step(lane.jobs.remove());
-    } while (spentNanos < leastNanos && hasWork(lane, began));
+    } while (spentNanos < mostNanos && hasWork(lane, began));
     charge(lane.kind, Math.max(spentNanos, leastNanos));
     // What a class gets beyond its floor in quiet times is no debt.
     if (began - owedBefore < 0) {

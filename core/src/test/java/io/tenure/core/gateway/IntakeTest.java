@@ -8,6 +8,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Parcel;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
@@ -202,6 +203,15 @@ class IntakeTest {
           .whenDone(_ -> {}, refusals::add);
     }
     assertThat(refusals).as("the room of those that were shed is free again").hasSize(12_000);
+  }
+
+  @Test
+  void aParcelOfNamesIsNotShedWithTheClaims() {
+    uncommitted = 20_000;
+    var parcel = ClusterRequest.newBuilder().setParcel(Parcel.getDefaultInstance()).build();
+    intake.admit(parcel, () -> Async.DONE).whenDone(_ -> {}, refusals::add);
+    turns.finish(10);
+    assertThat(refusals).isEmpty();
   }
 
   @Test

@@ -80,6 +80,18 @@ class WorkSchedulerTest {
   }
 
   @Test
+  void parcelsGoManyToATurnOnlyWhileNobodyClaims() {
+    keepBusy(Work.BULK);
+    thread.run(1, 10 * MICRO);
+    assertThat(usedNanos.get(Work.BULK)).isBetween(2 * MILLI, 4 * MILLI);
+
+    work.noteClaim();
+    usedNanos.clear();
+    thread.run(1, SECOND);
+    assertThat(usedNanos.get(Work.BULK)).isLessThan(MILLI);
+  }
+
+  @Test
   void aGentleClassTakesMoreAsItsWorkDragsOn() {
     keepBusy(Work.HANDOVER);
     thread.every(SECOND, work::noteClaim);
