@@ -1,9 +1,7 @@
 """Moving many objects at once: a large retirement, and an import."""
 
-import base64
-import json
-import random
 import time
+from pathlib import Path
 
 from suite import world
 from suite.api import ask
@@ -11,12 +9,13 @@ from suite.bench import Bench, Json, timed, wait_for
 from suite.lab import Host, Lab, group
 from suite.load import offering
 from suite.sections.change import HEIR, JOINED, RETIRED, SPARE, inherited_records
+from suite.sections.costs import objects_file
 
 CLUSTERS = [*JOINED, SPARE]
 STAYING = [cluster for cluster in CLUSTERS if cluster != RETIRED]
 STEADY_SECONDS = 12
 LIMIT_SECONDS = 600
-IMPORTED = 300_000
+IMPORTED = 1_000_000
 
 
 def retirement(bench: Bench) -> Json:
@@ -67,23 +66,20 @@ def empty_retirement(bench: Bench) -> Json:
 
 
 def imports(bench: Bench) -> Json:
-    """Imports 300,000 objects of 1 KiB into clusters of 3 and 9 hosts; exports an empty class."""
-    file = bench.new_path("import.jsonl")
-    dice = random.Random(1)
-    with file.open("w") as lines:
-        for number in range(IMPORTED):
-            state = base64.b64encode(dice.randbytes(1024)).decode()
-            lines.write(json.dumps({"id": f"player-{number}", "state": state}) + "\n")
+    """Imports objects of 1 KiB into 3 and 9 hosts, cold and warm; exports an empty class."""
+    files = {run: objects_file(bench, run, IMPORTED, 1024) for run in ("cold", "warm")}
 
-    def measure(lab: Lab) -> Json:
-        empty = timed(lambda: lab.command("export", "escrow", bench.new_path("empty.jsonl")))
+    def load(lab: Lab, file: Path) -> Json:
         before = lab.cpu_seconds()
-        seconds = timed(lambda: lab.command("import", "inventory", file))
+        seconds = timed(lambda: lab.command("import", "inventory", file, "--rate", "1000000"))
         return {
-            "emptyExportSeconds": empty,
             "objectsPerSecond": IMPORTED / seconds,
             "hostMicrosecondsEach": (lab.cpu_seconds() - before) / IMPORTED * 1e6,
         }
+
+    def measure(lab: Lab) -> Json:
+        empty = timed(lambda: lab.command("export", "escrow", bench.new_path("empty.jsonl")))
+        return {"emptyExportSeconds": empty} | {run: load(lab, file) for run, file in files.items()}
 
     figures = {}
     for hosts in (3, 9):

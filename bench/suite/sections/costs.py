@@ -7,7 +7,6 @@ import random
 import time
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from zlib import crc32
 
@@ -15,14 +14,15 @@ from suite import world
 from suite.api import ask
 from suite.bench import Bench, Failed, Json, run, timed, wait_for
 from suite.lab import Lab, classes, group
-from suite.sections.change import HEIR, JOINED, RETIRED, SPARE, inherited_records, is_handed_over
+from suite.sections.change import HEIR, JOINED, SPARE, inherited_records, is_handed_over
 
 CLUSTERS = [*JOINED, SPARE]
+# It keeps most of the directory's slots, and so about seven names for each of its objects.
+RETIRED = "swe"
 STAYING = [cluster for cluster in CLUSTERS if cluster != RETIRED]
 OBJECTS = int(os.environ.get("TENURE_BENCH_OBJECTS", "300000"))
 STATE_BYTES = 3_100
-# The retired cluster keeps about 13 slots of 16, and so seven names for each of its objects.
-OTHERS_FOR_EACH = 7.6
+OTHERS_FOR_EACH = 6.5
 # A cluster of 6.4 million objects has about this many in each of its 1,024 shards.
 OBJECTS_IN_A_SHARD = 6_250
 IDLE_SECONDS = 4
@@ -39,8 +39,8 @@ def retirement(bench: Bench) -> Json:
     }
     others = int(OBJECTS * OTHERS_FOR_EACH / len(STAYING))
     # Only the names of the other clusters' objects take part, so their states are empty.
-    files = {cluster: _objects(bench, cluster, others, 0) for cluster in STAYING}
-    files[RETIRED] = _objects(bench, RETIRED, OBJECTS, STATE_BYTES)
+    files = {cluster: objects_file(bench, cluster, others, 0) for cluster in STAYING}
+    files[RETIRED] = objects_file(bench, RETIRED, OBJECTS, STATE_BYTES)
     with group(bench, topology) as lab:
         loading = timed(lambda: _import(lab, files))
         figures = cost(lab, lambda: _retire(lab))
@@ -91,24 +91,22 @@ def cpu_by_thread(lab: Lab) -> Counter[str]:
     return used
 
 
-def _objects(bench: Bench, cluster: str, count: int, state_bytes: int) -> Path:
-    file = bench.new_path(f"{cluster}.jsonl")
+def objects_file(bench: Bench, prefix: str, count: int, state_bytes: int) -> Path:
+    """Lines for `tenure import`."""
+    file = bench.new_path(f"{prefix}.jsonl")
     dice = random.Random(1)
     with file.open("w") as lines:
         for number in range(count):
             state = base64.b64encode(dice.randbytes(state_bytes)).decode()
-            lines.write(f'{{"id": "{cluster}-player-{number}", "state": "{state}"}}\n')
+            lines.write(f'{{"id": "{prefix}-player-{number}", "state": "{state}"}}\n')
     return file
 
 
 def _import(lab: Lab, files: dict[str, Path]) -> None:
-    def load(cluster: str) -> None:
+    for cluster, file in files.items():
         into = "inventory" if cluster == RETIRED else "others"
         options = ["--rate", "1000000", "--host", lab.hosts(cluster)[0].http]
-        run(lab.bench.tenure("import", into, files[cluster], *options))
-
-    with ThreadPoolExecutor(len(files)) as pool:
-        list(pool.map(load, files))
+        run(lab.bench.tenure("import", into, file, *options))
 
 
 def _retire(lab: Lab) -> None:
