@@ -72,14 +72,14 @@ class SickHostsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "LATE, false, 600",
-    "DISK, false, 700",
+    "LATE, false, 350",
+    "DISK, false, 350",
     "VERY_SLOW_DISK, false, 900",
     "STALLS, false, 1400",
     "STARVED, false, 700",
     "LATE, true, 900",
     "DISK, true, 1400",
-    "STALLS, true, 1600",
+    "STALLS, true, 400",
     "STARVED, true, 1500"
   })
   void aSickHostIsMovedAsideNamedAndKeptOutUntilItIsWell(

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tries hosts that are said to be silent, since a half-connected host accuses healthy ones. It
@@ -36,6 +37,7 @@ final class Hearings {
   private final BooleanSupplier hasSpareHost;
   private final Set<String> openRacks = new HashSet<>();
   private final Set<Peer> tried = new HashSet<>();
+  private @Nullable Peer silentLeader;
 
   /**
    * @param accused whether a host is said to be silent
@@ -55,13 +57,21 @@ final class Hearings {
 
   /** Whatever took the last leader may have taken others, and the complaints went to it. */
   void callRoll() {
-    quarantine.callRollUntil(
+    Peer deposed = silentLeader != null && accused.test(silentLeader.name()) ? silentLeader : null;
+    silentLeader = null;
+    Async<?> heard =
         Async.all(
             quarantine.up().stream()
                 .map(Roster.Host::rack)
                 .distinct()
                 .map(rack -> hear(rack, 0))
-                .toList()));
+                .toList());
+    if (deposed != null) {
+      // It may have woken during the election, but any other host would have gone for that silence.
+      heard.always(
+          () -> quarantine.setAside(deposed, Verdict.Kind.SILENT, "it has stopped answering"));
+    }
+    quarantine.callRollUntil(heard);
   }
 
   void quiet(Roster.Host host, long usualNanos) {
@@ -98,6 +108,7 @@ final class Hearings {
           () -> {
             tried.remove(leader);
             if (finding.now() != Finding.ANSWERS) {
+              silentLeader = leader;
               controller.suspectLeader(leader.address());
             }
           });

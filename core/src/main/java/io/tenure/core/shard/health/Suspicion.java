@@ -11,8 +11,11 @@ package io.tenure.core.shard.health;
 final class Suspicion {
   private static final double ENOUGH = 48;
 
-  /** One long pause makes one late answer, or two, and says nothing of the next. */
+  /** One long pause makes one late answer, and says nothing of the next. */
   private static final int FEWEST_ANSWERS = 3;
+
+  /** Two answers so many times the limit will do, but only one straight after the other. */
+  private static final double GROSS = 4;
 
   /** The share of the evidence that outlasts one answer. */
   private static final double KEPT = 0.75;
@@ -22,7 +25,8 @@ final class Suspicion {
 
   /** The severity is how many times the limit the answer took. */
   void late(double severity) {
-    weight += Math.min(ENOUGH / FEWEST_ANSWERS, severity * severity * severity);
+    double cube = severity * severity * severity;
+    weight += severity >= GROSS ? ENOUGH / 2 : Math.min(ENOUGH / FEWEST_ANSWERS, cube);
     weight = Math.min(weight, 2 * ENOUGH);
     worst = Math.max(severity, worst * KEPT);
   }
@@ -37,7 +41,7 @@ final class Suspicion {
     return worst;
   }
 
-  /** More than one late answer can cause. */
+  /** More than a passing hiccup causes. */
   boolean raised() {
     return weight > ENOUGH / FEWEST_ANSWERS;
   }
