@@ -8,6 +8,8 @@ cost eight commits in six clusters, and waited for two of them in a row.
 
 ## Handing over
 
+[Parcels](parcels.md) have since replaced the single records and the import that this page measures.
+
 | Option | Why, or why not |
 |---|---|
 | Ship a shard's frames in parcels, off the core's thread, under one mark for the range | Not built. It repeats the rules of handover in a second form, needs a new way into the store, and a new format that a rolling upgrade must wait for. The mark also makes a whole range distrusted if the heir is abandoned, not only what it read |
