@@ -51,6 +51,7 @@ models are not in this repository.
 | [shared-syncs](shared-syncs.md) | Writes and releases waited to share a sync; since dropped |
 | [sharing-packets](sharing-packets.md) | They also waited to share a packet, and no longer do; shards stay scattered |
 | [light-grants](light-grants.md) | Grants and releases carry only the record's head |
+| [failover](failover.md) | One plan and one commit replace a lost host, and the new terms open without a second |
 | [judging-hosts](judging-hosts.md) | Peers compare each other, and a sick host leaves only the shards that have a substitute |
 | [blaming-a-host](blaming-a-host.md) | The leader tries an accused host itself before replacing it |
 | [forgetting-tombstones](forgetting-tombstones.md) | A shard forgets tombstones below a horizon |
