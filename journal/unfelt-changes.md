@@ -61,6 +61,30 @@ Clusters of three hosts did that at 1,200 to 1,400 names a second each. Two thin
 - 15% of the entries that the add shipped were undecided, and each took a ballot among all keepers. A decision is told once, and keepers shed it like a claim
   while the objects were loaded. It now counts as an owner's call. That they were shed is inferred from the code, not counted.
 
+With both, one run of `93cafe6d` on 160 hosts, with 21,300 activations a second and two hosts sick:
+
+| Event | Measured |
+|---|---|
+| An add, with a retirement 25 s later | The worst 5 s were 89 ms, against 169 and 352 in the two phases before. Its lists were finished with the retirement's |
+| A live retirement | 116 ms. All but one list were finished after 40 s, and it was safe to switch off after 65 s. The heir, which had just been added, had 130 to 590 ms in each second for 20 s |
+| A dark retirement | 189 ms. All that was not stranded was finished after 29 s. It returned after 57 s, and was safe to switch off 15 s later |
+
+Those p99s leave out the three largest clusters, since the machine that offered two of them their load was itself overloaded. The steady figure varied more than any change moved it, so the run shows
+that handover ends, and not that it stays within 1.2 times steady.
+
+## Compiling before the change
+
+Java optimises a rehearsed method only once every class that it touched in the rehearsal is initialised, which for handover is at the first change. So a trial build initialised all of the host's classes at its start.
+One run each, on six single hosts and eight cores of a busy machine:
+
+| | The compilers' core-seconds in the 6 s after an add |
+|---|---|
+| As it was, in two runs of an earlier build | 5.8 and 6.4 |
+| Initialised, with `-XX:+AOTCompileEagerly` | 7.3 |
+| And with `-XX:+SkipTier2IfPossible` | 4.7 |
+
+The p99 did not follow, both options are experimental or diagnostic, and every host would compile at its start whether it is ever loaded or not. It was not kept.
+
 ## Keepers go by headway
 
 After two minutes the keepers that stay used to ship too, which divided a slow newcomer's pace by five. Waiting an hour instead let a leaver that is cut off hold its list up as long.

@@ -57,7 +57,7 @@ def main() -> None:
         data: Json = {"objects": 75_000, "clusters": {"use": {}}, "escrow-share": 0}
         preload(lab, data | {"clusters": {"usc": {}}})
         preload(lab, data)
-        greatest = greatest_load(lab, data)
+        greatest = float(sys.argv[1]) if sys.argv[1:] else greatest_load(lab, data)
         for trouble in ("nothing", "retire", "kill"):
             burst(lab, data, greatest, trouble)
     shutil.rmtree(scratch)
