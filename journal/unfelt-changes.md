@@ -66,10 +66,10 @@ With both, one run of `93cafe6d` on 160 hosts, with 21,300 activations a second 
 | Event | Measured |
 |---|---|
 | An add, with a retirement 25 s later | The worst 5 s were 89 ms, against 169 and 352 in the two phases before. Its lists were finished with the retirement's |
-| A live retirement | 116 ms. All but one list were finished after 40 s, and it was safe to switch off after 65 s. The heir, which had just been added, had 130 to 590 ms in each second for 20 s |
+| A live retirement | 116 ms. All but one list were finished after 40 s, and it was safe to switch off after 65 s. The heir, which had just been added, had 100 to 590 ms in each second for 20 s |
 | A dark retirement | 189 ms. All that was not stranded was finished after 29 s. It returned after 57 s, and was safe to switch off 15 s later |
 
-Those p99s leave out the three largest clusters, since the machine that offered two of them their load was itself overloaded. The steady figure varied more than any change moved it, so the run shows
+Those p99s are of the clusters that no event touched. That leaves out the heir of the live one, and the three largest, two of which had an overloaded load machine. The steady figure varied more than any change moved it, so the run shows
 that handover ends, and not that it stays within 1.2 times steady.
 
 ## Compiling before the change
