@@ -29,3 +29,17 @@ was retired in 2.1 s. The slowest creation of a name elsewhere took 101 ms meanw
 
 So three things still grow with the number of seats: those 60 bytes; a survey's look-ups in the holder's index; and,
 once, the retirement of an heir, whose chains are spelled out until they are finished.
+
+## What is left, measured
+
+`OldGroupTest`'s group (1,000 seats, 64 classes, three hosts) against one of two changes, in processor time of the simulator's one thread. One run on a busy machine, after a round to warm up.
+
+| | Young | Old |
+|---|---|---|
+| 120 s idle | 43 ms | 37 ms |
+| 3,000 creations | 365 ms | 537 ms (it ran first) |
+| An add or a retirement: the longest single step of any host | 2 to 3 ms | 70 to 76 ms |
+| Retiring the heir of every seat: the longest step; in all | 4 ms; 0.17 s | 298 ms; 3.3 s |
+
+So a change still has a step that grows with seats times classes, probably where the next version is made from every chain spelled out. It was left, as
+the case that had stalled, 262 joinings with 8 classes, has a thirtieth as many chains.

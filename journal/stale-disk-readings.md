@@ -122,10 +122,15 @@ Real hosts with a quota and `freedisk > 400MiB`, one run each on a shared machin
 
 The price is disk: that host used 932 MiB after loading, against 757 before and 564 on 0.2.0.
 
-Two things were wrong at first:
+Three things were wrong at first:
 
 - **Held files did not stop the disk from filling.** A file that is used again grows when its last frame overshoots, and a burst begins many
   segments before the disk shows any. Spare files now go back as the disk passes the 10% mark, and unsynced bytes count.
 - **The real host refused 145,000 writes with 230 MiB of garbage**, though the simulator's case had passed. Loading spreads garbage evenly, and
   a store with no checkpoint on disk must free more than one to gain anything. The 52 MiB that a compaction might move never did, so none began.
   It may now borrow the room held for grants.
+- **Relieved hosts took copies and shed them without end.** They admitted a copy by its bare size, though a small store holds nearly three bytes for each.
+  Counting that was not enough: the first copy to be turned away made the planner take back those under way too. A host now lets those finish first.
+  In eight seeds of `DiskTest`'s story, the three tight hosts then keep 23 to 27 replicas, where they kept 0 to 16, and seven seeds come to rest within 135 s.
+  The eighth still moved replicas after 300 s, as all four seeds tried did after 220 s before any of this. Where a segment is nearly as large as a tenth of the bound,
+  it is now worse: four seeds of four kept moving, where they had rested.

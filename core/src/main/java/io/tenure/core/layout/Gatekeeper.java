@@ -142,7 +142,8 @@ final class Gatekeeper implements HostPolicy {
     }
     // A shard's last copy is worth half of the headroom.
     double headroom = shard.getCompleteCount() > 1 ? Terrain.HEADROOM : Terrain.HEADROOM / 2;
-    if (!admit(table, bytes, headroom)) {
+    // Turning one away makes the planner take back those under way too, so they finish first.
+    if ((reservedBytes > 0 && !fits(table, bytes, headroom)) || !admit(table, bytes, headroom)) {
       return null;
     }
     return new Room(table, bytes, headroom);

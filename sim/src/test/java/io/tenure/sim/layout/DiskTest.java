@@ -48,6 +48,24 @@ class DiskTest {
   }
 
   @Test
+  void aHostThatWasRelievedTakesBackWhatItCanKeepAndRests() {
+    Rig rig = Rig.of(8, 4, 32, BY_RACK, ROOMY);
+    rig.hosts().forEach(host -> host.disk().capacity(1024 * MIB));
+    rig.hosts().forEach(Machine::restart);
+    rig.settle().populate(256, 200_000).settle();
+    List.of("h1", "h2", "h3").forEach(name -> rig.host(name).disk().fillUntilFree(108 * MIB));
+    rig.rack("r4").forEach(Machine::powerOff);
+    rig.world.runFor(ofSeconds(150));
+
+    assertThat(rig.loads()).containsKeys("h1", "h2", "h3");
+    List<List<String>> rested = rig.layouts();
+    for (int second = 0; second < 60; second++) {
+      rig.world.runFor(ofSeconds(1));
+      assertThat(rig.movedSince(rested)).isZero();
+    }
+  }
+
+  @Test
   void aSubstitutesNewWritesPushNoHostOverTheThreshold() {
     onSeveralSeeds(DiskTest::writeToTightSubstitutes);
   }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
@@ -12,6 +14,8 @@ import java.util.ArrayList;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreDamageTest {
   private static final String LOG = "log-1";
@@ -207,6 +211,53 @@ class StoreDamageTest {
     rig.put(1, 8, 100);
     rig.world.runFor(Duration.ofSeconds(10));
     assertThat(rig.world.probe("store_swept")).isBetween(1L, 2L);
+  }
+
+  @Test
+  void aCompactionThatMeetsDamageKeepsWhatIsSoundOfEachRecord() {
+    var small = new Rig(1, 16L << 20);
+    ShardEntry badBody = small.put(1, 1, 100);
+    ShardEntry badHead = small.put(1, 2, 100);
+    ShardEntry sound = small.put(1, 3, 100);
+    small.sync();
+    small.corrupt(badBody.getBody());
+    small.corrupt(badHead.getHead());
+    // So quickly that the scrub does not come first.
+    while (small.world.probe("store_swept") < 3) {
+      small.put(1, 9, 10_000);
+      small.sync();
+    }
+    small.rest();
+    small.restart();
+
+    Store.Replica replica = small.replica(1);
+    assertThat(replica.damaged()).containsExactly(badBody.getPosition(), badHead.getPosition());
+    assertThat(replica.headsOfDamaged())
+        .extracting(ShardEntry::getHead)
+        .containsExactly(badBody.getHead());
+    assertThat(replica.body(sound.getKey())).isEqualTo(sound.getBody());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log-2", "log-3"})
+  void aLostSegmentMakesNoReplicaOlder(String lost) {
+    // Each restart begins a segment. Only a mark tells that the last is missing.
+    for (int life = 1; life <= 3; life++) {
+      rig.restart();
+      rig.put(1, 7, 100);
+      rig.put(life + 1, 7, 100);
+      rig.put(life + 1, 8, 100);
+      var marked = new Async<Done>();
+      rig.store().syncAndMark(() -> marked.complete(Done.DONE));
+      rig.world.await(marked);
+    }
+    for (int copy = 0; copy < 2; copy++) {
+      rig.machine.disk().corrupt(lost, 32L * copy + 8);
+    }
+    rig.restart();
+
+    assertThat(rig.replica(1).last()).isZero();
+    assertThat(rig.store().replicas()).allMatch(replica -> replica.last() == 2);
   }
 
   @Test
