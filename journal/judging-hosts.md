@@ -55,9 +55,36 @@ so a worst 5 s of twice steady would need it gone in 250 ms. At 40 hosts the sam
 - **A probe's total wait for the disk** made a starved host's disk look slow. It now reports the second longest of four syncs.
 - **Voters that stand 20 ms apart**, not 40, made one seeded election take 505 ms. Only the first one's wait was cut, to 15 ms.
 
+## Replaying real answers
+
+The judge above still set machines aside in calm, and took 0.3 to 0.5 s over a slow one. To stop guessing, a build that moved nobody wrote down every batch's answer:
+15 million on 40 virtual machines (a preload, then 200 s at 5,320 activations a second with seven faults), and 70 s of a lab of 15 hosts on eight cores. About fifty rules were replayed on both.
+
+**Most of the "healthy" machines were not.** The median answer was 4.3 ms. One machine's was 17, with a p99 of 117, and three more were two to four times slower for minutes. With nobody moved the calm p99 was 56 ms,
+where earlier runs that moved such machines had 32 to 49. Those verdicts are right. The needless ones are on the other 36.
+
+| Rule | Verdict on 15 hosts, ms: late; disk; starved | On 40: late; disk; starved | Of the 36, once warm | Hosts, during the preload |
+|---|---|---|---|---|
+| Before: 4 of the last 16 answers, weighed by the leader (as it ran) | 286; 390; 538 | Not timed | 0 | 5 |
+| Late time, summed to 120 ms | 170; 166; 158 | Over 1,200; 298; 306 to 381 | 0 | Over 20 |
+| Late answers by the cube of their severity, over 6 ms and twice the median | 147; 207; 159 | 550 to 725; 580; 314 to 472 | 0 | 13 |
+| The same, with the median taken over all batches, and a limit that grows with its square | 147; 207; 159 | 550 to 719; 590; 346 to 522 | 0 | 2 |
+| The same, with two answers enough at 2.9 times the limit | 106; 125; 107 | 515 to 719; 389; 230 to 387 | 2 | 3 |
+| **The same, with two enough only at four times** | 147; 125; 108 | 550 to 719; 389; 285 to 396 | 0 | 2 |
+
+The last two hosts of the preload were its slowest by far. One host of the 36 was convicted by every rule in the first seconds of the load, when it really was seven times slower for half a second.
+The replay leaves out the leader's part, and a host's grace.
+
+- **Summing late time was a wrong guess.** It convicts for two long pauses, which a cold process has all the time. Counting answers that were sent one after another does not.
+- **A median of the timed batches alone is too low under load,** since quick peers are timed more often.
+- **Three seeds seemed to set a host aside though all disks were slow.** They were not all slow: the simulator's operators add hosts with quick disks, and "others take 2 ms" was true.
+- **The office made leaders sick.** With a tenth of 40 two-core hosts sick in turn, changing terms made each leader 40 to 130 ms late, and it handed over: twelve elections in four minutes. A leader that has just been
+  changing terms now only loses its shards.
+
 ## What it cannot do
 
-A judge needs about 0.3 s of evidence, so it hides nothing shorter, and with a new sick host every 1.25 s among 40 over 1% of calls meet one that is not yet judged.
+A judge needs 0.1 to 0.2 s of evidence, so it hides nothing shorter, and with a new sick host every 1.25 s among 40 just over 1% of calls meet one that is not yet judged.
+In the simulator that p99 went from 77 ms to 34 and 37 (two seeds), against 2 in calm.
 [Stand-ins](stand-ins.md) hide those, at a price that was not paid.
 
 After a verdict the leader's thread is what is left to cut. When a rack of 8 in 40 two-core machines went silent, all eight were judged in the same millisecond and the first table was planned

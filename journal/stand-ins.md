@@ -8,7 +8,7 @@ nothing for a stall that is over by then.
 the stand-in syncs the entry in its place. A write is still on three disks within the rules. The code and its
 rules are in [experiments/stand-ins](../experiments/stand-ins/README.md): 1,200 lines of the core.
 
-**The race** was in the simulator only, where computing takes no time, so it gives packets and syncs in place of
+**The first race** was in the simulator, at commit 95e41bb, where computing takes no time, so it gives packets and syncs in place of
 CPU. 40 hosts in five racks; 2,000 activations a second, each with a write and a release; 10 s of one fault.
 Builds with the judge have the median of three seeds, and the others one seed. In calm, every p99 is 1.9 ms.
 
@@ -35,6 +35,24 @@ p99 of activations in the first 5 s, and p99.9 of all 10, in ms:
 So the judge alone cures a lasting sickness, and stand-ins alone do not: a late primary is still late. Together
 they are far better than the judge when trouble is brief or keeps moving. On latency, "both" wins.
 
+**On real machines** the gain is much smaller. Forty virtual machines of two cores ran the standard workload at 5,320 activations a second, with the
+patch on commit ac70eb9a. Calling on stand-ins was switched off, on, on and off within one run, 52 s each. Each cell has the two turns, in ms.
+
+| | Judge | Both |
+|---|---|---|
+| Calm: p99 of the worst 5 s | 52; 50 | 47; 46 |
+| Some host pauses for 0.1 s, twice a second: the same | 118; 78 | 54; 52 |
+| Its longest activation | 557; 142 | 220; 245 |
+| A tenth are sick, each for 5 s: p99 of the worst 5 s | 242; 143 | 142; 94 |
+| Its longest activation | 651; 475 | 614; 287 |
+| Its copies finished, in 20 s | 2,315; 2,060 | 2,343; 2,442 |
+| The machines' CPU for an activation in calm, ms | 8.3; 8.0 | 8.7; 8.7 |
+| Commits on a stand-in in calm, a second | None | 3,200; 3,400 |
+
+So they hide brief pauses, and take about a third off a tenth sick, which is still two to three times calm. That costs 6% of the CPU, since on such machines
+some member is late all the time. The run flatters them twice: the terms named stand-ins even while none was called, and an early version of
+sharing by speed had overloaded a few hosts. It gave no p99.9 for each turn.
+
 **Why they are not in the product.** Today any one member's disk has every saved write. With stand-ins it may lack
 the last few, and cannot know: the point is to go on without telling it. So a shard is safe to reopen only from a
 member *and* its stand-in. By counting:
@@ -56,6 +74,7 @@ five crashed in a handover of the controller's leadership, in code that the patc
 
 | | Gains | Loses |
 |---|---|---|
-| Name a stand-in through the controller, once a member has been late | Only such shards are in doubt | Brief stalls are over by then, and it is little quicker than the judge |
+| Let a stand-in count only while the controller has recorded that its member is behind | Only those shards are in doubt | A commit of the controller for each stall. In the run above, hosts called on stand-ins 5,000 times a second in calm, so either all would be recorded all the time, or only stalls that the judge finds anyway |
+| Write to a spare, and then make it a member | No doubt at all | It may not count until the controller knows, and that is a change of terms |
 | Replace one member at a time | Any two members vouch, which halves the exposure | Two sick hosts in one shard |
 | Hide slow disks only: the member confirms receipt, and the stand-in syncs | A member that never stopped still vouches alone. It should keep the two rows about disks | Pauses and late sends |

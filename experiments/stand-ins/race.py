@@ -14,7 +14,7 @@ COLUMNS = "p99-first-5s p99-from-2s p99.9 longest packets syncs copies shards-ch
 SEEDS = (1, 2, 3)
 
 # A class of the shard layer, some of its text, and what replaces that.
-NO_JUDGE = ("health/Quarantine.java", "well(name) && hasRoom(kind)", "false")
+NO_JUDGE = ("health/Quarantine.java", "well(name) && (hasRoom", "false && (hasRoom")
 NO_STAND_INS = ("terms/StandIns.java", "term.getMembersCount() < 2", "true")
 BUILDS = {
     "neither": [NO_JUDGE, NO_STAND_INS],
