@@ -78,6 +78,8 @@ The replay leaves out the leader's part, and a host's grace.
 - **Summing late time was a wrong guess.** It convicts for two long pauses, which a cold process has all the time. Counting answers that were sent one after another does not.
 - **A median of the timed batches alone is too low under load,** since quick peers are timed more often.
 - **Three seeds seemed to set a host aside though all disks were slow.** They were not all slow: the simulator's operators add hosts with quick disks, and "others take 2 ms" was true.
+- **Probation was too easy on noisy machines.** In a run of 160 hosts, one that sent 20 ms late throughout passed five times, as its slowest answers were within the noise. The medians are now compared too.
+  And in a cluster with room for one verdict, two slow machines took it from each other every few seconds.
 - **The office made leaders sick.** With a tenth of 40 two-core hosts sick in turn, changing terms made each leader 40 to 130 ms late, and it handed over: twelve elections in four minutes. A leader that has just been
   changing terms now only loses its shards.
 

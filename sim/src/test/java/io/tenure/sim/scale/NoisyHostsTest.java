@@ -42,6 +42,20 @@ class NoisyHostsTest {
     assertThat(terms()).isEqualTo(terms);
   }
 
+  @Test
+  void aHostThatSendsLateDoesNotPassForNoisy() {
+    start(12);
+    Machine<Node> late = group.hosts().getLast();
+    late.sendLate(ofMillis(20));
+    play(ofSeconds(1));
+    for (Machine<Node> host : group.hosts().subList(1, 11)) {
+      aboutEvery(ofMillis(15), () -> host.sendLate(ofMillis(dice.nextInt(3) == 0 ? 14 : 3)));
+    }
+    play(ofSeconds(20));
+    assertThat(group.node("use").shards().health().verdict(late.name())).isNotNull();
+    assertThat(world.probe("shard_host_proved_well")).isZero();
+  }
+
   /** Each host's last word on most of its peers is from before the burst. */
   @ParameterizedTest
   @ValueSource(ints = {4, 5, 8})

@@ -202,6 +202,22 @@ class SickHostsTest {
   }
 
   @Test
+  void twoHostsThatFailOnlyUnderLoadDoNotKeepSwappingOnePlace() {
+    start(7, 7);
+    List<Machine<Node>> weak =
+        group.hosts().stream().filter(host -> !host.equals(leader())).limit(2).toList();
+    for (int step = 0; step < 90; step++) {
+      for (Machine<Node> host : weak) {
+        boolean loaded = !verdicts().containsKey(host.name());
+        host.sendLate(Duration.ofMillis(loaded && step >= weak.indexOf(host) ? 20 : 0));
+      }
+      play(1);
+    }
+    // Probations of 3, 12 and 48 s leave time for four verdicts on each.
+    assertThat(world.probe("shard_host_set_aside")).isBetween(2L, 8L);
+  }
+
+  @Test
   void whenAllSlowDownAtOnceNoneIsSick() {
     start(12, 4);
     group.hosts().forEach(Sickness.DISK::afflict);

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,7 @@ final class Probation {
   /** One less than makes a host slow, so that one on the border does not come and go. */
   private static final int SLOW_ANSWERS = 3;
 
-  /** Half of the last sixteen. A leader's own work comes in shorter bursts. */
+  /** Half of the last sixteen. Noise, and a leader's own work, come in shorter bursts. */
   private static final int MOST_ANSWERS = 8;
 
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
@@ -54,7 +55,8 @@ final class Probation {
   private static final int MOST_DOUBLINGS = 4;
   private static final long FORGIVEN_AFTER_NANOS = MINUTES.toNanos(10);
 
-  private record Release(int doublings, long atNanos) {}
+  /** An early one made room for another host. */
+  private record Release(int doublings, long atNanos, boolean early) {}
 
   /** What one probe would have taken with a single sync, and how much of that was the sync. */
   private record Answer(long tookNanos, long syncNanos) {}
@@ -88,16 +90,29 @@ final class Probation {
     quarantine.whenFull(this::releaseTheBest);
   }
 
-  /** A host that is sick now does more harm than one that may relapse, or seldom has. */
-  private boolean releaseTheBest() {
+  /**
+   * A host that is sick now does more harm than one that may relapse, or seldom has. But one that
+   * was itself let back early takes no place in turn, or two hosts that fail only under load would
+   * swap for ever.
+   */
+  private boolean releaseTheBest(String sickNow) {
+    Release last = recentRelease(sickNow);
+    if (last != null && last.early()) {
+      return false;
+    }
     Optional<Trial> best =
         onTrial.values().stream()
             .filter(trial -> isDue(trial.process) && trial.wellForNanos() >= FIRST_PROOF_NANOS)
             .max(
                 Comparator.<Trial>comparingInt(trial -> -trial.doublings)
                     .thenComparingLong(Trial::wellForNanos));
-    best.ifPresent(Trial::release);
+    best.ifPresent(trial -> trial.release(true));
     return best.isPresent();
+  }
+
+  private @Nullable Release recentRelease(String host) {
+    Release last = releases.get(host);
+    return last == null || now() - last.atNanos() > FORGIVEN_AFTER_NANOS ? null : last;
   }
 
   private void beginTrials() {
@@ -167,11 +182,8 @@ final class Probation {
 
     Trial(Peer process) {
       this.process = process;
-      Release last = releases.get(process.name());
-      doublings =
-          last == null || now() - last.atNanos() > FORGIVEN_AFTER_NANOS
-              ? 0
-              : Math.min(MOST_DOUBLINGS, last.doublings() + 1);
+      Release last = recentRelease(process.name());
+      doublings = last == null ? 0 : Math.min(MOST_DOUBLINGS, last.doublings() + 1);
     }
 
     void probeSoon() {
@@ -209,7 +221,8 @@ final class Probation {
       syncs.add(answer.syncNanos());
       long usual = healthy.longest(SLOW_ANSWERS);
       if (answer.tookNanos() > Lateness.quietNanos(usual)
-          || answers.longest(SLOW_ANSWERS) > Lateness.slowNanos(usual)) {
+          || answers.longest(SLOW_ANSWERS) > Lateness.slowNanos(usual)
+          || mostlyLate()) {
         verdict = diagnose(verdict, answer, usual);
         startAgain();
       } else if (ownLags.longest(MOST_ANSWERS) > Lateness.slowNanos(0)) {
@@ -218,7 +231,7 @@ final class Probation {
         startAgain();
       }
       if (wellForNanos() >= FIRST_PROOF_NANOS << (2 * doublings)) {
-        release();
+        release(false);
       } else if (now() - beganNanos >= FIRST_EXCLUSION_NANOS << doublings) {
         // It answers, so a shard that has nobody else is better off with it.
         verdicts.put(verdict.toBuilder().clearExcluded().build());
@@ -227,14 +240,22 @@ final class Probation {
       }
     }
 
+    /**
+     * On noisy machines only this shows a host that is steadily late. It is idle, so the limit is
+     * strict.
+     */
+    private boolean mostlyLate() {
+      return answers.longest(MOST_ANSWERS) > Lateness.slowNanos(0) + healthy.longest(MOST_ANSWERS);
+    }
+
     long wellForNanos() {
       return answeredNanos - wellSinceNanos;
     }
 
-    void release() {
+    void release(boolean early) {
       LOG.info("{} has proved itself, and may rejoin its shards", process);
       ports.probe().count("shard_host_proved_well");
-      releases.put(process.name(), new Release(doublings, now()));
+      releases.put(process.name(), new Release(doublings, now(), early));
       verdicts.lift(process.name());
     }
 

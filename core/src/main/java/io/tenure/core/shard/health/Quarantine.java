@@ -10,7 +10,6 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.wire.Verdict;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +27,7 @@ final class Quarantine implements HostHealth {
   private final Controller controller;
   private final Roster roster;
   private final VerdictMachine verdicts;
-  private BooleanSupplier makeRoom = () -> false;
+  private Predicate<String> makeRoom = _ -> false;
   private long tookOfficeNanos;
   private int rollCalls;
 
@@ -68,8 +67,10 @@ final class Quarantine implements HostHealth {
     verdicts.onChange(listener);
   }
 
-  /** Asked to lift some verdict when there is no room for another, and says whether it did. */
-  void whenFull(BooleanSupplier lift) {
+  /**
+   * Asked to lift some verdict when there is no room for the named host's, and says whether it did.
+   */
+  void whenFull(Predicate<String> lift) {
     makeRoom = lift;
   }
 
@@ -117,7 +118,7 @@ final class Quarantine implements HostHealth {
     String reason = finding.getReason();
     if (isCurrent(process)
         && (kind == Verdict.Kind.STOPPING
-            || (well(name) && (hasRoom(kind) || makeRoom.getAsBoolean())))) {
+            || (well(name) && (hasRoom(kind) || makeRoom.test(name))))) {
       LOG.warn("Moving shards off {}: {}", process, reason);
       ports.probe().count("shard_host_set_aside");
       verdicts.put(
