@@ -3,66 +3,64 @@ package io.tenure.host.net;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How long a busy host lets work gather. A packet, a wake-up or a sync costs the same for one
- * change as for dozens, so a host that is short of processor time finishes sooner with fewer.
+ * How long a host lets work gather. A wake-up or a sync costs the same for one change as for
+ * hundreds, so fewer of them leave more time for calls.
  *
- * <p>The measure is a <em>stretch</em>: how long the core's thread works before it runs out of
- * work. With time to spare that is a tenth of a millisecond, and nothing waits. It grows as the
- * thread or its machine fills up, and each step of a call then waits about so long anyway. See
- * journal/gathering.md.
+ * <p>Work gathers only while the core's thread is hardly ever idle, since it would then have had to
+ * wait for that thread anyway. If the waits leave the thread idle, they shrink again, so they do
+ * not become what limits the host. See journal/gathering.md.
  */
 final class Gathering {
-  /** The shortest usual stretch after which the core's thread rests. */
-  private static final long RESTS_FROM_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+  private static final long MOST_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-  private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  /** The spacing grows from nothing to its most between these shares of the thread's time. */
+  private static final double BUSY = 0.8;
 
-  /** A thread that never runs out of work ends a stretch this often. */
-  private static final long LONGEST_STRETCH_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final double FULL = 0.95;
 
-  /** A stretch of so few tasks counts as nothing: a pause or a large state has nothing to share. */
-  private static final int FEW_TASKS = 4;
+  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** One stretch is one part in so many of the usual one. */
-  private static final int PARTS = 16;
+  /** The weight of the last period in the share. A pause is one period, so it starts nothing. */
+  private static final double WEIGHT = 0.5;
 
-  private int tasks;
-  private long sinceNanos;
-  private volatile long usualNanos;
+  private long periodBeganNanos;
+  private long idleSinceNanos;
+  private long idleNanos;
+  private boolean idle = true;
+  private double busyShare;
+  private volatile long spacingNanos;
 
-  /** The core's thread begins a task. */
-  void task(long nowNanos) {
-    if (tasks > FEW_TASKS && nowNanos - sinceNanos >= LONGEST_STRETCH_NANOS) {
-      endStretch(nowNanos);
+  Gathering(long nowNanos) {
+    periodBeganNanos = nowNanos;
+    idleSinceNanos = nowNanos;
+  }
+
+  /** The thread begins a task. */
+  void work(long nowNanos) {
+    if (idle) {
+      idle = false;
+      idleNanos += nowNanos - idleSinceNanos;
     }
-    if (tasks++ == 0) {
-      sinceNanos = nowNanos;
+    long period = nowNanos - periodBeganNanos;
+    if (period >= PERIOD_NANOS) {
+      busyShare += WEIGHT * (1 - (double) idleNanos / period - busyShare);
+      spacingNanos =
+          (long) (MOST_SPACING_NANOS * Math.clamp((busyShare - BUSY) / (FULL - BUSY), 0, 1));
+      periodBeganNanos = nowNanos;
+      idleNanos = 0;
     }
   }
 
-  /**
-   * The core's thread has run out of work. Returns how long it should rest before it looks again.
-   */
-  long idle(long nowNanos) {
-    if (tasks == 0) {
-      return 0;
+  /** The thread has run out of tasks. */
+  void idle(long nowNanos) {
+    if (!idle) {
+      idle = true;
+      idleSinceNanos = nowNanos;
     }
-    endStretch(nowNanos);
-    return usualNanos < RESTS_FROM_NANOS ? 0 : Math.min(usualNanos, LONGEST_REST_NANOS);
   }
 
-  /**
-   * How far apart the work of the host's other threads should start: zero until resting is not
-   * enough, and 3 ms at most. From any thread.
-   */
+  /** How far apart the work of the host's other threads should start. From any thread. */
   long spacingNanos() {
-    return Math.max(0, usualNanos - LONGEST_REST_NANOS);
-  }
-
-  private void endStretch(long nowNanos) {
-    long most = tasks > FEW_TASKS ? LONGEST_STRETCH_NANOS : 0;
-    long usual = usualNanos;
-    usualNanos = usual + (Math.min(nowNanos - sinceNanos, most) - usual) / PARTS;
-    tasks = 0;
+    return spacingNanos;
   }
 }

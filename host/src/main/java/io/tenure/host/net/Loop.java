@@ -51,7 +51,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   private final Consumer<Throwable> onBug;
   private final ArrayDeque<Runnable> putOff = new ArrayDeque<>();
   private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
-  private final Gathering gathering = new Gathering();
+  private final Gathering gathering = new Gathering(originNanos);
   private final @Nullable Loop served;
   private boolean endOfTurnQueued;
 
@@ -151,7 +151,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   /** Netty logs an exception and carries on, which a core in an unknown state must not do. */
   public void guard(Runnable task) {
-    gathering.task(nowNanos());
+    gathering.work(nowNanos());
     try {
       task.run();
     } catch (RuntimeException | Error bug) {
@@ -216,8 +216,10 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     if (hasTasks) {
       return pollSockets.get();
     }
-    long rest = gathering.idle(nowNanos());
-    LockSupport.parkNanos(served == null ? rest : served.spacingNanos() * 2 / 3);
+    gathering.idle(nowNanos());
+    if (served != null) {
+      LockSupport.parkNanos(served.spacingNanos() * 2 / 3);
+    }
     return SelectStrategy.SELECT;
   }
 

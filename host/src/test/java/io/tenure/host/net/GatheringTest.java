@@ -7,54 +7,40 @@ import org.junit.jupiter.api.Test;
 class GatheringTest {
   private static final long MICROS = 1_000;
 
-  private final Gathering gathering = new Gathering();
+  private final Gathering gathering = new Gathering(0);
   private long now;
 
   @Test
   void nothingWaitsOnAHostWithTimeToSpare() {
-    assertThat(stretches(1_000, 3, 50)).isZero();
-    assertThat(gathering.spacingNanos()).isZero();
+    assertThat(spacingAfter(1_000, 150, 300)).isZero();
   }
 
   @Test
-  void aPauseOrALargeStateMakesNothingWait() {
-    assertThat(stretches(100, 2, 1_500)).isZero();
-    assertThat(stretches(1, 3, 500_000)).isZero();
-    assertThat(gathering.spacingNanos()).isZero();
+  void callersThatComeInWavesAreNotHeldUp() {
+    assertThat(spacingAfter(100, 3_000, 1_500)).isZero();
   }
 
   @Test
-  void aBusyThreadRestsForAsLongAsItWorks() {
-    assertThat(stretches(100, 7, 100)).isBetween(650 * MICROS, 700 * MICROS);
-    assertThat(gathering.spacingNanos()).isZero();
-    assertThat(gathering.idle(now)).as("with no work since").isZero();
+  void aPauseMakesNothingWait() {
+    spacingAfter(1_000, 150, 300);
+    spacingAfter(1, 500_000, 0);
+    assertThat(spacingAfter(1, 150, 300)).isZero();
   }
 
   @Test
   void aThreadThatIsNeverIdleSpacesTheOthersWorkUntilItIsAgain() {
-    work(10_000, 100);
-    assertThat(gathering.spacingNanos()).isBetween(2_900 * MICROS, 3_000 * MICROS);
-    assertThat(gathering.idle(now)).isEqualTo(1_000 * MICROS);
-
-    assertThat(stretches(50, 2, 50)).isZero();
-    assertThat(gathering.spacingNanos()).isZero();
+    assertThat(spacingAfter(2_000, 100, 0)).isEqualTo(3_000 * MICROS);
+    assertThat(spacingAfter(2_000, 90, 10)).isBetween(1_900 * MICROS, 2_100 * MICROS);
+    assertThat(spacingAfter(2, 100, 50_000)).isZero();
   }
 
-  /** Returns the rest after the last. */
-  private long stretches(int count, int tasks, long taskMicros) {
-    long rest = 0;
-    for (int i = 0; i < count; i++) {
-      now += 1_000 * MICROS;
-      work(tasks, taskMicros);
-      rest = gathering.idle(now);
-    }
-    return rest;
-  }
-
-  private void work(int tasks, long taskMicros) {
+  private long spacingAfter(int tasks, long taskMicros, long idleMicros) {
     for (int i = 0; i < tasks; i++) {
-      gathering.task(now);
+      gathering.work(now);
       now += taskMicros * MICROS;
+      gathering.idle(now);
+      now += idleMicros * MICROS;
     }
+    return gathering.spacingNanos();
   }
 }
