@@ -217,10 +217,14 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
       return pollSockets.get();
     }
     gathering.idle(nowNanos());
-    if (served != null) {
-      LockSupport.parkNanos(served.spacingNanos() * 2 / 3);
+    long rest = served == null ? 0 : served.spacingNanos() * 2 / 3;
+    if (rest == 0) {
+      return SelectStrategy.SELECT;
     }
-    return SelectStrategy.SELECT;
+    LockSupport.parkNanos(rest);
+    // Told to select, Netty would pass the sockets over if a task has come meanwhile.
+    int ready = pollSockets.get();
+    return ready > 0 ? ready : SelectStrategy.SELECT;
   }
 
   private void queueEndOfTurn() {
