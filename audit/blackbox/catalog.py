@@ -52,7 +52,11 @@ class Shipment:
         done = self._stage.service.demand(
             "IMPORT_FINISHES", self._kind, lambda: self.resume(random.choice(hosts)), deadline
         )
-        call = Call("import", self._began, now(), OK if done else UNKNOWN)
+        self.enter(done)
+
+    def enter(self, whole: bool) -> None:
+        """Into the record: as loaded, or else as lines that may have been."""
+        call = Call("import", self._began, now(), OK if whole else UNKNOWN)
         self._stage.record.calls.extend(
             replace(call, key=line.key, version=line.version, state=line.state)
             for line in self._lines

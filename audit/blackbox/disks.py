@@ -93,6 +93,19 @@ def flip(host: Host, state: str, dice: random.Random) -> bool:
     return flipped
 
 
+def smudge(host: Host, state: str, stretch: int, dice: random.Random) -> bool:
+    """Inverts so many bytes in a row, in the state or just before it. Whether the host had it."""
+    needle = states.content(state)
+    for file in _files(host):
+        data = bytearray(_read(file))
+        if (found := data.find(needle)) >= 0:
+            at = found + dice.randrange(-40, len(needle) - stretch)
+            data[at : at + stretch] = bytes(byte ^ 0xFF for byte in data[at : at + stretch])
+            file.write_bytes(data)
+            return True
+    return False
+
+
 def used(host: Host) -> int:
     total = 0
     for file in _files(host):

@@ -14,6 +14,8 @@ from . import side_by_side
 from .drills.abandon import Abandon
 from .drills.backup import Backup
 from .drills.calls import Calls
+from .drills.cascade import Cascade
+from .drills.cut import Cut
 from .drills.data import Data
 from .drills.drain import Drain
 from .drills.full_disk import FullDisk
@@ -23,6 +25,8 @@ from .drills.java import Java
 from .drills.last_write import LastWrite
 from .drills.log import Log
 from .drills.overload import Overload
+from .drills.parcels import Parcels
+from .drills.parity import Parity
 from .drills.recover import Recover
 from .drills.repair import Repair
 from .drills.retirement import Retirement
@@ -30,6 +34,7 @@ from .drills.roaming import Roaming
 from .drills.shortage import Shortage
 from .drills.sick import Sick
 from .drills.spread import Spread
+from .drills.stranded import Stranded
 from .drills.stranger import Stranger
 from .judge import verdict
 from .lab import Lab, LabError
@@ -44,13 +49,17 @@ PARTS: dict[str, type[Stage]] = {
     "retirement": Retirement,
     "java": Java,
     "backup": Backup,
+    "cut": Cut,
+    "parcels": Parcels,
     "data": Data,
+    "cascade": Cascade,
     "overload": Overload,
     "sick": Sick,
     "give-up": GiveUp,
     "drain": Drain,
     "roaming": Roaming,
     "handover": Handover,
+    "stranded": Stranded,
     "shortage": Shortage,
     "log": Log,
     "full-disk": FullDisk,
@@ -59,6 +68,7 @@ PARTS: dict[str, type[Stage]] = {
     "recover": Recover,
     "calls": Calls,
     "last-write": LastWrite,
+    "parity": Parity,
     "spread": Spread,
 }
 

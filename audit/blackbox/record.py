@@ -217,6 +217,7 @@ class Restoration:
     start: float
     end: float
     grants: tuple[Call, ...] = field(repr=False)
+    restored: bool = True  # Otherwise the grants only stand for the lines of its files.
 
 
 @dataclass(frozen=True)

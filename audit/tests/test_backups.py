@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 from blackbox.record import Purse, Record, Restoration
 
 from .records import JudgeTest, grant, write
@@ -33,3 +35,11 @@ class BackupTest(JudgeTest):
 
     def test_an_epoch_is_used_again(self) -> None:
         self.breaks(restored("has", "", epoch=1), "RESTORED_ONLY_RISES")
+
+    def test_files_are_held_to_the_cut_but_have_no_epochs(self) -> None:
+        def files(ann: str, bob: str) -> Record:
+            record = restored(ann, bob, epoch=0)
+            return replace(record, restorations=[replace(record.restorations[0], restored=False)])
+
+        self.passes(files("gives", "gets"))
+        self.breaks(files("has", "gets"), "BACKUP_IS_ONE_CUT", "EACH_ITEM_ONCE")

@@ -12,7 +12,7 @@ def judge(record: Record, tally: Tally) -> None:
         _judge_cut(restoration, record.calls, tally)
         _judge_items(restoration, record, tally)
         before = grouped((call for call in record.calls if call.ok), lambda call: call.key)
-        for grant in restoration.grants:
+        for grant in restoration.grants if restoration.restored else ():
             calls = before[grant.key]
             rose = all(c.epoch < grant.epoch and c.version < grant.version for c in calls)
             tally.check("RESTORED_ONLY_RISES", rose, grant, *calls[-1:])
