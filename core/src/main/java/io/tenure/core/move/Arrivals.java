@@ -96,15 +96,15 @@ public final class Arrivals {
             rpc.askHolder(request)
                 .then(
                     answer -> {
-                      Parcel parcel = Parcel.in(answer, carrier, seat);
-                      return parcel == null
+                      Transfer transfer = Transfer.in(answer, carrier, seat);
+                      return transfer == null
                           ? Async.DONE
                           : records.current(
                               served,
                               seat,
                               id,
                               IfOwned.FAIL,
-                              record -> installLate(record, parcel));
+                              record -> installLate(record, transfer));
                     }));
   }
 
@@ -132,24 +132,24 @@ public final class Arrivals {
     }
   }
 
-  private Async<Done> installLate(SeatRecord record, Parcel parcel) {
-    if (parcel.isNewerThan(record.head())) {
+  private Async<Done> installLate(SeatRecord record, Transfer transfer) {
+    if (transfer.isNewerThan(record.head())) {
       probe.count("move_collected_late");
     }
-    return install(record, parcel);
+    return install(record, transfer);
   }
 
   /** Installs an object with no owner, unless the record already has it. */
-  Async<Done> install(SeatRecord record, Parcel parcel) {
+  Async<Done> install(SeatRecord record, Transfer transfer) {
     configView.requireNoRestore();
     if (Salvage.mayBeLost(record)) {
       throw Refusals.unavailable("an abandoned cluster may have had a later state");
     }
     Async<Done> installed = Async.DONE;
-    if (parcel.isNewerThan(record.head())) {
-      installed = record.change(parcel.head().toBuilder(), parcel.state());
+    if (transfer.isNewerThan(record.head())) {
+      installed = record.change(transfer.head().toBuilder(), transfer.state());
     }
-    installed.whenDone(done -> announce(record, parcel.from()), refused -> {});
+    installed.whenDone(done -> announce(record, transfer.from()), refused -> {});
     return installed;
   }
 }

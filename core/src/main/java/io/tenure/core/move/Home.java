@@ -33,10 +33,14 @@ record Home(
    * Grants the object if it is here, once it is free.
    *
    * @param firstHome whether a name with no record is known to belong here
-   * @param parcel the object, if it has just been fetched
+   * @param transfer the object, if it has just been fetched
    */
   Async<Visit> visit(
-      ServedShard served, int seat, Activate claim, boolean firstHome, @Nullable Parcel parcel) {
+      ServedShard served,
+      int seat,
+      Activate claim,
+      boolean firstHome,
+      @Nullable Transfer transfer) {
     return waiters.claim(
         served,
         seat,
@@ -49,9 +53,9 @@ record Home(
                 ifOwned,
                 record ->
                     Announcements.isPrefetch(claim)
-                        ? leaveFree(record, firstHome, parcel)
+                        ? leaveFree(record, firstHome, transfer)
                         : outcome(
-                            record, grant(record, claim, ifOwned, firstHome, parcel), waited)));
+                            record, grant(record, claim, ifOwned, firstHome, transfer), waited)));
   }
 
   private static Async<Visit> outcome(
@@ -67,11 +71,11 @@ record Home(
       Activate claim,
       IfOwned ifOwned,
       boolean firstHome,
-      @Nullable Parcel parcel) {
+      @Nullable Transfer transfer) {
     grants.admit(claim.getSession());
     Head head = record.head();
-    if (parcel != null && parcel.isNewerThan(head)) {
-      return install(record, claim, parcel);
+    if (transfer != null && transfer.isNewerThan(head)) {
+      return install(record, claim, transfer);
     }
     if (head.getKind() == Head.Kind.HELD) {
       return grants.grant(record, claim, ifOwned);
@@ -79,21 +83,22 @@ record Home(
     return isElsewhere(head, firstHome) ? null : grants.create(record, head, claim);
   }
 
-  private Async<Grant.Builder> install(SeatRecord record, Activate claim, Parcel parcel) {
+  private Async<Grant.Builder> install(SeatRecord record, Activate claim, Transfer transfer) {
     Async<Grant.Builder> grant;
-    if (parcel.head().getKind() == Head.Kind.HELD) {
+    if (transfer.head().getKind() == Head.Kind.HELD) {
       record.isStillCarried();
-      grant = grants.install(record, parcel.head(), parcel.state(), claim);
+      grant = grants.install(record, transfer.head(), transfer.state(), claim);
     } else {
-      grant = grants.create(record, parcel.head(), claim);
+      grant = grants.create(record, transfer.head(), claim);
     }
-    grant.whenDone(granted -> arrivals.announce(record, parcel.from()), refused -> {});
+    grant.whenDone(granted -> arrivals.announce(record, transfer.from()), refused -> {});
     return grant;
   }
 
   /** A prefetch brings the object here, and its grant is empty. */
-  private Async<Visit> leaveFree(SeatRecord record, boolean firstHome, @Nullable Parcel parcel) {
-    Async<Done> installed = parcel == null ? Async.DONE : arrivals.install(record, parcel);
+  private Async<Visit> leaveFree(
+      SeatRecord record, boolean firstHome, @Nullable Transfer transfer) {
+    Async<Done> installed = transfer == null ? Async.DONE : arrivals.install(record, transfer);
     return installed.map(
         done -> {
           if (isElsewhere(record.head(), firstHome)) {

@@ -188,15 +188,15 @@ final class Search {
   private Async<Grant.Builder> receive(int from, ClusterAnswer answer) {
     contended |= answer.getContended();
     Lead next = Lead.from(from, answer.getHead());
-    Parcel parcel = Parcel.in(answer, from, seat);
-    if (parcel == null) {
+    Transfer transfer = Transfer.in(answer, from, seat);
+    if (transfer == null) {
       // One stale lead may be the first of many, above all for a minted id, which has no hint.
       sendScouts();
       int carrier = answer.getCarrier() != 0 ? answer.getCarrier() : next.carrier();
       return follow(orHint(new Lead(next.seat(), next.generation(), carrier)));
     }
     furthest = Math.max(furthest, next.generation());
-    return visitHome(false, parcel)
+    return visitHome(false, transfer)
         .then(visit -> goOn(visit, next))
         .map(grant -> grant.setRoamed(true).setTakenOver(answer.getTakenOver()));
   }
@@ -242,10 +242,10 @@ final class Search {
                 hint.generation() > blocked.generation() ? follow(hint) : Async.refused(reason));
   }
 
-  private Async<Visit> visitHome(boolean firstHome, @Nullable Parcel parcel) {
+  private Async<Visit> visitHome(boolean firstHome, @Nullable Transfer transfer) {
     return parts
         .home()
-        .visit(served, seat, claimNow(), firstHome, parcel)
+        .visit(served, seat, claimNow(), firstHome, transfer)
         .map(
             visit -> {
               contended |= visit.waited();

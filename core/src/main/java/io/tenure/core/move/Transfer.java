@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param head the record that the receiver installs
  */
-record Parcel(int from, Head head, ByteString state) {
+record Transfer(int from, Head head, ByteString state) {
   /** Null unless the answer from a seat carries the object to {@code receiver}. */
-  static @Nullable Parcel in(ClusterAnswer answer, int from, int receiver) {
+  static @Nullable Transfer in(ClusterAnswer answer, int from, int receiver) {
     Head moved = answer.getHead();
     if (moved.getMovedTo() != receiver || moved.getCarrying() == Head.Kind.NONE) {
       return null;
@@ -25,7 +25,7 @@ record Parcel(int from, Head head, ByteString state) {
             .setLost(moved.getLost())
             .addAllTrail(moved.getTrailList())
             .build();
-    return new Parcel(from, head, answer.getBody());
+    return new Transfer(from, head, answer.getBody());
   }
 
   boolean isNewerThan(Head record) {

@@ -2,8 +2,8 @@
  * Finding an object among the seats, and moving it to the claimant's.
  *
  * <p>Every activation is a {@code Search}, and most end at its first look at home. The others ask
- * the holder's {@code Departures} for a {@code Parcel}, which {@code Arrivals} answers for. {@code
- * Scouts} may bring it sooner. {@code Survey} mends a broken trail of pointers, and {@code Salvage}
- * a name that an abandoned cluster had.
+ * the holder's {@code Departures} for a {@code Transfer}, which {@code Arrivals} answers for.
+ * {@code Scouts} may bring it sooner. {@code Survey} mends a broken trail of pointers, and {@code
+ * Salvage} a name that an abandoned cluster had.
  */
 package io.tenure.core.move;
