@@ -131,6 +131,6 @@ Three things were wrong at first:
   It may now borrow the room held for grants.
 - **Relieved hosts took copies and shed them without end.** They admitted a copy by its bare size, though a small store holds nearly three bytes for each.
   Counting that was not enough: the first copy to be turned away made the planner take back those under way too. A host now lets those finish first.
-  In eight seeds of `DiskTest`'s story, the three tight hosts then keep 23 to 27 replicas, where they kept 0 to 16, and seven seeds come to rest within 135 s.
+  In eight seeds of `DiskTest`'s story, the three tight hosts then keep 22 to 27 replicas, where they kept 0 to 16, and seven seeds come to rest within 135 s.
   The eighth still moved replicas after 300 s, as all four seeds tried did after 220 s before any of this. Where a segment is nearly as large as a tenth of the bound,
   it is now worse: four seeds of four kept moving, where they had rested.

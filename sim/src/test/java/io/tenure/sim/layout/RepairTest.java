@@ -30,6 +30,7 @@ class RepairTest {
     rig.settle();
 
     assertThat(rig.layouts()).isEqualTo(before);
+    assertThat(written).isNotEmpty();
     assertThat(IntStream.range(0, 64))
         .as("objects whose state was written again")
         .noneMatch(object -> written.indexOf(rig.state(object).toString(ISO_8859_1)) >= 0);
