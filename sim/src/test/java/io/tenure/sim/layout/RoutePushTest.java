@@ -77,6 +77,29 @@ class RoutePushTest {
     assertDoneSoonAfterItsShardsLeave(silent, writes, ofMillis(50 + bytes / 5_000));
   }
 
+  @Test
+  void aHostThatHearsOfItsShardAfterTheClientPassesNoCallBack() {
+    var late = rig.world.network().hold(flight -> flight.body() instanceof ControlPush);
+    var forwarded = new int[1];
+    rig.world
+        .network()
+        .watch(flight -> forwarded[0] += flight.body() instanceof ForwardedCall ? 1 : 0);
+    String leadersRack =
+        rig.hosts().stream()
+            .filter(host -> host.get().controller().leading())
+            .map(host -> rig.group.tags(host).get("rack"))
+            .findFirst()
+            .orElseThrow();
+
+    rig.rack(leadersRack.equals("r4") ? "r3" : "r4").forEach(Machine::pause);
+    List<? extends Async<?>> writes = held.stream().map(each -> client.write(each, "x")).toList();
+    rig.world.runFor(ofMillis(300));
+    late.heal();
+
+    writes.forEach(rig.world::await);
+    assertThat(forwarded[0]).isZero();
+  }
+
   private boolean leads(Machine<Node> host, int shard) {
     return rig.shards().get(shard).getOpen().getMembers(0).getHost().equals(host.name());
   }
