@@ -31,7 +31,8 @@ On the second machine the two releases and the peers took turns.
   [Shared syncs](shared-syncs.md) and [packets](sharing-packets.md) aim at light load, where batches do not form by themselves.
 - Writing and releasing in one call gave a fifth more than the run before it. That is one run, and within the spread of the others.
 - A wrong guess was that SOFAJRaft's default log held it back: its segment log gained nothing. Its separate log in pure Java could not be had for 1.4.1.
-- Ratis is probably not at its best. It ran on one ordered client stream, because several streams hung.
+- Ratis ran on one ordered client stream here. It now has 32, and appends 5 ms apart: on a busy machine 650 against 490, one run each, at the same 1,600 cycles a second.
+  On one stream its profile's largest entries were context switches and wake-ups, as each entry passes through half a dozen threads. No setting was found that changes its order of magnitude.
 - The peers do less: no store, snapshots or leases, one group, and an answer after two syncs of three.
 
 ## Under stalls
