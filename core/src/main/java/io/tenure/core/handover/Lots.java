@@ -17,7 +17,7 @@ import java.util.function.ToIntFunction;
  * Records that wait to be done together. Those of a lot are of one list, and so go the same way.
  */
 final class Lots {
-  /** A full lot takes its receiver's thread about half a millisecond. */
+  /** Enough to make a commit's own cost small. A client may wait behind a whole lot. */
   private static final int MOST_RECORDS = 512;
 
   private static final int MOST_BYTES = 256 << 10;
