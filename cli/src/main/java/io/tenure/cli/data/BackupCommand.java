@@ -58,8 +58,9 @@ public final class BackupCommand implements Subcommand, Runnable {
         Pending.begin(
             out::progress, () -> named.post("/v1/backup", Map.of(), BackupRoutes.Taken.class));
     String taken = Instant.now().toString();
-    out.progress("The cut is made. Answers to writes paused for at most " + cut.pausedMs() + " ms");
     try (var reader = new CutReader(named, cut, out::progress)) {
+      reader.findHosts();
+    out.progress("The cut is made. Answers to writes paused for at most " + cut.pausedMs() + " ms");
       var manifest =
           new BackupFolder.Manifest(
               BackupFolder.FORMAT,

@@ -43,6 +43,16 @@ final class CutReader implements AutoCloseable {
             () -> tell("keep"), KEEP_SECONDS, KEEP_SECONDS, TimeUnit.SECONDS);
   }
 
+  /** From then on, the reading does without the named host if that fails. */
+  void findHosts() {
+    var clusters = new Workers(cut.sources().size());
+    for (Source source : cut.sources()) {
+      clusters.run(() -> entrances.put(source, new Entrances(named, source.cluster())));
+    }
+    clusters.finish();
+  }
+
+  /** After {@link #findHosts}. */
   List<ClassSize> readInto(BackupFolder folder) throws IOException {
     var writers = new ArrayList<BackupFolder.Writer>();
     var clusters = new Workers(cut.sources().size());
@@ -92,8 +102,7 @@ final class CutReader implements AutoCloseable {
   }
 
   private void readCluster(Source source, Map<String, BackupFolder.Writer> byClass) {
-    var hosts = new Entrances(named, source.cluster());
-    entrances.put(source, hosts);
+    Entrances hosts = Objects.requireNonNull(entrances.get(source));
     var workers = new Workers(CALLS_AT_ONCE_FOR_A_HOST * hosts.count());
     byClass.forEach(
         (className, writer) -> {
