@@ -23,6 +23,7 @@ import java.util.Map;
 /** A restore's second half: sweeps a shard for what was not rewritten, and so is not to exist. */
 final class Clearer {
   private static final int KEYS_PER_STEP = 512;
+  private static final int WIDENING = 4;
 
   private final ConfigView configView;
   private final SeatRecords records;
@@ -36,6 +37,12 @@ final class Clearer {
 
     /** Met, and kept until they have all been dealt with. */
     List<ByteString> keys = List.of();
+
+    /**
+     * How many are cleared at once. A standby notes each purge in a commit of its own, so too many
+     * together all time out, however often they are tried.
+     */
+    int width = KEYS_PER_STEP;
 
     Async<Boolean> step = Async.of(true);
 
@@ -96,13 +103,19 @@ final class Clearer {
     if (sweep.keys.isEmpty()) {
       return served.confirm().map(confirmed -> false);
     }
+    List<ByteString> some = sweep.keys.subList(0, Math.min(sweep.width, sweep.keys.size()));
     var cleared = new ArrayList<Async<Done>>();
-    sweep.keys.forEach(key -> cleared.add(Async.attempt(() -> clear(served, key, sweep.restore))));
+    some.forEach(key -> cleared.add(Async.attempt(() -> clear(served, key, sweep.restore))));
     return Async.all(cleared)
-        .map(
+        .handle(
             all -> {
-              sweep.keys = List.of();
-              return true;
+              sweep.keys = List.copyOf(sweep.keys.subList(some.size(), sweep.keys.size()));
+              sweep.width = Math.min(KEYS_PER_STEP, sweep.width + WIDENING);
+              return Async.of(true);
+            },
+            refusal -> {
+              sweep.width = Math.ceilDiv(sweep.width, 4);
+              return Async.refused(refusal);
             });
   }
 

@@ -175,17 +175,12 @@ public final class LooseEnds {
         : Async.DONE;
   }
 
-  /**
-   * A purge records that all lists before the current one are finished, and heirs then skip them.
-   * So nothing may be awaited between this check and the purge: a new list could come meanwhile.
-   */
   private Async<Done> purgeIfLastTrace(SeatRecord record) {
     // Where records may have been lost, only a tombstone tells a deleted object from a lost one.
     if (record.afterLoss()) {
       return Async.DONE;
     }
-    if (!configView.unfinished(record.chain()).isEmpty()
-        || arrivals.isExpected(record.served(), record.id())) {
+    if (arrivals.isExpected(record.served(), record.id())) {
       throw Refusals.unavailable("an older copy of the object may still turn up");
     }
     return record

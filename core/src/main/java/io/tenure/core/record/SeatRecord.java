@@ -161,8 +161,14 @@ public final class SeatRecord {
 
   /**
    * Removes every trace of the record. Each standby learns of the tombstone before any drops it.
+   *
+   * <p>It leaves a mark that all lists before the current one are finished, and heirs then skip
+   * them. So that is checked here, in the turn that picks the list: a new one may come at any wait.
    */
   public Async<Done> purge() {
+    if (!configView.unfinished(chain()).stream().allMatch(KeeperList::getAbandoned)) {
+      throw Refusals.unavailable("an earlier list may still have a copy of the object");
+    }
     int index = list().getIndex();
     // The end of the turn must not amend a record that is gone.
     confirmationUnsaved = false;
