@@ -60,7 +60,8 @@ public final class BackupCommand implements Subcommand, Runnable {
     String taken = Instant.now().toString();
     try (var reader = new CutReader(named, cut, out::progress)) {
       reader.findHosts();
-    out.progress("The cut is made. Answers to writes paused for at most " + cut.pausedMs() + " ms");
+      out.progress(
+          "The cut is made. Answers to writes paused for at most " + cut.pausedMs() + " ms");
       var manifest =
           new BackupFolder.Manifest(
               BackupFolder.FORMAT,

@@ -35,7 +35,7 @@ public final class BackupService {
     ConfigView configView = parts.configView();
     ClusterRpc rpc = parts.rpc();
     var cuts = new Cuts(ports, work, configView, servedShards, rpc, sessions::count, tidy);
-    var musters = new Musters(ports, messenger, controller, configView, shards, cuts);
+    var musters = new Musters(ports, messenger, controller, configView, shards, servedShards, cuts);
     var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);
     new Clearer(configView, rpc, parts.records(), parts.arrivals(), rewriter);
     backups = new Backups(ports, configView, rpc, musters, shards);

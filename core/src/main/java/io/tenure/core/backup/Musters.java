@@ -6,6 +6,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
@@ -37,6 +38,7 @@ final class Musters {
   private final Controller controller;
   private final ConfigView configView;
   private final Shards shards;
+  private final ServedShards servedShards;
   private final Cuts cuts;
 
   /** A cluster that has answered, with the contact to use again while the connection is warm. */
@@ -52,12 +54,14 @@ final class Musters {
       Controller controller,
       ConfigView configView,
       Shards shards,
+      ServedShards servedShards,
       Cuts cuts) {
     self = ports.self().address();
     this.messenger = messenger;
     this.controller = controller;
     this.configView = configView;
     this.shards = shards;
+    this.servedShards = servedShards;
     this.cuts = cuts;
     messenger.serve(Muster.class, Messenger.Scope.GROUP, (from, muster) -> receive(muster));
   }
@@ -185,7 +189,7 @@ final class Musters {
       throw Refusals.unavailable("its controller has no leader");
     }
     for (ObjectClass type : configView.group().configuration().getClassesList()) {
-      for (int index = 0; index < controller.shardCount(); index++) {
+      for (int index = 0; index < servedShards.shardCount(); index++) {
         var shard = new ShardId(type.getTable(), index);
         Address primary = shards.primaryAddress(shard);
         if (primary != null) {
@@ -201,7 +205,7 @@ final class Musters {
   }
 
   private MusterAnswer sum(List<MusterAnswer> answers) {
-    var sum = MusterAnswer.newBuilder().setShardCount(controller.shardCount());
+    var sum = MusterAnswer.newBuilder().setShardCount(servedShards.shardCount());
     for (MusterAnswer answer : answers) {
       sum.setSessions(Math.max(sum.getSessions(), answer.getSessions()))
           .setPausedMs(Math.max(sum.getPausedMs(), answer.getPausedMs()))

@@ -57,7 +57,11 @@ public final class ServedShards {
     return shards.health().verdict(ports.self().name()) != null;
   }
 
+  /** Refuses until this host has caught up with its controller, or work would cover no shard. */
   public int shardCount() {
+    if (controller.shardCount() == 0) {
+      throw Refusals.unavailable("the host has yet to catch up with its controller");
+    }
     return controller.shardCount();
   }
 

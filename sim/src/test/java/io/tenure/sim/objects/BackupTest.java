@@ -3,6 +3,7 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Message;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
@@ -14,6 +15,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.ControlFetched;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.SavedObject;
@@ -258,6 +260,35 @@ class BackupTest {
     var renew = Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(session));
     assertThat(stage.await(stage.client("deu").raw(late, renew)).getFailure().getCode())
         .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aHostThatHasYetToLearnOfItsShardsMakesNoEmptyBackup() {
+    stage.put("use", "inventory", "p", "sword");
+    stage.group.addHost("use", Map.of("rack", "r1")).start();
+    stage.run(30);
+    Machine<Node> late =
+        stage.group.hosts("use").stream()
+            .filter(host -> !host.get().roster().voters().contains(host.name()))
+            .findFirst()
+            .orElseThrow();
+    SimNetwork.Fault noLog =
+        stage.world.network().drop(flight -> flight.to() == late && isCatchingUp(flight.body()));
+    late.restart();
+    stage.world.after(Duration.ofSeconds(5), noLog::heal);
+
+    assertThat(new Keeper(stage.group, () -> late, Keeper.PATIENCE).backup().objects())
+        .containsKey(new Keeper.Name("inventory", "p"));
+  }
+
+  private static boolean isCatchingUp(Message body) {
+    return body instanceof ControlFetched;
+  }
+
+  @Test
+  void aClusterThatHasOnlyJustGoneDarkIsNamed() {
+    stage.darken("jpn");
+    assertThatThrownBy(keeper::cut).hasMessageContaining("cluster jpn");
   }
 
   @Test
