@@ -36,20 +36,48 @@ Three seeds; ms of simulated time, in which computing is free. The local p99 was
   the state a second time. Nearly all of the bytes are escrows' copies to their standbys.
 - Reservations alone move the p99 little. Mints were most of the remote activations, but the nearest.
 
+## On real hosts
+
+42 hosts in 14 regions on one quiet 32-core machine, 2,000 activations a second for 30 s, at commit e4fdb43f. One run of each section of `bench/run`; ms.
+The bytes are all that the connections between clusters carried, gossip included.
+
+| Section | p99 of all free | Local p99 | Ratio | Roamed | Wide-area bytes for each activation |
+|---|---|---|---|---|---|
+| `regions`: nothing announced | 190 | 16.8 | 11 | 2.9% | 1,047 |
+| `regions-announced`: nine in ten | 21.0 | 17.0 | 1.23 | 0.31% | 983 |
+| `regions-misannounced`: a fifth of them wrong | 39.7 | 13.3 | 3.0 | 0.90% | 1,016 |
+| `ask-all` | 352 | 352 | | 2.7% | 2,814 |
+
+With nothing announced that is 0.54 of asking every cluster, as in 0.2.0. Minting an escrow took a median of 3.8 and a p99 of 15 there, where
+a local activation took 3.4 and 17.
+
+In `change-announced` (`--quick`; five clusters, 3,000 a second) the steady p99 of all free objects was 10.6 ms. Its worst 5 s were 1.07 times that in an add,
+and **2.1 times in a live retirement**, where the goal is 1.2. The wide area seems not to be the cause. In a second run, on eight busy cores, the
+local p99 rose as much, and the p99 of all stayed within 1.1 times it through the retirement. In the simulator, where computing is free, neither rises.
+
+Two things were left as they are, since neither shows in the p99:
+
+- A prefetch whose search fails is dropped. In the simulator's run, with its add and retirement, that befell 2 of 4,411.
+- A prefetched new name of a `survive: cluster` class still waits for a standby when it is created. Telling the standbys ahead would make it
+  exist, empty, if its cluster were retired while dark, and a prefetch must create nothing. New names are 0.4% of activations.
+
 ## Trades and logins
 
-Eighteen real hosts in six regions on one busy machine, both classes `survive: cluster`, by
-`RecipeBench`. Medians of nine, in ms, for use and deu; uks and jpn; kor and usc. [Trades](../docs/trades.md#round-trips) counts the trips.
+Eighteen real hosts in six regions, both classes `survive: cluster`, by `bench/run --only recipes`. Medians of nine, in ms, for use and deu;
+uks and jpn; kor and usc. Release 0.2.0 ran on a busy machine, and e4fdb43f on a quiet one. [Trades](../docs/trades.md#round-trips) counts the trips.
 
 | | Release 0.2.0 | Now | Its trips | Over them |
 |---|---|---|---|---|
-| A trade | 870; 1,113; 1,063 | 669; 904; 842 | 490; 740; 696 | 1.21 to 1.37 |
-| With the escrow expected | | 498; 643; 649 | 362; 494; 507 | 1.28 to 1.38 |
-| A login | 181; 330; 256 | 144; 268; 206 | 128; 246; 189 | 1.09 to 1.13 |
-| Expected | | 4.2; 4.2; 3.7 | 0 | |
-| While online elsewhere | 262; 377; 308 | 205; 294; 253 | 161; 263; 219 | 1.12 to 1.27 |
+| A trade | 870; 1,113; 1,063 | 620; 856; 807 | 490; 740; 696 | 1.27; 1.16; 1.16 |
+| With the escrow expected | | 473; 612; 608 | 362; 494; 507 | 1.31; 1.24; 1.20 |
+| A login | 181; 330; 256 | 139; 261; 203 | 128; 246; 189 | 1.06 to 1.09 |
+| Expected | | 4.0; 3.4; 3.5 | 0 | |
+| While online elsewhere | 262; 377; 308 | 192; 290; 245 | 161; 263; 219 | 1.10 to 1.19 |
 
-A trade makes eleven changes that each commit at home and then at a standby, and each took about 12 ms beyond its trip.
+A trade takes 101 to 130 ms beyond its trips, however far apart its regions are, so the nearest pair misses the goal of 1.2 most. That is
+what its commits cost. Eleven changes each commit at home and then at a standby, and with the grants and moves that makes about 28 commits in a row, where an
+expected login shows one to take 3.4 to 4 ms. Committing at home and at the standby at once would save 11 of them. It was not built: an heir relies on
+the holder's having every change that a standby has.
 
 **What failed:** writing the offer's terms and the seller's pledge at the same time, or minting the escrow with its
 terms, saves a trip. `TradesTest` then found an escrow with terms and no pledge, after the seller's server died.

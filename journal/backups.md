@@ -93,3 +93,10 @@ Gentle reading was slower and left the spike. Idle, the backup took 2.6 to 4.4 s
 - The empty class was expected to cost nothing, and took a third of the time: 2,048 shards, at three calls each.
 - A host's restart leaves the rules unmet for a moment. That stopped 9 of 40 simulated restores, with the group closed;
   they now wait.
+
+## What 39,000 seeds found
+
+| Seeds, at commit 93cafe6d | Fault | Now |
+|---|---|---|
+| 1100867, 1115490 | A host that had just started had its lease, but not yet the controller's log. It counted no shards, and made **an empty backup that looked whole** | Whatever needs the count is refused until it is known |
+| 1100010 | A restore purged 512 minted ids of a shard at once. They queued at the standbys and timed out, at every try, so it never ended | A step that fails is tried with a quarter as many |

@@ -51,4 +51,4 @@ A purge checked that no list was unfinished, committed the mint's guard, and onl
 If a configuration came during that commit, the mark declared a list finished whose records had not been copied on. Were the holder then retired
 while dark, its heir skipped that list and **lost every `survive: cluster` object of the shard that was only there**.
 0.2.0 has the fault. One seed in 23,000 met it (905671, at commit 0552024), and showed it only as an object "on its way between clusters".
-The guard is now committed first, and the check and the purge share one turn. `MintTest` holds the commit up to force the race.
+The check is now made by the purge itself, in the turn that picks the list, since a restore purges after a commit too. `MintTest` holds the commit up to force the race.
