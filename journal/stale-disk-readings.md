@@ -121,6 +121,9 @@ Real hosts with a quota and `freedisk > 400MiB`, one run each on a shared machin
 | Its holds lost | 17,602 | 0 | 0 |
 
 The price is disk: that host used 932 MiB after loading, against 757 before and 564 on 0.2.0.
+Repeats of the first case stayed 11 to 40 MiB over the bound, against 20 to 46 under before. But while its disks filled, the p99 of activations was worse:
+211, 365, 1,352 and 1,950 ms (and 9 s beside a second lab), against 64, 140 and 365. The machine was overloaded and the builds differ in more than this, so
+the cause is not shown. The likely one is that a store that grows also writes the zeros of its held room.
 
 Three things were wrong at first:
 
