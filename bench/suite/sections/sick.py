@@ -11,9 +11,9 @@ from statistics import median
 from suite.api import ask
 from suite.bench import Bench, Json, sleep_until
 from suite.lab import Host, Lab, group
-from suite.load import offering, preload
+from suite.load import offering
 from suite.machine import cpu_seconds
-from suite.sections.latency import greatest_load
+from suite.sections.cycles import cycle
 
 HOSTS = 15
 TOPOLOGY: Json = {"clusters": {"use": {"hosts": HOSTS, "racks": 5}}, "shards": 256}
@@ -121,15 +121,26 @@ def disk_returns(bench: Bench) -> Json:
 
 
 def half_speed(bench: Bench) -> Json:
-    """The greatest load of six hosts when three run at half speed, which would allow 75%."""
-    data: Json = {"objects": bench.machine.scaled(300_000)}
-    with group(bench, {"clusters": {"use": {"hosts": 6, "racks": 3}}, "shards": 256}) as lab:
-        preload(lab, data)
-        well = greatest_load(lab, data)
+    """Cycles a second on six hosts when three run at half speed, which would allow 75%."""
+    # On a small machine all are slowed, or the quick would take the cores that the others leave.
+    full = min(1, len(bench.machine.cores) / 24)
+    topology = {"clusters": {"use": {"hosts": 6, "racks": 3}}, "shards": 256}
+    scaled = bench.machine.scaled
+    workload = {"objects": scaled(128_000), "concurrency": scaled(4_000)}
+    with group(bench, topology) as lab:
+        for host in lab.hosts():
+            _slow(host, WELL | {"speed": full})
+        well = cycle(lab, workload, bench.seconds(25, 40), 8)
         for host in lab.hosts()[:3]:
-            _slow(host, WELL | {"speed": 0.5})
-        slowed = greatest_load(lab, data)
-    return {"greatestLoad": well, "slowedLoad": slowed, "shareOfAllowed": slowed / well / 0.75}
+            _slow(host, WELL | {"speed": full / 2})
+        slowed = cycle(lab, workload, 15, 8)
+        events = _events(lab)
+    return {
+        "wellCyclesPerSecond": well["cyclesPerSecond"],
+        "slowedCyclesPerSecond": slowed["cyclesPerSecond"],
+        "shareOfAllowed": slowed["cyclesPerSecond"] / well["cyclesPerSecond"] / 0.75,
+        "setAside": events["shard_host_set_aside"],
+    }
 
 
 def _measure(bench: Bench, fault: Fault, seconds: int = 0) -> Json:
