@@ -83,6 +83,25 @@ The replay leaves out the leader's part, and a host's grace.
 - **The office made leaders sick.** With a tenth of 40 two-core hosts sick in turn, changing terms made each leader 40 to 130 ms late, and it handed over: twelve elections in four minutes. A leader that has just been
   changing terms now only loses its shards.
 
+### The result on real hosts
+
+One run of each, on commit 67b3678c. The 40 machines ran the standard workload at 5,320 activations a second; the leader's faults and the tenth were dealt by `lab slow`.
+Calm was 33 ms in the first 70 s, and 26 to 31 between the faults.
+
+| Fault, on 40 machines | Verdict, ms | p99 of the median 5 s, and of the worst |
+|---|---|---|
+| Busy loops starve a machine | 350 | 32, 34 |
+| The leader sends 20 ms late | 310, and it hands over | 30, 40 |
+| The leader runs 5 ms in each 50 | 210; it was busy, and kept its office | 30, 36 |
+| Some host pauses for 0.1 s, twice a second | | 56, 62 |
+| A tenth are sick, each for 5 s | 150 to 320 | 51, 69, with 1,945 copies in 20 s of what returning hosts had missed |
+
+In the calm 70 s three hosts were set aside, each for being five to ten times slower than the rest. Two did so again later. The third was back in 3 s, and that move was needless.
+One second of the calm had a p99 of 373 ms, on one of the two load generators only.
+
+On 15 hosts that shared eight cores, at 1,000 a second, verdicts took 148 ms for late sends, 135 for a slow disk, 188 for stalls and 122 for starving. The worst 5 s were 56, 73, 86 and 35 ms, against
+17 to 36 in calm. There one host is in a fifth of the shards, so the verdict and the change of terms together use up the 250 ms that a p99 allows.
+
 ## What it cannot do
 
 A judge needs 0.1 to 0.2 s of evidence, so it hides nothing shorter, and with a new sick host every 1.25 s among 40 just over 1% of calls meet one that is not yet judged.

@@ -51,7 +51,8 @@ patch on commit ac70eb9a. Calling on stand-ins was switched off, on, on and off 
 
 So they hide brief pauses, and take about a third off a tenth sick, which is still two to three times calm. That costs 6% of the CPU, since on such machines
 some member is late all the time. The run flatters them twice: the terms named stand-ins even while none was called, and an early version of
-sharing by speed had overloaded a few hosts. It gave no p99.9 for each turn.
+sharing by speed had overloaded a few hosts. It gave no p99.9 for each turn. A later run of the [final judge](judging-hosts.md#the-result-on-real-hosts) alone, on other such machines, had
+62 ms for the pauses and 69 for the tenth, against about 30 in calm.
 
 **Why they are not in the product.** Today any one member's disk has every saved write. With stand-ins it may lack
 the last few, and cannot know: the point is to go on without telling it. So a shard is safe to reopen only from a

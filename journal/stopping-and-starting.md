@@ -49,7 +49,11 @@ while others' does not. On six hosts of one 32-core machine, with 2,000 cycles i
 | Shares by speed | 115,000; 105,000; 136,000 | 95,000; 89,000; 87,000 |
 
 Every slowed run was faster with it, by 14% in the medians. But the well runs were too short for the compiler and vary too much to say what
-share of the summed speeds that is, and it has not run in a noisy cluster, where it might move primaries for nothing. So it is not in the product.
+share of the summed speeds that is.
+
+**On 40 virtual machines that rule ran away.** It compared each host with the quickest quarter. During a preload all hosts lag, the slower ones more, and losing primaries did not cure that.
+Within a minute most hosts were near a twentieth of a share, and the few others then carried twice their packets and were set aside as sick. The experiment now relieves a host only while half of the hosts
+have time to spare, and gives its share back after 20 s. That rule has not run on such machines, so it is not in the product.
 
 ## Mending before balance
 
