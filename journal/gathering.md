@@ -74,6 +74,9 @@ The packets that went were bare acknowledgements on links that carried one direc
 Flat out, by `bench/run --quick --only cycles` on a quiet machine, alternating and with no ahead-of-time cache, 0.2.0 gave 16,600, 18,900 and 19,600 cycles a core-second, and
 this design 21,600 and 19,700; a third run was cut off by its time limit. They made 74,000 to 88,000 and 79,000 to 87,000 cycles a second. So the earlier loss is gone, and a gain of about a tenth is likely but not proved.
 
+**The Java client's benchmark** ran against both builds at the same moment, on the same overloaded cores, since runs in turn differed threefold. In six pairs, a lone caller's rate was
+0.93 to 1.01 times the release's. With 1,000 callers it was 0.84 to 1.07, and 0.55 in one cold start. So this design may be a few percent slower there. The cause was not traced.
+
 ## What is left flat out
 
 A cycle has to make nine log entries and put 4.1 KB on disks, and its state is copied some twenty times. With hundreds of calls to a batch it needs
