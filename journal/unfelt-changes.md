@@ -72,6 +72,26 @@ With both, one run of `93cafe6d` on 160 hosts, with 21,300 activations a second 
 Those p99s are of the clusters that no event touched. That leaves out the heir of the live one, and the three largest, two of which had an overloaded load machine. The steady figure varied more than any change moved it, so the run shows
 that handover ends, and not that it stays within 1.2 times steady.
 
+## Where it stands
+
+`bench/run --quick --only change,outage,large-retirement` on `ed7edfeb`, with parcels, on a quiet machine of 32 cores. One run each, and the worst 5 s over steady. **The goal of 1.2 is missed in every row.**
+
+| | Before gentle classes and parcels | Now | Steady, ms |
+|---|---|---|---|
+| An add | 2.2 to 2.4, once 15 | 1.65 | 8.4 |
+| A live retirement | 2.4 to 3.2 | 2.9 | 8.4 |
+| A dark one | Not run | 3.9 | 8.6 |
+| 300,000 objects: the heir; the others | 4.1; 1.5, in 8.3 s | 9.7; 3.8, in 14.7 s | 13 |
+
+So the retirements are no better, and the large one is worse. Those runs have no figures for each second, and the cause is not shown.
+Six single hosts on eight cores gave 1.11 for an add and 1.36 for a retirement, with its heir at 1.95, in one run of `d613fd88`.
+
+## Overload in trouble
+
+[`overload.py`](../experiments/change-causes/README.md) ran twice, with a core for each of four hosts, while the rest of the machine had several times more work than cores. No hold was lost in its six bursts.
+The shares mean little, since the greatest load was not steady. In the first run the search found 6,640 a second, and the hosts then served 16,500: undisturbed, 9,100 in the worst second; as an heir, all of it;
+with a host killed, 7,100 to 9,800, after a second of 512. They were normal within 3 s each time. The second run took 16,000 as given, and began cold. It was refused calls at half of that, served 63%, 48% and 38% of it, and was not normal within 3 s.
+
 ## Compiling before the change
 
 Java optimises a rehearsed method only once every class that it touched in the rehearsal is initialised, which for handover is at the first change. So a trial build initialised all of the host's classes at its start.
