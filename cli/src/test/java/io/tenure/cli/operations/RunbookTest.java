@@ -115,9 +115,10 @@ class RunbookTest {
     String safer = "inventory: {survive: cluster, rules: [at most 1 per rack]}";
     String file = Files.writeString(folder.resolve("classes.yaml"), safer).toString();
     assertThat(operator.run("class apply --dry-run", file)).contains("can be met");
-    assertThat(operator.run("status")).doesNotContain("inventory");
+    String listedAsSafe = "Would survive a cluster's loss:(\\n  .*)*\\binventory";
+    assertThat(operator.run("status")).doesNotContainPattern(listedAsSafe);
     assertThat(operator.run("class apply --wait", file)).contains("class inventory is protected");
-    assertThat(operator.run("status")).contains("Would survive a cluster's loss:", "inventory");
+    assertThat(operator.run("status")).containsPattern(listedAsSafe);
     assertThat(operator.run("class list")).containsPattern("escrow +3 +cluster");
   }
 
