@@ -88,8 +88,23 @@ Each figure is the longest local activation, in ms.
 | A rack goes silent | 352, 301, 393 | 254, 268, 234 |
 | The leader's rack does | 569, 469, 537 | 354, 391, 424 |
 
+## After, on the machines
+
+One more run on 40 other machines, with every change above. The longest call of any kind, in ms:
+
+| Fault | Planned at | Longest call |
+|---|---|---|
+| A host is killed, while a pass is under way | 152 | 296 |
+| Another is killed | 83 | 157 |
+| A rack goes silent | 311 | 689, and one of 1,376 |
+| The leader's rack does | 452 | 742, and one of 1,209 |
+
+So on such machines neither 150 nor 500 ms is reached, and runs differ widely: the earlier rack was planned in 78 ms, and this one in 150.
+
 ## What is left
 
+- Each call of over a second went to a seed's address, in the silent rack, and waited until the client gave that connection up. Presumably its client had just started and had no routes yet; the load starts new ones all the time.
+- A rescue waits for a pass that is under way.
 - With the leader's rack, the probe of the leader, the election and the roll call follow each other: 160 ms more. Voters could probe the leader's rack while they probe the leader, which would save the roll call's 50 to 65 ms. It was not tried.
 - On two cores a new leader plans while its compiler is busy with the leader's code: 200 ms in spite of the drill. Plans made ahead for each rack would avoid that, but each move of a shard would outdate them.
 - A killed host's time is now mostly code that is cold on every host, as each joins a hundred terms at once.
