@@ -85,6 +85,8 @@ that handover ends, and not that it stays within 1.2 times steady.
 
 So the retirements are no better, and the large one is worse. Those runs have no figures for each second, and the cause is not shown.
 Six single hosts on eight cores gave 1.11 for an add and 1.36 for a retirement, with its heir at 1.95, in one run of `d613fd88`.
+With 100,000 objects, or a dark cluster, their seconds were up to about 2.5 times steady, the compilers took up to two cores and the core threads hardly more than before. Other work on the machine spoilt the end of both runs.
+The next things to look at are whether the rehearsal's 16 shards make parcels' code hot enough to be profiled, and what a retired cluster at full speed does to a disk that all hosts share.
 
 ## Overload in trouble
 
