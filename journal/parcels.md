@@ -42,6 +42,13 @@ CPU is summed over all 18 hosts until every list is finished, less what they use
 | Parcels, before the longer slices | 32 quiet cores | 150,000, 403,000 | 4.4 | 10.7 | 20.8 |
 | The same | The same | 450,000, 1,209,000 | 11.4 | 31.1 | 57.4 |
 
+Side by side, the core threads take a fifteenth of what they did, and all threads an eighth. **The goal of a twentieth is not shown.** The two quiet runs retired a cluster
+that kept only 5 slots of 16. Their difference leaves out most of the compiling: 68 µs of core thread for a record with its 2.7 names, and 122 µs in all, against a roofline of 36.
+
+For 6.4 million objects with seven names each, that implies 440 to 1,100 seconds of core threads, by how much of the cost is the names', where `e645d46` was estimated at 9,000.
+Compiling adds about a second on each host that takes part. An idle host passed on 13,000 records a second with their names, and one of 214 has 30,000, so between idle clusters the wide-area link
+should be the limit. No run limited the link. Beside clients the [pace](unfelt-changes.md) is the limit, and there a large retirement was felt more with parcels and that pace than before either.
+
 ### What each step gains
 
 | Step | Before | After | How measured |
@@ -52,6 +59,8 @@ CPU is summed over all 18 hosts until every list is finished, less what they use
 | Slices of 4 ms on a host where nobody claims | 10,800 a second, 170 µs each | 30,300, 85 µs | 600,000 objects into 3 warm hosts on 8 shared cores. The first run was under `perf` |
 | The importer parses on all processors | 58,000 a second | 101,000 | 2 million objects of 1 KiB, all three passes, against a stub that shared its 8 cores. 44 µs of CPU an object |
 | Prefetching the index rows of a long commit | 5.3 to 7.3 µs a name | 5.0 to 6.3 | The simulator's thread, three runs. Within the noise, so left out |
+
+Import on 9 hosts was not timed again after the longer slices, so **it is not shown to grow with the hosts**, and the importer has not been seen at 300,000 a second.
 
 The wrong guess was that work for each record was the whole cost. With it gone, the simulator's warm thread takes 5 to 6 µs to ship a name to three replicas, and 22 µs to import an object.
 Real hosts took four times as much and more. Two things that the simulator does not have made the difference:
