@@ -155,6 +155,8 @@ final class LeaderLink {
       ports.probe().count("controller_elected");
       follow(ports.self().address(), consensus.leadingTerm());
     } else {
+      // Should this host be elected again, its predecessor's silence ended long ago.
+      lastLeaderName = "";
       drop();
     }
   }

@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** How the hosts that do not vote find a new leader. */
+/** How hosts find a new leader, and what it makes of their silence. */
 class SuccessionTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -56,5 +56,31 @@ class SuccessionTest {
     rig.world.network().heal();
 
     assertThat(rig.timeUntil(() -> rig.isUp(absent.name()))).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aLeaderThatStandsAgainDoesNotMarkItsPredecessorDown(long seed) {
+    Rig rig = Rig.formed(seed, 3, 3);
+    var first = rig.leader();
+    first.pause();
+    rig.world.runFor(Duration.ofSeconds(3));
+    first.resume();
+    rig.settle();
+    rig.world.runFor(Duration.ofSeconds(10));
+    var second = rig.leader();
+    var third = rig.without(List.of(first, second)).getFirst();
+    third.kill();
+    rig.world.runFor(Duration.ofSeconds(2));
+    long elections = rig.world.probe("controller_elected");
+    long markedDown = rig.world.probe("controller_host_down");
+
+    // A restarted voter makes the leader stand again.
+    third.start();
+    rig.world.runFor(Duration.ofSeconds(3));
+
+    assertThat(rig.leader()).isEqualTo(second);
+    assertThat(rig.world.probe("controller_elected")).isGreaterThan(elections);
+    assertThat(rig.world.probe("controller_host_down")).isEqualTo(markedDown);
   }
 }
