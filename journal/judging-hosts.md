@@ -99,6 +99,8 @@ Calm was 33 ms in the first 70 s, and 26 to 31 between the faults.
 In the calm 70 s three hosts were set aside, each for being five to ten times slower than the rest. Two did so again later. The third was back in 3 s, and that move was needless.
 One second of the calm had a p99 of 373 ms, on one of the two load generators only.
 
+In the simulator, `NoisyHostsTest` ran 40 hosts for an hour at 1,600 activations a second, with uneven and drifting answer times, pauses of up to 0.1 s and disk hiccups. No term changed.
+
 On 15 hosts that shared eight cores, at 1,000 a second, verdicts took 148 ms for late sends, 135 for a slow disk, 188 for stalls and 122 for starving. The worst 5 s were 56, 73, 86 and 35 ms, against
 17 to 36 in calm. There one host is in a fifth of the shards, so the verdict and the change of terms together use up the 250 ms that a p99 allows.
 

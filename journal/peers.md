@@ -37,10 +37,14 @@ On the second machine the two releases and the peers took turns.
 
 ## Under stalls
 
-`bench/run --quick --only quorum` has run once, on eight cores of a **busy** machine, so it shows that the section works and little else.
-Five servers each, 2,000 activations a second; the p99 in ms.
+`bench/run --quick --only quorum`, once, at commit b7c4d73c, on eight cores of its own in a machine that was otherwise **busy**.
+Five servers each, 2,000 activations a second for 10 s; the p99 and the longest wait, in ms.
 
 | | Calm | A follower stalls | The leader stalls | The leader is killed |
 |---|---|---|---|---|
-| Tenure | 30 | 166 | 251 | 975 |
-| SOFAJRaft | 58 | 106 | 226 | 2,251 |
+| Tenure | 13; 27 | 102; 223 | 227; 428 | 356; 557 |
+| SOFAJRaft | 10; 28 | 19; 59 | 209; 232 | 2,101; 2,200 |
+
+Tenure's longest gap is a quarter of the peer's, but it loses under stalls. One of five hosts is in 60% of the shards, so the first stall alone holds up 1.1% of a 10 s run before the host is set aside.
+The simulator, where computing is free, gives 101 ms for the follower in the first 5 s, and 1.9 from 2 s on. A majority never waits for a follower, and waits for its leader at every stall.
+Tenure's leader was then set aside only at its second stall; it now goes at the first, which has not been raced.

@@ -55,6 +55,9 @@ share of the summed speeds that is.
 Within a minute most hosts were near a twentieth of a share, and the few others then carried twice their packets and were set aside as sick. The experiment now relieves a host only while half of the hosts
 have time to spare, and gives its share back after 20 s. That rule has not run on such machines, so it is not in the product.
 
+With the new rule, `sick-half-speed` on a quiet 32-core machine gave 86% and 138% of what the summed speeds allow: 87,700 and 115,400 cycles a second. Equal shares gave 79%, or 79,600.
+Three more runs were cut off by a time limit. A figure over 100% shows that the hosts' threads were not the only limit while all were well.
+
 ## Mending before balance
 
 Moves share one budget for each host, and classes took it in turn, so a bent rule waited behind every class that only wanted balance. Now
