@@ -37,7 +37,7 @@ On the second machine the two releases and the peers took turns.
 
 ## Under stalls
 
-`bench/run --quick --only quorum`, once, at commit b7c4d73c, on eight cores of its own in a machine that was otherwise **busy**.
+`bench/run --quick --only quorum`, once, at commit e6800af0, on eight cores of its own in a machine that was otherwise **busy**.
 Five servers each, 2,000 activations a second for 10 s; the p99 and the longest wait, in ms.
 
 | | Calm | A follower stalls | The leader stalls | The leader is killed |
