@@ -131,7 +131,7 @@ class Session:
     ) -> tuple[Call, Answer]:
         host = self._lab.any_of(self.cluster)
         start = now()
-        answer = Answer(UNREACHED)
+        answer = Answer(UNREACHED, body={"message": "no host of the cluster runs"})
         if host:
             answer = self._lab.game_server.call(host.url, method, path, body, timeout)
         call = replace(call, start=start, end=now(), session=self.label, host=str(host))

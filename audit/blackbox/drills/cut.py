@@ -64,7 +64,8 @@ class Cut(Stage):
             self.change(partial(self.operators.add, "use", "deu"))
             self.await_handover("after adding deu")
             self.change(partial(self.operators.retire, "use", "can", "deu"))
-            self._take(lambda: self.expect("CUT_DURING_HANDOVER", self.service.unfinished()))
+            left = self._take(lambda: None) / "inventory,can.jsonl"
+            self.expect("CUT_DURING_HANDOVER", left.exists() and left.stat().st_size, "it was over")
             folder = self._take(partial(crash, [dice.choice(self.lab.of("deu"))]))
             self.await_handover("of can")
         together(Trader.close, traders)
