@@ -26,7 +26,7 @@ The scheduler judged by the thread's lag, and an idle thread has none. But a ste
 | Charge a step four times its cost | What there was. Up to a fifth of the thread, in steps of which each has its own sync |
 | A slow start for all | [What 0.2.0 had](pacing-handover.md). An empty cluster then takes 28 s to retire |
 | Steer by the clients' own waits | They vary twofold from run to run with no change at all. Not built |
-| **Only the floor while game servers claim objects here, in slices that several steps share** | Chosen. A host without clients, such as a retired one, still goes at full speed |
+| **Only the floor while game servers claim objects here, in slices that several steps share** | Chosen. A host that has had no clients for a minute still goes at full speed |
 
 One run each, in this order, before parcels. The figures are the worst 5 s over steady, in the clusters that stay.
 
@@ -83,10 +83,25 @@ that handover ends, and not that it stays within 1.2 times steady.
 | A dark one | Not run | 3.9 | 8.6 |
 | 300,000 objects: the heir; the others | 4.1; 1.5, in 8.3 s | 9.7; 3.8, in 14.7 s | 13 |
 
-So the retirements are no better, and the large one is worse. Those runs have no figures for each second, and the cause is not shown.
+So the retirements are no better, and the large one is worse. The next section has one cause of that.
 Six single hosts on eight cores gave 1.11 for an add and 1.36 for a retirement, with its heir at 1.95, in one run of `d613fd88`.
 With 100,000 objects, or a dark cluster, their seconds were up to about 2.5 times steady, the compilers took up to two cores and the core threads hardly more than before. Other work on the machine spoilt the end of both runs.
-The next things to look at are whether the rehearsal's 16 shards make parcels' code hot enough to be profiled, and what a retired cluster at full speed does to a disk that all hosts share.
+
+## A retired cluster stays gentle
+
+At first a host was gentle for only 2 s after its last claim. So a retired cluster sent as fast as it could to an heir that took its time, and the parcels waited in the heir's heap.
+`causes.py 33 12:retire --objects 250000` on 18 hosts and 32 cores, one run each; the first had the most waiting for the machine's processors:
+
+| | Steady, ms | All that stay | The heir | The others | Longest pause, ms | Records through within, s |
+|---|---|---|---|---|---|---|
+| As it was | 17.7 | 4.45 | 5.46 | 1.59 | 92 | 10 |
+| **The retired cluster stays gentle** | 7.6 | 2.06 | 3.38 | 1.92 | 17 | 15 |
+| That at half the pace, in lots of 48 KiB | 8.2 | 2.24 | 7.36 | 1.47 | 13 | 20 |
+| That at the usual pace, with a touched heap of 1 GiB | 9.9 | 7.77 | 14.71 | 2.62 | 17 | 15 to 20 |
+
+The long collections were gone in all three, so a host now stays gentle for a minute. The trial's ten minutes would have slowed a large handover, which has not been run with either.
+**The goal is still missed.** In the last two rows one or two seconds at the heir, of 90 to 285 ms, make the figure, with no long task, sync or pause in them; their cause was not found.
+In every run the judge set healthy hosts aside, in three of them one of the heir's. The compilers took 2 to 8 cores throughout, and the heir's core threads two thirds more than before.
 
 ## Overload in trouble
 

@@ -50,7 +50,14 @@ final class Background {
   /** Handover then has a quarter of the thread. */
   private static final double MOST_GROWTH = 6.25;
 
-  /** Clients have gone, or a class's work has ended, once there has been none for so long. */
+  /**
+   * A host stays gentle for so long after the last claim. A retired cluster's clients leave at
+   * once, and at full speed its parcels would queue in the heir's heap and lengthen its
+   * collections.
+   */
+  private static final long AFTER_CLAIMS_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** A class's work has ended once there has been none for so long. */
   private static final long LULL_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** So that one pause of the process in the middle of a step does not stop the work for long. */
@@ -109,7 +116,7 @@ final class Background {
     this.lag = lag;
     this.clients = clients;
     restedAtNanos = scheduler.nowNanos();
-    lastClaimNanos = restedAtNanos - LULL_NANOS;
+    lastClaimNanos = restedAtNanos - AFTER_CLAIMS_NANOS;
     Arrays.stream(Work.values())
         .filter(Work::isBackground)
         .forEach(kind -> lanes.put(kind, new Lane(kind, restedAtNanos)));
@@ -152,7 +159,7 @@ final class Background {
   }
 
   private boolean isGentle(Lane lane, long now) {
-    return lane.kind.manner == Work.Manner.GENTLE && now - lastClaimNanos < LULL_NANOS;
+    return lane.kind.manner == Work.Manner.GENTLE && now - lastClaimNanos < AFTER_CLAIMS_NANOS;
   }
 
   /** Whether a class that goes in parcels has the host to itself. */

@@ -76,7 +76,8 @@ class WorkSchedulerTest {
     assertThat(shareAfter(0, Work.HANDOVER)).isGreaterThan(0.3);
     work.noteClaim();
     assertThat(shareAfter(0, Work.HANDOVER)).isBetween(0.025, 0.045);
-    assertThat(shareAfter(2, Work.HANDOVER)).isGreaterThan(0.3);
+    assertThat(shareAfter(5, Work.HANDOVER)).as("just after they left").isLessThan(0.07);
+    assertThat(shareAfter(55, Work.HANDOVER)).isGreaterThan(0.3);
   }
 
   @Test
