@@ -49,12 +49,13 @@ So an older host is sent the configuration with every chain spelled out, when it
 | `bin/test-upgrade`, which now rolls a host back, and excuses a cluster only from its retirement on | 53,954 activations. The only failures were the retirements': 3 claims `NOT_JOINED`, 2 `SESSION_EXPIRED`, and 91 owners evicted |
 | Three of four hosts upgraded and written to, the whole cluster killed and started on 0.2.0, written to, killed and upgraded again | Every export has every state, of 4,800 and then 7,800 objects in each of three classes. One class has a single replica, so no other host could have supplied it |
 | `object show` and `export` at two spares on 0.2.0, after two retirements were folded | They find the objects. An import there is refused, with the reason, and so is adding such a spare |
-| The old clients, in their 13 conformance cases each; the old commands, as text and JSON | They pass. Not tried: TLS, `cluster init`, `config abandon` |
+| The old clients, in their 13 conformance cases each; the old commands, as text and JSON | They pass, and so does founding a group with the old commands and certificates, under TLS. Not tried: `config abandon` |
 
 **A fault that the passing run hid.** Its logs had "writes are refused" five times in 18 restarts, each for under half a second, which the
 client's repeats covered. A new leader counts its predecessor's silence from before the election. A restarted voter makes the
 leader stand again, and it then counted from when it had last followed that predecessor, so it marked a healthy host down.
-Release 0.2.0 does the same. A host now forgets its predecessor when its own office ends.
+Release 0.2.0 does the same. A host now forgets its predecessor when its own office ends. In the next run (`85f35695`), which passed too, no write was refused,
+and the only three false verdicts came from a leader that still ran 0.2.0.
 
 ## Release 0.1.0
 
