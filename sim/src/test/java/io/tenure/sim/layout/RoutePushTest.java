@@ -15,6 +15,7 @@ import io.tenure.protocol.Ids;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,11 +71,12 @@ class RoutePushTest {
             .mapToObj(object -> client.write(held.get(object), state))
             .toList();
     // Only a host that waits for it notices.
+    var all = new ArrayList<Async<?>>(writes);
     held.stream()
         .filter(each -> !leads(silent, Ids.shard(Ids.hash(each.id()), 16)))
-        .forEach(each -> client.write(each, "x"));
+        .forEach(each -> all.add(client.write(each, "x")));
     assertThat(writes).hasSizeGreaterThan(5);
-    assertDoneSoonAfterItsShardsLeave(silent, writes, ofMillis(50 + bytes / 5_000));
+    assertDoneSoonAfterItsShardsLeave(silent, all, ofMillis(50 + bytes / 5_000));
   }
 
   @Test
