@@ -81,6 +81,7 @@ models are not in this repository.
 | [speed-unsynced-grants](speed-unsynced-grants.md) | Grants and releases still wait for a sync |
 | [baseline](baseline.md) | The first whole version, measured against a later one |
 | [peers](peers.md) | The rivals get their best settings, and tuned Aeron Cluster is ahead |
+| [final-timings](final-timings.md) | Release 0.3.0 beside 0.2.0: every run |
 | [performance-of-0.2](performance-of-0.2.md) | Every figure of release 0.2.0, with its method |
 | [java-options](java-options.md) | The collector, and an ahead-of-time cache |
 | [busy-or-slow](busy-or-slow.md) | Widespread lateness is load, and replaces no host |

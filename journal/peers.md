@@ -2,7 +2,7 @@
 
 Release 0.2.0 was compared with etcd and with SOFAJRaft on its default log, and led both. That flattered it. So the Java peers
 now get the hosts' Java options, a tuned setting each, and two more rivals: Aeron Cluster and Apache Ratis.
-[The drivers](../bench/peers/README.md) list the settings. **Tuned Aeron Cluster beats Tenure, by about half.**
+[The drivers](../bench/peers/README.md) list the settings. **Tuned Aeron Cluster beat Tenure here, by about half.** In [one later round](final-timings.md) it led by 7%.
 
 ## The runs
 
@@ -27,7 +27,7 @@ On the second machine the two releases and the peers took turns.
 
 - **The goal, twice each peer as shipped and ahead of each at its best, is missed.** Tenure is 0.9 to 1.2 times Aeron Cluster as shipped,
   and about 1.4 times SOFAJRaft. Tuned Aeron Cluster also did more cycles a second (117,000 to 144,000, against 89,000 to 120,000) at a lower p99 (18 ms against 42).
-- **Flat out, this release is no cheaper than the last.** The pairs give 0.90, 1.11 and 0.78. Three such runs cannot tell a loss of a tenth from chance.
+- **Flat out, `f02f624` was no cheaper than the last release.** The pairs give 0.90, 1.11 and 0.78. Three such runs cannot tell a loss of a tenth from chance.
   [Shared syncs](shared-syncs.md) and [packets](sharing-packets.md) aim at light load, where batches do not form by themselves.
 - Writing and releasing in one call gave a fifth more than the run before it. That is one run, and within the spread of the others.
 - A wrong guess was that SOFAJRaft's default log held it back: its segment log gained nothing. Its separate log in pure Java could not be had for 1.4.1.
