@@ -62,9 +62,9 @@ public record Activations(
         throw new Refusal(vote.getRefusal());
       }
     }
-    Parcel parcel =
+    Transfer transfer =
         votes.stream()
-            .map(vote -> Parcel.in(vote.getSent(), vote.getSeat(), seat))
+            .map(vote -> Transfer.in(vote.getSent(), vote.getSeat(), seat))
             .filter(Objects::nonNull)
             .findAny()
             .orElse(null);
@@ -81,21 +81,25 @@ public record Activations(
                     seat,
                     claim.getId(),
                     ifOwned,
-                    record -> grant(record, claim, ifOwned, parcel, !known && !pending.outranked))
+                    record -> grant(record, claim, ifOwned, transfer, !known && !pending.outranked))
                 .map(grant -> grant.setContended(waited || queued)));
   }
 
   private Async<Grant.Builder> grant(
-      SeatRecord record, Activate claim, IfOwned ifOwned, @Nullable Parcel parcel, boolean unused) {
+      SeatRecord record,
+      Activate claim,
+      IfOwned ifOwned,
+      @Nullable Transfer transfer,
+      boolean unused) {
     Head head = record.head();
-    if (parcel != null && parcel.isNewerThan(head)) {
+    if (transfer != null && transfer.isNewerThan(head)) {
       Async<Grant.Builder> installed =
-          parcel.head().getKind() == Head.Kind.HELD
-              ? grants.install(record, parcel.head(), parcel.state(), claim)
-              : grants.create(record, parcel.head(), claim);
+          transfer.head().getKind() == Head.Kind.HELD
+              ? grants.install(record, transfer.head(), transfer.state(), claim)
+              : grants.create(record, transfer.head(), claim);
       return installed.map(
           grant -> {
-            var request = ClusterRpc.request(record.served().table(), parcel.from(), record.id());
+            var request = ClusterRpc.request(record.served().table(), transfer.from(), record.id());
             rpc.askHolder(request.setReceived(record.head().getGeneration()));
             return grant.setRoamed(true);
           });
