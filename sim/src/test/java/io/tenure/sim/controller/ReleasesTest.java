@@ -34,19 +34,19 @@ class ReleasesTest {
   }
 
   private boolean clusterRuns(String cluster) {
-    return group.node(cluster).controller().clusterRuns(Release.V0_3);
+    return group.node(cluster).controller().clusterRuns(Release.CURRENT);
   }
 
   private boolean groupRuns(String cluster) {
-    return group.node(cluster).group().groupRuns(Release.V0_3);
+    return group.node(cluster).group().groupRuns(Release.CURRENT);
   }
 
   @Test
   void aNewGroupRunsTheNewReleaseFromTheStart() {
     found();
     for (Machine<Node> host : group.hosts("b")) {
-      assertThat(host.get().controller().clusterRuns(Release.V0_3)).isTrue();
-      assertThat(host.get().group().groupRuns(Release.V0_3)).isTrue();
+      assertThat(host.get().controller().clusterRuns(Release.CURRENT)).isTrue();
+      assertThat(host.get().group().groupRuns(Release.CURRENT)).isTrue();
     }
   }
 
@@ -84,14 +84,33 @@ class ReleasesTest {
     Machine<Node> old = group.host("b/h4");
     assertThat(group.node("b").controller().status().hosts())
         .extracting(host -> host.release())
-        .containsExactly("0.3.0", "0.3.0", "0.3.0", "0.2.0");
+        .containsExactly("0.3.1", "0.3.1", "0.3.1", "0.2.0");
     old.kill();
     world.runFor(Duration.ofSeconds(20));
     assertThat(clusterRuns("a")).isTrue();
     assertThat(clusterRuns("b")).isFalse();
     assertThat(groupRuns("a")).isFalse();
 
+    old.install(Release.CURRENT);
+    old.start();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(clusterRuns("b")).isTrue();
+    assertThat(groupRuns("a")).isTrue();
+  }
+
+  @Test
+  void aHostOfTheLastReleaseHoldsBackOnlyWhatIsNewer() {
+    List.of("a", "b", "c").forEach(name -> group.addCluster(name, 4, 4));
+    Machine<Node> old = group.host("b/h4");
     old.install(Release.V0_3);
+    group.init(2);
+    group.found(List.of("a", "b", "c"), List.of(SimGroup.INVENTORY));
+    assertThat(group.node("a").group().groupRuns(Release.V0_3)).isTrue();
+    assertThat(clusterRuns("b")).isFalse();
+    assertThat(groupRuns("a")).isFalse();
+
+    old.kill();
+    old.install(Release.V0_3_1);
     old.start();
     world.runFor(Duration.ofSeconds(10));
     assertThat(clusterRuns("b")).isTrue();
@@ -105,7 +124,7 @@ class ReleasesTest {
     old.install(Release.V0_2);
     old.start();
     world.runFor(Duration.ofSeconds(10));
-    assertThat(old.get().controller().problem()).contains("runs 0.2.0", "moved on to 0.3.0");
+    assertThat(old.get().controller().problem()).contains("runs 0.2.0", "moved on to 0.3.1");
     assertThat(group.node("a").roster().host(old.name())).isNull();
   }
 
