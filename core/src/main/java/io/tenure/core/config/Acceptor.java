@@ -1,5 +1,6 @@
 package io.tenure.core.config;
 
+import io.tenure.core.config.change.Gate;
 import io.tenure.core.gossip.Folding;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -103,7 +104,7 @@ final class Acceptor {
     parts.calls().requireAddressedHere(command.getTo());
     Configuration value = command.getAccept().getValue();
     // A spare cluster may still run the old release, and would misread the configuration's lists.
-    if (value.getUpgradedVersion() != 0 && value.getUpgradedVersion() != value.getVersion()) {
+    if (Gate.wasPassedBy(value)) {
       throw new Refusal(
           ErrorCode.INVALID,
           "the group has been upgraded, and the host that was asked for this change has not; ask a host of a joined cluster");

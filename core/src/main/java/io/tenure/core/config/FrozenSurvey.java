@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tenure.core.config.change.Surroundings;
 import io.tenure.core.gossip.Cards;
 import io.tenure.core.gossip.DrainedFacts;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -59,6 +60,11 @@ final class FrozenSurvey implements Surroundings {
   @Override
   public boolean isUpgraded() {
     return upgraded;
+  }
+
+  @Override
+  public Release release(long cluster) {
+    return cards.release(cluster);
   }
 
   @Override

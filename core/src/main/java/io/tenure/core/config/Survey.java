@@ -75,6 +75,11 @@ record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caugh
   }
 
   @Override
+  public Release release(long cluster) {
+    return knowledge.cards().release(cluster);
+  }
+
+  @Override
   public boolean finished(ListChain chain, KeeperList list) {
     return knowledge.facts().finished(chain, list);
   }

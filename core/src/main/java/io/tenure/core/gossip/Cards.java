@@ -1,6 +1,7 @@
 package io.tenure.core.gossip;
 
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Release;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import java.util.Collection;
@@ -30,6 +31,11 @@ public final class Cards {
 
   public Collection<ClusterCard> all() {
     return cards.values();
+  }
+
+  /** The release that all of a cluster's hosts have reached; the oldest if it has no card. */
+  public Release release(long id) {
+    return new Release(cards.getOrDefault(id, ClusterCard.getDefaultInstance()).getRelease());
   }
 
   /** Shares nothing that changes. */

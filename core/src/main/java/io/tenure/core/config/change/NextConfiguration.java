@@ -218,6 +218,7 @@ public final class NextConfiguration {
         .setAuthor(entry.getAuthor())
         .setComment(entry.getComment())
         .addHistory(entry.setVersion(next.getVersion()).setTimestampMs(timestamp));
+    Gate.openIfDue(next, world);
     return Folding.fold(next.build());
   }
 

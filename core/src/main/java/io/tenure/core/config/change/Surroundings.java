@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.port.Release;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 
@@ -18,6 +19,9 @@ public interface Surroundings {
 
   /** Whether every host of the joined clusters has release 0.3 or a later one. */
   boolean isUpgraded();
+
+  /** The release that all the cluster's hosts are known to have reached. */
+  Release release(long cluster);
 
   boolean finished(ListChain chain, KeeperList list);
 

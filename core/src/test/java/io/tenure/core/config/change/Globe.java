@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.gossip.DrainedFacts;
+import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
@@ -25,6 +26,10 @@ final class Globe implements Surroundings {
 
   final DrainedFacts facts = new DrainedFacts();
   final Set<String> dark = new HashSet<>();
+
+  /** The clusters that still have a host of release 0.3.0. */
+  final Set<String> older = new HashSet<>();
+
   Duration held = Duration.ZERO;
   boolean upgraded = true;
   long wallMillis = 1_000;
@@ -126,6 +131,14 @@ final class Globe implements Surroundings {
   @Override
   public boolean isUpgraded() {
     return upgraded;
+  }
+
+  @Override
+  public Release release(long cluster) {
+    if (!upgraded) {
+      return Release.V0_2;
+    }
+    return older.contains(Character.toString((int) cluster)) ? Release.V0_3 : Release.CURRENT;
   }
 
   @Override
