@@ -283,6 +283,7 @@ public final class SimGroup {
     if (comparesMaps) {
       controllers.watch(host, node);
     }
+    TermWatch.watch(host, node);
     node.start();
     configurations.saw(host, node.group().configuration());
     return node;

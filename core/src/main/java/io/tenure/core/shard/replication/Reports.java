@@ -15,13 +15,11 @@ import java.util.Set;
 
 /**
  * Keeps the shard map up to date with this host's primaries. A term that can open is reported at
- * once, since requests wait for it; an early one opens at once instead. What nobody waits for is
- * gathered for a moment, or a failover or a large repair would cost the controller one commit for
- * each shard.
+ * once, since requests wait for it. What nobody waits for is gathered for a moment, or a large
+ * repair would cost the controller one commit for each shard.
  */
 final class Reports {
   private static final long GATHER_NANOS = Duration.ofMillis(200).toNanos();
-  private static final long OPENED_NANOS = Duration.ofMillis(50).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Scheduler scheduler;
@@ -29,14 +27,12 @@ final class Reports {
   private final Backlog<Primary> due;
   private final Set<Primary> gathering = new LinkedHashSet<>();
   private final Coalesced afterCopies;
-  private final Coalesced afterOpening;
 
   Reports(Scheduler scheduler, ShardMapMachine map) {
     this.scheduler = scheduler;
     this.map = map;
     due = new Backlog<>(scheduler, this::send);
     afterCopies = new Coalesced(scheduler, GATHER_NANOS, this::gathered);
-    afterOpening = new Coalesced(scheduler, OPENED_NANOS, this::gathered);
   }
 
   /** The leader may have news. */
@@ -71,11 +67,7 @@ final class Reports {
     for (Primary primary : primaries) {
       ShardState state = map.state(primary.replica().id);
       TermProgress news = state == null ? null : primary.news(state);
-      if (news != null && !primary.open() && primary.term().getEarly()) {
-        primary.opened();
-        gathering.add(primary);
-        afterOpening.request();
-      } else if (news != null) {
+      if (news != null) {
         reports.add(news);
         reporting.add(primary);
       }

@@ -30,9 +30,6 @@ final class Succession {
     /** Whether there is a verdict against the host. */
     boolean sick(String host);
 
-    /** Whether every host has a release that knows of early terms. */
-    boolean upgraded();
-
     default boolean stillRuns(@Nullable ShardMember member) {
       Peer process = member == null ? null : usable(member.getHost());
       return process != null && Terms.is(member, process);
@@ -54,11 +51,6 @@ final class Succession {
     @Override
     public boolean sick(String host) {
       return all.sick(host);
-    }
-
-    @Override
-    public boolean upgraded() {
-      return all.upgraded();
     }
   }
 
@@ -177,19 +169,22 @@ final class Succession {
 
   /**
    * Whether, if the early term committed anything, one of these disks has it. A member that it left
-   * out cannot tell, and one that was wiped looks like one that never joined.
+   * out cannot tell, and one that was wiped looks like one that never joined. Only release 0.3.0
+   * issues early terms, or commits in one before it is recorded.
    */
   private static boolean showsWhatEarlyTermDid(
       ShardState state, Map<String, DiskReport> answers, Hosts hosts) {
-    boolean over = false;
+    ShardMember primary = state.getEarly().getMembers(0);
+    // Until its primary is gone, a member that has not joined it may yet do so.
+    boolean over =
+        hosts.givenUp(primary.getHost())
+            || (answers.containsKey(primary.getHost()) && !hosts.stillRuns(primary));
     boolean everyone = true;
     int reached = 0;
     int sound = 0;
     for (ShardMember member : state.getEarly().getMembersList()) {
       DiskReport report = answers.get(member.getHost());
-      boolean givenUp = hosts.givenUp(member.getHost());
-      over |= givenUp || (report != null && !hosts.stillRuns(member));
-      everyone &= givenUp || report != null;
+      everyone &= hosts.givenUp(member.getHost()) || report != null;
       if (report != null && hosts.stillRuns(member)) {
         // It never stopped, so its word is as good as two disks'.
         sound += 2;
@@ -250,19 +245,7 @@ final class Succession {
             .setReplicas(placement.getReplicas());
     addMember(term, primary, placement, hosts);
     backups.forEach(host -> addMember(term, host, placement, hosts));
-    return term.setEarly(hosts.upgraded() && mayOpenEarly(state, term.getMembersList())).build();
-  }
-
-  /**
-   * Only the members that it shares with the open term can succeed an early one unasked. So there
-   * must be two, one of them its primary.
-   */
-  private static boolean mayOpenEarly(ShardState state, List<ShardMember> members) {
-    ShardTerm open = state.getOpen();
-    return !state.hasEarly()
-        && !state.getRecovering()
-        && Terms.has(open, members.getFirst())
-        && members.stream().filter(member -> Terms.has(open, member)).count() >= 2;
+    return term.build();
   }
 
   private static @Nullable Set<String> backups(ShardState state, String primary, Hosts hosts) {

@@ -3,7 +3,6 @@ package io.tenure.core.shard.terms;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
-import io.tenure.core.port.Release;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
@@ -24,12 +23,10 @@ public final class Successor implements Succession.Hosts {
   private final Set<String> listed = new HashSet<>();
   private final Set<String> sick = new HashSet<>();
   private final long position;
-  private final boolean upgraded;
 
   /** The shards' states must be read at the same moment. */
   public Successor(Controller controller, Roster roster, HostHealth health) {
     position = controller.position();
-    upgraded = controller.clusterRuns(Release.V0_3);
     for (Roster.Host host : roster.hosts()) {
       String name = host.peer().name();
       listed.add(name);
@@ -68,10 +65,5 @@ public final class Successor implements Succession.Hosts {
   @Override
   public boolean sick(String host) {
     return sick.contains(host);
-  }
-
-  @Override
-  public boolean upgraded() {
-    return upgraded;
   }
 }

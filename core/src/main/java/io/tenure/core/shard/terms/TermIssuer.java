@@ -281,11 +281,6 @@ public final class TermIssuer implements Succession.Hosts {
   }
 
   @Override
-  public boolean upgraded() {
-    return controller.clusterRuns(Release.V0_3);
-  }
-
-  @Override
   public boolean sick(String name) {
     return health.verdict(name) != null;
   }

@@ -98,6 +98,48 @@ class SuccessionTest implements Succession.Hosts {
   }
 
   @Test
+  void theMemberThatAnEarlyTermLeftOutDoesNotLeadThoughItNeverStopped() {
+    earlyTermWithoutC();
+    List.of("a", "b", "d").forEach(this::restart);
+    assertThat(survivor()).isNull();
+  }
+
+  @Test
+  void norIsItAWitnessBesideADiskFromBeforeThatTerm() {
+    earlyTermWithoutC();
+    List.of("a", "b", "d").forEach(this::restart);
+    assertThat(latest(Map.of("a", disk(OPEN, 9), "c", disk(OPEN, 9)))).isNull();
+    assertThat(latest(Map.of("a", disk(OPEN, 9), "c", disk(OPEN, 9), "d", disk(OPEN + 1, 10))))
+        .isEqualTo("d");
+  }
+
+  @Test
+  void anEarlyTermWithAllItsDisksWipedIsNotTakenBack() {
+    earlyTermWithoutC();
+    List.of("a", "b", "d").forEach(this::restart);
+    DiskReport none = disk(0, 0);
+    assertThat(latest(Map.of("a", none, "b", none, "c", disk(OPEN, 9), "d", none))).isNull();
+  }
+
+  @Test
+  void aSubstituteThatJoinedAnEarlyTermAndNeverStoppedLeads() {
+    earlyTermWithoutC();
+    runs.keySet().retainAll(Set.of("c", "d"));
+    assertThat(latest(Map.of("c", disk(OPEN, 9), "d", disk(OPEN + 1, 10)))).isEqualTo("d");
+  }
+
+  @Test
+  void oneThatHasNotJoinedShowsNothingUntilThatTermsPrimaryIsGone() {
+    earlyTermWithoutC();
+    runs.remove("a");
+    List.of("b", "c").forEach(this::restart);
+    var answers = Map.of("b", disk(OPEN, 9), "c", disk(OPEN, 9), "d", disk(0, 0));
+    assertThat(latest(answers)).isNull();
+    givenUp.add("a");
+    assertThat(latest(answers)).isIn("b", "c");
+  }
+
+  @Test
   void aMemberLeavesOnlyOnceItsSuccessorIsComplete() {
     place("a", "b", "d");
     assertThat(members("a")).isEqualTo("a b (c) d");
@@ -149,9 +191,10 @@ class SuccessionTest implements Succession.Hosts {
     return sick.contains(host);
   }
 
-  @Override
-  public boolean upgraded() {
-    return true;
+  /** As release 0.3.0 leaves it in the map: d replaced c in a term that may have committed. */
+  private void earlyTermWithoutC() {
+    shard.getEarlyBuilder().setNumber(OPEN + 1).setEarly(true);
+    List.of("a", "b", "d").forEach(host -> shard.getEarlyBuilder().addMembers(member(host)));
   }
 
   private void restart(String host) {
