@@ -37,7 +37,7 @@ public final class BackupService {
     var cuts = new Cuts(ports, work, configView, servedShards, rpc, sessions::count, tidy);
     var musters = new Musters(ports, messenger, controller, configView, shards, servedShards, cuts);
     var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);
-    new Clearer(configView, rpc, parts.records(), parts.arrivals(), rewriter);
+    new Clearer(configView, rpc, parts.records(), rewriter);
     backups = new Backups(ports, configView, rpc, musters, shards);
     restores = new Restores(work, group, configView, rpc, musters, rewriter);
   }

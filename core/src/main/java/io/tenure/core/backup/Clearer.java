@@ -1,11 +1,9 @@
 package io.tenure.core.backup;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.move.Arrivals;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
-import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
@@ -27,7 +25,7 @@ final class Clearer {
 
   private final ConfigView configView;
   private final SeatRecords records;
-  private final Arrivals arrivals;
+
   private final Rewriter rewriter;
   private final Map<ServedShard, Sweep> sweeps = new HashMap<>();
 
@@ -38,10 +36,7 @@ final class Clearer {
     /** Met, and kept until they have all been dealt with. */
     List<ByteString> keys = List.of();
 
-    /**
-     * How many are cleared at once. A standby notes each purge in a commit of its own, so too many
-     * together all time out, however often they are tried.
-     */
+    /** How many are cleared at once. At a slow standby, too many together all time out. */
     int width = KEYS_PER_STEP;
 
     Async<Boolean> step = Async.of(true);
@@ -52,15 +47,10 @@ final class Clearer {
     }
   }
 
-  Clearer(
-      ConfigView configView,
-      ClusterRpc rpc,
-      SeatRecords records,
-      Arrivals arrivals,
-      Rewriter rewriter) {
+  Clearer(ConfigView configView, ClusterRpc rpc, SeatRecords records, Rewriter rewriter) {
     this.configView = configView;
     this.records = records;
-    this.arrivals = arrivals;
+
     this.rewriter = rewriter;
     configView.group().onChange(this::forgetEarlierSweeps);
     rpc.serve(
@@ -150,9 +140,7 @@ final class Clearer {
     if (first == 0) {
       return head.getKind() == Head.Kind.HELD ? rewriter.delete(record) : Async.DONE;
     }
-    if (arrivals.isExpected(record.served(), record.id())) {
-      throw Refusals.onItsWay();
-    }
+
     // Where records may have been lost, only a tombstone tells a deleted object from a lost one.
     if (first == record.seat() && record.afterLoss()) {
       return rewriter.delete(record);

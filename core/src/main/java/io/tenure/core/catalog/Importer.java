@@ -5,6 +5,7 @@ import io.tenure.core.directory.Directory;
 import io.tenure.core.directory.FastBallots;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.EraFence;
 import io.tenure.core.record.RecordBatch;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
@@ -61,7 +62,11 @@ public final class Importer {
     ballots = new FastBallots(configView, rpc);
     rpc.serveParcels(
         ClusterRequest.KindCase.RESTORE,
-        (served, request) -> records.open(served, request, Importer::take));
+        (served, request) -> {
+          // The items are taken before the thread is given up.
+          restorer.requireOpen(EraFence.of(configView, request));
+          return records.open(served, request, Importer::take);
+        });
   }
 
   /**
@@ -71,6 +76,7 @@ public final class Importer {
    */
   public Async<List<Async<RestoreOutcome>>> load(
       String className, List<Line> lines, boolean likelyThere) {
+    var fence = EraFence.begin(configView);
     var byHome = new LinkedHashMap<@Nullable String, List<Line>>();
     var ids = new HashSet<String>();
     for (Line line : lines) {
@@ -83,10 +89,11 @@ public final class Importer {
     byHome.forEach(
         (home, some) ->
             parts.add(
-                Async.attempt(() -> new Batch(className, home, outcomes).run(some, likelyThere))
+                Async.attempt(
+                        () -> new Batch(className, home, fence, outcomes).run(some, likelyThere))
                     // Alone, each line gets the refusal that is its own.
                     .recover(refusal -> Async.DONE)));
-    return Async.all(parts).then(together -> loadRest(className, lines, outcomes));
+    return Async.all(parts).then(together -> loadRest(className, lines, fence, outcomes));
   }
 
   private boolean isPlain(Line line) {
@@ -100,14 +107,15 @@ public final class Importer {
   }
 
   private Async<List<Async<RestoreOutcome>>> loadRest(
-      String className, List<Line> lines, Map<Line, RestoreOutcome> known) {
+      String className, List<Line> lines, EraFence fence, Map<Line, RestoreOutcome> known) {
     var slices =
         new Slices<Line, RestoreOutcome>(
             work,
             Work.BULK,
             line -> line.state().size(),
             line ->
-                restorer.restore(className, line.home(), line.id(), line.version(), line.state()));
+                restorer.restore(
+                    className, line.home(), line.id(), line.version(), line.state(), fence));
     List<Line> rest = lines.stream().filter(line -> !known.containsKey(line)).toList();
     return slices
         .run(rest, WorkScheduler.NO_DEADLINE)
@@ -137,9 +145,15 @@ public final class Importer {
   private final class Batch {
     private final int table;
     private final int seat;
+    private final EraFence fence;
     private final Map<Line, RestoreOutcome> outcomes;
 
-    Batch(String className, @Nullable String home, Map<Line, RestoreOutcome> outcomes) {
+    Batch(
+        String className,
+        @Nullable String home,
+        EraFence fence,
+        Map<Line, RestoreOutcome> outcomes) {
+      this.fence = fence;
       table = configView.objectClass(className).getTable();
       seat = restorer.seatOf(home);
       this.outcomes = outcomes;
@@ -185,7 +199,8 @@ public final class Importer {
         parcel.addItems(item);
       }
       var request =
-          ClusterRpc.request(table, seat, lines.getFirst().id())
+          fence
+              .request(table, seat, lines.getFirst().id())
               .setPriority(ClusterRequest.Priority.IMPORT)
               .setRestore(Contents.getDefaultInstance())
               .setParcel(parcel);

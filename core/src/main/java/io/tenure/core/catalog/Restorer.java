@@ -6,6 +6,7 @@ import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -40,10 +41,12 @@ public final class Restorer {
     this.directory = directory;
     rpc.serve(
         ClusterRequest.KindCase.RESTORE,
-        (served, request) ->
-            records
-                .current(served, request, record -> create(record, request.getRestore()))
-                .map(outcome -> ClusterAnswer.newBuilder().setRestored(outcome).build()));
+        (served, request) -> {
+          var fence = EraFence.of(configView, request);
+          return records
+              .current(served, request, record -> create(record, request.getRestore(), fence))
+              .map(outcome -> ClusterAnswer.newBuilder().setRestored(outcome).build());
+        });
   }
 
   /**
@@ -53,6 +56,16 @@ public final class Restorer {
    */
   public Async<RestoreOutcome> restore(
       String className, @Nullable String home, String id, long version, ByteString state) {
+    return restore(className, home, id, version, state, EraFence.begin(configView));
+  }
+
+  Async<RestoreOutcome> restore(
+      String className,
+      @Nullable String home,
+      String id,
+      long version,
+      ByteString state,
+      EraFence fence) {
     Refusals.checkId(id);
     Refusals.checkState(state.size());
     int table = configView.objectClass(className).getTable();
@@ -65,8 +78,7 @@ public final class Restorer {
         .resolve(Directory.name(table, id), seat)
         .then(
             entry ->
-                rpc.askHolder(
-                    ClusterRpc.request(table, entry.getFirstHome(), id).setRestore(contents)))
+                rpc.askHolder(fence.request(table, entry.getFirstHome(), id).setRestore(contents)))
         .map(ClusterAnswer::getRestored)
         .recover(
             refusal ->
@@ -116,7 +128,16 @@ public final class Restorer {
     return record.head().getKind() == Head.Kind.HELD && record.body().equals(state);
   }
 
-  private static Async<RestoreOutcome> create(SeatRecord record, Contents contents) {
+  /** A host that is not active may have missed the group's closing for a restore. */
+  void requireOpen(EraFence fence) {
+    fence.check();
+    if (!configView.group().active()) {
+      throw Refusals.unavailable("this host is out of touch with its controller or the group");
+    }
+  }
+
+  private Async<RestoreOutcome> create(SeatRecord record, Contents contents, EraFence fence) {
+    requireOpen(fence);
     if (isUnused(record)) {
       return record
           .change(fresh(contents.getVersion()), contents.getState())

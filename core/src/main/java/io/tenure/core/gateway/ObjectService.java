@@ -105,9 +105,10 @@ public final class ObjectService {
     var survey = new Survey(configView, rpc, records, owners, new Placements(layout));
     directory.findLostEntriesWith(new LostEntries(configView, survey));
     var salvage = new Salvage(ports.probe(), configView, records, directory, survey);
-    new Departures(configView, records, grants, owners, waiters, arrivals, salvage, announcements)
-        .serve(rpc);
-    var scouts = new Scouts(ports.probe(), configView, rpc);
+    new Departures(
+            configView, rpc, records, grants, owners, waiters, arrivals, salvage, announcements)
+        .serve();
+    var scouts = new Scouts(ports.probe(), configView, rpc, records);
     var detours =
         new Detours(ports, survey, new Travellers(ports, configView, rpc, servedShards, arrivals));
     var activations =
@@ -118,6 +119,7 @@ public final class ObjectService {
             records,
             waiters,
             grants,
+            owners,
             directory,
             arrivals,
             detours,

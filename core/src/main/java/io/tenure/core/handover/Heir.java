@@ -8,6 +8,7 @@ import io.tenure.core.record.RecordBatch;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -177,7 +178,7 @@ public final class Heir implements SeatRecords.Inheritance {
                 answers.forEach(a -> finishedBelow = Math.max(finishedBelow, a.getFinishedBelow()));
                 return Async.of(
                     Collections.max(
-                        answers, Comparator.comparingLong(a -> a.getHead().getSequence())));
+                        answers, Comparator.comparing(ClusterAnswer::getHead, Standby.COPY_ORDER)));
               },
               refusal -> {
                 throw new Refusal(

@@ -3,10 +3,12 @@ package io.tenure.core.move;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.ownership.Announcements;
 import io.tenure.core.ownership.Grants;
+import io.tenure.core.ownership.Owners;
 import io.tenure.core.ownership.Waiters;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.EraFence;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -24,6 +26,7 @@ public record Activations(
     SeatRecords records,
     Waiters waiters,
     Grants grants,
+    Owners owners,
     Directory directory,
     Arrivals arrivals,
     Detours detours,
@@ -39,16 +42,17 @@ public record Activations(
   /** Of an activation or a prefetch that has been admitted. */
   Async<Grant.Builder> pursue(ServedShard served, Activate claim, int seat) {
     long beganNanos = ports.scheduler().nowNanos();
+    var fence = EraFence.begin(configView);
     return home()
-        .visit(served, seat, claim, false, null)
+        .visit(served, seat, claim, fence, false, null)
         .then(
             visit ->
                 visit.grant() != null
                     ? Async.of(visit.grant())
-                    : new Search(this, served, claim, seat, beganNanos).start(visit));
+                    : new Search(this, served, claim, seat, fence, beganNanos).start(visit));
   }
 
   Home home() {
-    return new Home(records, waiters, grants, arrivals, announcements);
+    return new Home(records, waiters, grants, owners, arrivals, announcements);
   }
 }

@@ -4,6 +4,7 @@ import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -86,9 +87,9 @@ public final class Arrivals {
 
   /** Finishes a move whose claimant gave up: fetches what a seat is carrying for {@code seat}. */
   Async<Done> collect(ServedShard served, int seat, String id, int carrier) {
+    var fence = EraFence.begin(configView);
     var request =
-        ClusterRpc.request(served.table(), carrier, id)
-            .setFetch(Fetch.newBuilder().setForSeat(seat));
+        fence.request(served.table(), carrier, id).setFetch(Fetch.newBuilder().setForSeat(seat));
     return expecting(
         served,
         id,
@@ -104,7 +105,7 @@ public final class Arrivals {
                               seat,
                               id,
                               IfOwned.FAIL,
-                              record -> installLate(record, transfer));
+                              record -> installLate(record, transfer, fence));
                     }));
   }
 
@@ -132,16 +133,16 @@ public final class Arrivals {
     }
   }
 
-  private Async<Done> installLate(SeatRecord record, Transfer transfer) {
+  private Async<Done> installLate(SeatRecord record, Transfer transfer, EraFence fence) {
     if (transfer.isNewerThan(record.head())) {
       probe.count("move_collected_late");
     }
-    return install(record, transfer);
+    return install(record, transfer, fence);
   }
 
   /** Installs an object with no owner, unless the record already has it. */
-  Async<Done> install(SeatRecord record, Transfer transfer) {
-    configView.requireNoRestore();
+  Async<Done> install(SeatRecord record, Transfer transfer, EraFence fence) {
+    fence.check();
     if (Salvage.mayBeLost(record)) {
       throw Refusals.unavailable("an abandoned cluster may have had a later state");
     }

@@ -7,6 +7,7 @@ import io.tenure.core.ownership.Owners;
 import io.tenure.core.ownership.Waiters;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -20,16 +21,24 @@ import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
+import java.util.function.Supplier;
 
 /**
  * The holder's side of a move. It commits a pointer at the next generation, and keeps the state
  * under it until the receiver says that it has installed it. A move is never undone.
+ *
+ * <p>So an object goes only in answer to a call that has just come. A claim that has stood in line
+ * is told to ask again, which shows that its claimant is still there.
  */
 public final class Departures {
   /** The claimant's own fetch may bring the state a second time, so a scout carries little. */
   private static final int MAX_SCOUTED_BYTES = 64 << 10;
 
+  private static final ClusterAnswer ASK_AGAIN =
+      ClusterAnswer.newBuilder().setAskAgain(true).build();
+
   private final ConfigView configView;
+  private final ClusterRpc rpc;
   private final SeatRecords records;
   private final Grants grants;
   private final Owners owners;
@@ -40,6 +49,7 @@ public final class Departures {
 
   public Departures(
       ConfigView configView,
+      ClusterRpc rpc,
       SeatRecords records,
       Grants grants,
       Owners owners,
@@ -49,6 +59,7 @@ public final class Departures {
       Announcements announcements) {
     this.announcements = announcements;
     this.configView = configView;
+    this.rpc = rpc;
     this.records = records;
     this.grants = grants;
     this.owners = owners;
@@ -57,8 +68,10 @@ public final class Departures {
     this.salvage = salvage;
   }
 
-  public void serve(ClusterRpc rpc) {
-    rpc.serve(ClusterRequest.KindCase.FETCH, this::fetch);
+  public void serve() {
+    rpc.serve(
+        ClusterRequest.KindCase.FETCH,
+        (served, request) -> fetch(served, request, EraFence.of(configView, request)));
     rpc.serve(ClusterRequest.KindCase.SCOUT, this::scout);
     rpc.serve(ClusterRequest.KindCase.RECEIVED, this::received);
   }
@@ -70,29 +83,33 @@ public final class Departures {
     return configView.minted(id).isPresent() ? Refusals.notFound() : Refusals.onItsWay();
   }
 
-  private Async<ClusterAnswer> fetch(ServedShard served, ClusterRequest request) {
+  private Async<ClusterAnswer> fetch(ServedShard served, ClusterRequest request, EraFence fence) {
     Fetch fetch = request.getFetch();
-    return answer(served, request)
+    return answer(served, request, fence)
         .then(
             answer -> {
               if (leadsOnHere(served, fetch, answer.getHead())) {
-                return fetchOnward(served, request, answer.getHead());
+                return fetchOnward(served, request, fence, answer.getHead());
               }
-              if (answer.hasHead() || !fetch.hasClaim()) {
+              if (settles(answer) || !fetch.hasClaim()) {
                 return Async.of(answer);
               }
               if (salvage.applies(served, request)) {
                 return salvage
                     .locate(served, request)
-                    .then(found -> orAgain(found, served, request));
+                    .then(found -> orAgain(found, served, request, fence));
               }
               if (fetch.getCarrier() == 0) {
                 return served.refuse(nothingArrived(configView, request.getId()));
               }
               return arrivals
                   .collect(served, request.getSubject(), request.getId(), fetch.getCarrier())
-                  .then(collected -> orAgain(ClusterRpc.DONE, served, request));
+                  .then(collected -> orAgain(ClusterRpc.DONE, served, request, fence));
             });
+  }
+
+  private static boolean settles(ClusterAnswer answer) {
+    return answer.hasHead() || answer.getAskAgain();
   }
 
   /** A move between two seats of one cluster raises no hint, so the way on is followed here. */
@@ -105,87 +122,110 @@ public final class Departures {
   }
 
   private Async<ClusterAnswer> fetchOnward(
-      ServedShard served, ClusterRequest request, Head pointer) {
+      ServedShard served, ClusterRequest request, EraFence fence, Head pointer) {
     Lead next = Lead.from(request.getSubject(), pointer);
     ClusterRequest.Builder onward = request.toBuilder().setSubject(next.seat());
     onward.getFetchBuilder().setGeneration(next.generation()).setCarrier(next.carrier());
-    return fetch(served, onward.build())
+    return fetch(served, onward.build(), fence)
         .map(
             answer ->
                 answer.getSeat() != 0 ? answer : answer.toBuilder().setSeat(next.seat()).build());
   }
 
   private Async<ClusterAnswer> scout(ServedShard served, ClusterRequest request) {
+    var fence = EraFence.of(configView, request);
     return records.current(
         served,
         request,
         record ->
             record.head().getKind() == Head.Kind.HELD
                     && owners.of(record) == null
+                    && !waiters.hasClaimant(served, record.seat(), record.id())
                     && record.body().size() <= MAX_SCOUTED_BYTES
-                ? depart(record, request.getScout()).map(ClusterAnswer.Builder::build)
+                ? depart(record, request.getScout(), fence)
                 : Async.of(ClusterRpc.DONE));
   }
 
   private Async<ClusterAnswer> orAgain(
-      ClusterAnswer found, ServedShard served, ClusterRequest request) {
+      ClusterAnswer found, ServedShard served, ClusterRequest request, EraFence fence) {
     return found.hasHead()
         ? Async.of(found)
-        : answer(served, request)
+        : answer(served, request, fence)
             .then(
                 answer ->
-                    answer.hasHead()
+                    settles(answer)
                         ? Async.of(answer)
                         : served.refuse(nothingArrived(configView, request.getId())));
   }
 
   /** The answer has no head if this seat lacks the generation that the claimant was promised. */
-  private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest request) {
+  private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest request, EraFence fence) {
+    Fetch fetch = request.getFetch();
     return waiters.claim(
         served,
         request.getSubject(),
-        request.getFetch().getClaim(),
-        (ifOwned, waited) ->
-            records
-                .current(
-                    served,
-                    request.getSubject(),
-                    request.getId(),
-                    new SeatRecords.Terms(ifOwned, head -> straightOn(head, request)),
-                    record -> decide(record, request.getFetch(), ifOwned))
-                .map(answer -> answer.setContended(waited).build()));
+        fetch.getClaim(),
+        (ifOwned, waited) -> {
+          fence.check();
+          // An older host cannot be told to ask again.
+          boolean mayGo = !waited || !fetch.getAsksAgain();
+          return records
+              .current(
+                  served,
+                  request.getSubject(),
+                  request.getId(),
+                  new SeatRecords.Terms(
+                      ifOwned, head -> mayGo ? straightOn(head, served, request, fence) : head),
+                  record -> decide(record, fetch, fence, ifOwned, mayGo))
+              .map(
+                  answer ->
+                      answer.getAskAgain()
+                          ? answer
+                          : answer.toBuilder().setContended(waited).build());
+        },
+        fetch.getAsksAgain() ? ASK_AGAIN : null);
   }
 
   /** A claimed object that is only now inherited has no owner, and is committed as having left. */
-  private Head straightOn(Head inherited, ClusterRequest request) {
+  private Head straightOn(
+      Head inherited, ServedShard served, ClusterRequest request, EraFence fence) {
     Fetch fetch = request.getFetch();
+    fence.check();
     return fetch.hasClaim()
             && inherited.getKind() == Head.Kind.HELD
             && inherited.getGeneration() >= fetch.getGeneration()
-            && !isRetired(fetch.getForSeat())
+            && isThere(fetch.getForSeat())
+            && waiters.isTurnOf(served, request.getSubject(), fetch.getClaim())
         ? pointerFor(inherited, request.getSubject(), request.getId(), fetch).build()
         : inherited;
   }
 
-  private Async<ClusterAnswer.Builder> decide(SeatRecord record, Fetch fetch, IfOwned ifOwned) {
+  private Async<ClusterAnswer> decide(
+      SeatRecord record, Fetch fetch, EraFence fence, IfOwned ifOwned, boolean mayGo) {
+    fence.check();
     Head head = record.head();
     if (head.getGeneration() < fetch.getGeneration() || Salvage.mayBeLost(record)) {
-      return record.confirm().map(confirmed -> ClusterAnswer.newBuilder());
+      return record.confirm().map(confirmed -> ClusterRpc.DONE);
     }
     if (head.getKind() == Head.Kind.MOVED) {
-      return Async.of(pointer(record, record.head(), fetch));
+      return Async.of(pointer(record, record.head(), fetch).build());
     }
     if (!fetch.hasClaim()) {
-      return Async.of(ClusterAnswer.newBuilder());
+      return Async.of(ClusterRpc.DONE);
     }
     if (Announcements.isPrefetch(fetch.getClaim())) {
       requireUnwanted(record);
     }
+    Supplier<Async<ClusterAnswer>> go =
+        () -> {
+          waiters.requireTurn(record.served(), record.seat(), fetch.getClaim());
+          return mayGo ? depart(record, fetch, fence) : Async.of(ASK_AGAIN);
+        };
     if (head.getKind() != Head.Kind.HELD) {
       Refusal bar = grants.barToCreating(head, fetch.getClaim());
-      return bar == null ? depart(record, fetch) : record.refuse(bar);
+      return bar == null ? go.get() : record.refuse(bar);
     }
-    return owners.ifFree(record, ifOwned, () -> depart(record, fetch));
+    return owners.ifFree(record, ifOwned, go);
   }
 
   /** A prefetch waits for everyone else, and none of them hears of it. Nobody sees its refusals. */
@@ -202,16 +242,17 @@ public final class Departures {
     }
   }
 
-  private Async<ClusterAnswer.Builder> depart(SeatRecord record, Fetch fetch) {
-    if (isRetired(fetch.getForSeat())) {
-      throw Refusals.unavailable("the claimant's cluster has been retired");
+  private Async<ClusterAnswer> depart(SeatRecord record, Fetch fetch, EraFence fence) {
+    fence.check();
+    if (!isThere(fetch.getForSeat())) {
+      throw Refusals.unavailable(
+          "the claimant's cluster has been retired, or seems dark from the object's home");
     }
-    configView.requireNoRestore();
     grants.rememberLast(record);
     Head head = record.head();
     Head.Builder moved = pointerFor(head, record.seat(), record.id(), fetch);
-    ClusterAnswer.Builder answer =
-        pointer(record, moved.build(), fetch).setTakenOver(head.getOwned());
+    ClusterAnswer answer =
+        pointer(record, moved.build(), fetch).setTakenOver(head.getOwned()).build();
     Async<Done> committed = record.changeHead(moved);
     return !committed.isDone() && sharesLog(record, fetch) && head.getKind() == Head.Kind.HELD
         ? Async.of(answer)
@@ -228,8 +269,9 @@ public final class Departures {
         && record.list().getMembersCount() == 1;
   }
 
-  private boolean isRetired(int seat) {
-    return configView.seat(seat).getRemovedVersion() != 0;
+  /** A call may have been held up on its way for longer than its cluster has lasted. */
+  private boolean isThere(int seat) {
+    return configView.seat(seat).getRemovedVersion() == 0 && !rpc.seemsDark(seat);
   }
 
   private Head.Builder pointerFor(Head head, int from, String id, Fetch fetch) {

@@ -1,6 +1,7 @@
 package io.tenure.core.move;
 
 import io.tenure.core.port.Ports;
+import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
@@ -47,7 +48,8 @@ public final class Detours {
   private final LinkedHashMap<Name, Finding> findings = new LinkedHashMap<>();
   private boolean timerSet;
 
-  private record Name(int table, String id) {}
+  /** A restore starts minted ids afresh, so what was found in one era is of no use in the next. */
+  private record Name(int table, String id, int era) {}
 
   /** Where a search stopped, and whether that seat said {@code STRANDED}. */
   private record Block(Lead lead, boolean stranded) {}
@@ -83,8 +85,8 @@ public final class Detours {
   }
 
   /** Where a repeated claim can take up its search, sparing the directory; null if nowhere. */
-  @Nullable Lead resumeAt(int table, String id) {
-    var name = new Name(table, id);
+  @Nullable Lead resumeAt(int table, String id, EraFence fence) {
+    var name = new Name(table, id, fence.era());
     Finding finding = findings.get(name);
     if (finding != null && isFresh(finding)) {
       return finding.best();
@@ -94,8 +96,8 @@ public final class Detours {
   }
 
   /** A later lead than the one that was refused, or else the true reason why there is none. */
-  Async<Lead> around(int table, String id, Lead blocked, Refusal refusal) {
-    var name = new Name(table, id);
+  Async<Lead> around(int table, String id, EraFence fence, Lead blocked, Refusal refusal) {
+    var name = new Name(table, id, fence.era());
     var block = new Block(blocked, refusal.code() == ErrorCode.STRANDED);
     Finding finding = findings.get(name);
     if (finding != null && settles(finding, block)) {
@@ -109,7 +111,7 @@ public final class Detours {
     }
     Async<Finding> asked = underWay.get(name);
     if (asked != null) {
-      return asked.then(found -> around(table, id, blocked, refusal));
+      return asked.then(found -> around(table, id, fence, blocked, refusal));
     }
     if (line.isEmpty() && mayAsk()) {
       return ask(name, block).then(found -> conclude(found, block, refusal));
@@ -131,7 +133,7 @@ public final class Detours {
     return block.stranded() && travellers.rulesOut(name.table(), name.id(), block.lead());
   }
 
-  /** A way round never goes out of date. Only a survey made for the purpose proves a stranding. */
+  /** A way round lasts for its era. Only a survey made for the purpose proves a stranding. */
   private boolean settles(Finding finding, Block block) {
     return finding.best().generation() > block.lead().generation()
         || (isFresh(finding) && (finding.block().stranded() || !block.stranded()));

@@ -2,7 +2,9 @@ package io.tenure.core.move;
 
 import io.tenure.core.ownership.Announcements;
 import io.tenure.core.ownership.Grants;
+import io.tenure.core.ownership.Owners;
 import io.tenure.core.ownership.Waiters;
+import io.tenure.core.record.EraFence;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
@@ -19,6 +21,7 @@ record Home(
     SeatRecords records,
     Waiters waiters,
     Grants grants,
+    Owners owners,
     Arrivals arrivals,
     Announcements announcements) {
 
@@ -39,6 +42,7 @@ record Home(
       ServedShard served,
       int seat,
       Activate claim,
+      EraFence fence,
       boolean firstHome,
       @Nullable Transfer transfer) {
     return waiters.claim(
@@ -51,11 +55,18 @@ record Home(
                 seat,
                 claim.getId(),
                 ifOwned,
-                record ->
-                    Announcements.isPrefetch(claim)
-                        ? leaveFree(record, firstHome, transfer)
-                        : outcome(
-                            record, grant(record, claim, ifOwned, firstHome, transfer), waited)));
+                record -> {
+                  if (Announcements.isPrefetch(claim)) {
+                    return leaveFree(record, fence, firstHome, transfer);
+                  }
+                  grants.admit(claim.getSession());
+                  // Only a claim that brings what it has learned elsewhere can be out of date.
+                  if (firstHome || transfer != null) {
+                    fence.check();
+                  }
+                  return outcome(
+                      record, grant(record, claim, ifOwned, firstHome, transfer), waited);
+                }));
   }
 
   private static Async<Visit> outcome(
@@ -72,15 +83,20 @@ record Home(
       IfOwned ifOwned,
       boolean firstHome,
       @Nullable Transfer transfer) {
-    grants.admit(claim.getSession());
     Head head = record.head();
     if (transfer != null && transfer.isNewerThan(head)) {
       return install(record, claim, transfer);
     }
-    if (head.getKind() == Head.Kind.HELD) {
-      return grants.grant(record, claim, ifOwned);
+    if (isElsewhere(head, firstHome)) {
+      return null;
     }
-    return isElsewhere(head, firstHome) ? null : grants.create(record, head, claim);
+    if (waiters.hasClaimant(record.served(), record.seat(), record.id())
+        && owners.of(record) == null) {
+      waiters.requireTurn(record.served(), record.seat(), claim);
+    }
+    return head.getKind() == Head.Kind.HELD
+        ? grants.grant(record, claim, ifOwned)
+        : grants.create(record, head, claim);
   }
 
   private Async<Grant.Builder> install(SeatRecord record, Activate claim, Transfer transfer) {
@@ -97,14 +113,16 @@ record Home(
 
   /** A prefetch brings the object here, and its grant is empty. */
   private Async<Visit> leaveFree(
-      SeatRecord record, boolean firstHome, @Nullable Transfer transfer) {
-    Async<Done> installed = transfer == null ? Async.DONE : arrivals.install(record, transfer);
+      SeatRecord record, EraFence fence, boolean firstHome, @Nullable Transfer transfer) {
+    fence.check();
+    Async<Done> installed =
+        transfer == null ? Async.DONE : arrivals.install(record, transfer, fence);
     return installed.map(
         done -> {
           if (isElsewhere(record.head(), firstHome)) {
             return new Visit(null, record.head(), false);
           }
-          announcements.note(record);
+          announcements.note(record, fence);
           return new Visit(Grant.newBuilder(), record.head(), false);
         });
   }

@@ -3,6 +3,8 @@ package io.tenure.core.move;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.EraFence;
+import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterAnswer;
@@ -22,12 +24,14 @@ public final class Scouts {
   private final Probe probe;
   private final ConfigView configView;
   private final ClusterRpc rpc;
+  private final SeatRecords records;
   private final Allowance allowance = new Allowance();
 
   /** The answer with which a seat sent the object. */
   record Find(int seat, ClusterAnswer answer) {}
 
-  public Scouts(Probe probe, ConfigView configView, ClusterRpc rpc) {
+  public Scouts(Probe probe, ConfigView configView, ClusterRpc rpc, SeatRecords records) {
+    this.records = records;
     this.probe = probe;
     this.configView = configView;
     this.rpc = rpc;
@@ -38,7 +42,7 @@ public final class Scouts {
   }
 
   /** Completes only if one of them brings the object. */
-  Async<Find> send(ServedShard served, int forSeat, String id) {
+  Async<Find> send(ServedShard served, int forSeat, String id, EraFence fence) {
     var find = new Async<Find>();
     List<Integer> seats =
         configView.joined().stream()
@@ -53,8 +57,8 @@ public final class Scouts {
     for (int seat : seats) {
       Async.attempt(
               () -> {
-                served.primary().requireRules();
-                return rpc.askHolder(ClusterRpc.request(served.table(), seat, id).setScout(fetch));
+                records.requireRoom(served, forSeat);
+                return rpc.askHolder(fence.request(served.table(), seat, id).setScout(fetch));
               })
           .whenDone(
               answer -> {

@@ -3,8 +3,8 @@ package io.tenure.core.move;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Home.Visit;
 import io.tenure.core.ownership.Announcements;
-import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
@@ -34,12 +34,17 @@ import org.jspecify.annotations.Nullable;
  * off chance: it sends no scouts and takes no detour.
  */
 final class Search {
+  /** Besides one for each seat, which a trail of pointers may all pass through. */
   private static final int MAX_HOPS = 32;
+
+  /** After so many, a survey is likely to be quicker than the rest of the trail. */
+  private static final int HOPS_BEFORE_SURVEY = 16;
 
   private final Activations parts;
   private final ServedShard served;
   private final Activate claim;
   private final int seat;
+  private final EraFence fence;
   private final long beganNanos;
   private Lead hint = Lead.firstHome(0);
   private @Nullable Async<Lead> hinted;
@@ -49,7 +54,14 @@ final class Search {
 
   private boolean contended;
 
-  Search(Activations parts, ServedShard served, Activate claim, int seat, long beganNanos) {
+  Search(
+      Activations parts,
+      ServedShard served,
+      Activate claim,
+      int seat,
+      EraFence fence,
+      long beganNanos) {
+    this.fence = fence;
     this.parts = parts;
     this.served = served;
     this.claim = claim;
@@ -60,18 +72,27 @@ final class Search {
   /** Sets out from what the own seat had in place of the object. */
   Async<Grant.Builder> start(Visit own) {
     contended = own.waited();
-    return parts.arrivals().expecting(served, claim.getId(), () -> leave(own.head()));
+    return parts
+        .arrivals()
+        .expecting(served, claim.getId(), () -> leave(own.head()))
+        .recover(
+            refusal -> {
+              if (refusal.code() != ErrorCode.UNKNOWN) {
+                fence.check();
+              }
+              throw refusal;
+            });
   }
 
   private Async<Grant.Builder> leave(Head own) {
     if (own.getKind() == Head.Kind.NONE
-        && parts.announcements().isFirstHome(served, seat, claim.getId())) {
+        && parts.announcements().isFirstHome(served, seat, claim.getId(), fence)) {
       return follow(Lead.firstHome(seat));
     }
     var minted = parts.configView().minted(claim.getId());
     Lead known = own.getKind() == Head.Kind.MOVED ? Lead.from(seat, own) : inherited();
     // Clients repeat a refused claim every half second, and only the blocked seat can have news.
-    Lead resumed = parts.detours().resumeAt(served.table(), claim.getId());
+    Lead resumed = parts.detours().resumeAt(served.table(), claim.getId(), fence);
     if (resumed != null && resumed.seat() != 0) {
       return follow(resumed.orLater(known));
     }
@@ -122,15 +143,31 @@ final class Search {
   }
 
   private Async<Grant.Builder> follow(Lead lead) {
-    if (++hops > MAX_HOPS) {
-      throw Refusals.unavailable("the object keeps moving between clusters");
+    if (++hops > MAX_HOPS + parts.configView().seatCount()) {
+      throw keepsMoving();
+    }
+    if (hops == HOPS_BEFORE_SURVEY) {
+      return around(lead, keepsMoving()).handle(this::follow, noLater -> follow(lead));
     }
     furthest = Math.max(furthest, lead.generation());
     if (lead.seat() == seat) {
       return visitHome(lead.generation() == 0, null).then(visit -> goOn(visit, lead));
     }
-    // A move is never undone, so an object sent to a shard that cannot save it would be trapped.
-    served.primary().requireRules();
+    return fetch(lead);
+  }
+
+  private static Refusal keepsMoving() {
+    return Refusals.unavailable("the object keeps moving between clusters");
+  }
+
+  /** The holder acts on each fetch as if the claimant were waiting, so that is checked first. */
+  private Async<Grant.Builder> fetch(Lead lead) {
+    fence.check();
+    if (!Announcements.isPrefetch(claim)) {
+      parts.grants().admit(claim.getSession());
+      parts.grants().requireOpen(served, claim);
+    }
+    parts.records().requireRoom(served, seat);
     var fetch =
         Fetch.newBuilder()
             .setForSeat(seat)
@@ -138,18 +175,24 @@ final class Search {
             .setCarrier(lead.carrier())
             .setSpell(isHere(lead) ? served.primary().firstTerm() : 0)
             .setFromAnySeat(true)
+            .setAsksAgain(true)
             .setClaim(claimNow());
-    var request = ClusterRpc.request(served.table(), lead.seat(), claim.getId()).setFetch(fetch);
+    var request = fence.request(served.table(), lead.seat(), claim.getId()).setFetch(fetch);
     return await(
         parts.rpc().askHolder(request),
         lead.seat(),
-        answer -> receive(answer.getSeat() != 0 ? answer.getSeat() : lead.seat(), answer),
+        answer -> {
+          contended |= answer.getAskAgain();
+          return answer.getAskAgain()
+              ? fetch(lead)
+              : receive(answer.getSeat() != 0 ? answer.getSeat() : lead.seat(), answer);
+        },
         refusal -> detour(lead, refusal));
   }
 
   private void sendScouts() {
     if (scouted == null && !Announcements.isPrefetch(claim)) {
-      scouted = parts.scouts().send(served, seat, claim.getId());
+      scouted = parts.scouts().send(served, seat, claim.getId(), fence);
     }
   }
 
@@ -233,19 +276,21 @@ final class Search {
     if (known.generation() > blocked.generation()) {
       return follow(known);
     }
-    return parts
-        .detours()
-        .around(served.table(), claim.getId(), blocked, refusal)
+    return around(blocked, refusal)
         .handle(
             found -> follow(found.orLater(hint)),
             reason ->
                 hint.generation() > blocked.generation() ? follow(hint) : Async.refused(reason));
   }
 
+  private Async<Lead> around(Lead blocked, Refusal refusal) {
+    return parts.detours().around(served.table(), claim.getId(), fence, blocked, refusal);
+  }
+
   private Async<Visit> visitHome(boolean firstHome, @Nullable Transfer transfer) {
     return parts
         .home()
-        .visit(served, seat, claimNow(), firstHome, transfer)
+        .visit(served, seat, claimNow(), fence, firstHome, transfer)
         .map(
             visit -> {
               contended |= visit.waited();

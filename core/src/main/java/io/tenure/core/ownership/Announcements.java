@@ -2,6 +2,7 @@ package io.tenure.core.ownership;
 
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.Epochs;
+import io.tenure.core.record.EraFence;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.wire.Head;
@@ -29,7 +30,7 @@ public final class Announcements {
   private record Name(int table, int seat, String id) {}
 
   /** {@code blank} if there was no record, because the name is new and this is its first home. */
-  private record Note(long epoch, boolean blank, long atNanos) {}
+  private record Note(long epoch, boolean blank, int era, long atNanos) {}
 
   public Announcements(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -41,10 +42,12 @@ public final class Announcements {
   }
 
   /** A prefetch has ended at this record. */
-  public void note(SeatRecord record) {
+  public void note(SeatRecord record, EraFence fence) {
     long now = scheduler.nowNanos();
     Head head = record.head();
-    notes.putLast(name(record), new Note(Epochs.of(head), head.getKind() == Head.Kind.NONE, now));
+    notes.putLast(
+        name(record),
+        new Note(Epochs.of(head), head.getKind() == Head.Kind.NONE, fence.era(), now));
     while (notes.size() > MAX_NAMES || now - notes.firstEntry().getValue().atNanos() > KEPT_NANOS) {
       notes.pollFirstEntry();
     }
@@ -58,10 +61,10 @@ public final class Announcements {
         && scheduler.nowNanos() - note.atNanos() < STAY_NANOS;
   }
 
-  /** Whether the directory is known to have made the seat the name's first home, which is final. */
-  public boolean isFirstHome(ServedShard served, int seat, String id) {
+  /** Whether the directory is known to have made the seat the name's first home, in this era. */
+  public boolean isFirstHome(ServedShard served, int seat, String id, EraFence fence) {
     Note note = notes.get(new Name(served.table(), seat, id));
-    return note != null && note.blank();
+    return note != null && note.blank() && note.era() == fence.era();
   }
 
   private static Name name(SeatRecord record) {

@@ -4,6 +4,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.work.Timings;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The claimants that wait for owned objects, in a line for each. Only the first in a line tries
@@ -21,14 +23,27 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A prefetch stands behind every claimant. All prefetches look alike, so the latest takes the
  * place of the one before, as a repeat does.
+ *
+ * <p>Nothing here can see that a claimant at another seat has withdrawn or died. So it is sent away
+ * after a short stint, or once the object is free, and its place is kept while it asks again.
  */
 public final class Waiters {
   private static final long POLL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long PREFETCH_POLL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long BEHIND_POLL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long STINT_NANOS = Timings.TIME_TO_SAVE_NANOS / 2;
+
+  /** Several of the longest round trips. A claimant that takes longer only loses its place. */
+  private static final long PLACE_KEPT_NANOS = Duration.ofMillis(1_500).toNanos();
+
   private static final int MAX_WAITERS = 50_000;
 
   /** The rest of the room is for claimants alone. */
   private static final int MAX_WAITERS_FOR_PREFETCH = 5_000;
+
+  /** Never shown: a claim that meets it waits until the object has an owner, or its turn comes. */
+  private final Refusal behind =
+      new Refusal(ErrorCode.OWNED, "the object is kept for a claimant that has waited for it");
 
   private final Scheduler scheduler;
   private final Map<Name, Line> lines = new HashMap<>();
@@ -47,21 +62,39 @@ public final class Waiters {
 
   /** Tries at once, and then as the claim's {@code ifOwned} and {@code waitMs} say. */
   public <T> Async<T> claim(ServedShard served, int seat, Activate claim, Attempt<T> attempt) {
+    return claim(served, seat, claim, attempt, null);
+  }
+
+  /**
+   * The same, for a claimant that may be at another seat.
+   *
+   * @param askAgain the answer that sends a claimant away, which a try may give too; null for one
+   *     that stays
+   */
+  public <T> Async<T> claim(
+      ServedShard served, int seat, Activate claim, Attempt<T> attempt, @Nullable T askAgain) {
+    var name = new Name(served.table(), seat, claim.getId());
     if (claim.getIfOwned() == IfOwned.FAIL) {
-      return attempt.run(IfOwned.FAIL, false);
+      return lastTry(attempt, false);
     }
-    return attempt
-        .run(claim.getIfOwned(), false)
-        .recover(
-            refusal ->
-                refusal.code() == ErrorCode.OWNED
-                    ? join(new Name(served.table(), seat, claim.getId()), claim, attempt)
-                    : Async.refused(refusal));
+    return Async.attempt(() -> attempt.run(claim.getIfOwned(), false))
+        .handle(
+            value -> {
+              vacate(name, claim);
+              return Async.of(value);
+            },
+            refusal -> {
+              if (refusal.code() == ErrorCode.OWNED) {
+                return join(name, claim, attempt, askAgain);
+              }
+              vacate(name, claim);
+              throw refusal;
+            });
   }
 
   /** The owner is letting go. */
   public void freed(ServedShard served, int seat, String id) {
-    Line line = lines.isEmpty() ? null : lines.get(new Name(served.table(), seat, id));
+    Line line = lineFor(served, seat, id);
     if (line != null) {
       line.advance();
     }
@@ -69,30 +102,70 @@ public final class Waiters {
 
   /** Whether anything but a prefetch waits for the object. */
   public boolean hasClaimant(ServedShard served, int seat, String id) {
-    Line line = lines.get(new Name(served.table(), seat, id));
+    Line line = lineFor(served, seat, id);
     return line != null && line.claimants() > 0;
   }
 
-  private <T> Async<T> join(Name name, Activate claim, Attempt<T> attempt) {
+  /** Whether no other claimant comes first. A new {@code take} goes to the front. */
+  public boolean isTurnOf(ServedShard served, int seat, Activate claim) {
+    Line line = lineFor(served, seat, claim.getId());
+    return line == null
+        || line.claimants() == 0
+        || line.waiters.getFirst().is(claim)
+        || (claim.getIfOwned() == IfOwned.TAKE && line.placeOf(claim) == null);
+  }
+
+  /** For a try that has found the object free: has it wait, if another claimant comes first. */
+  public void requireTurn(ServedShard served, int seat, Activate claim) {
+    if (!isTurnOf(served, seat, claim)) {
+      freed(served, seat, claim.getId());
+      throw behind;
+    }
+  }
+
+  private @Nullable Line lineFor(ServedShard served, int seat, String id) {
+    return lines.isEmpty() ? null : lines.get(new Name(served.table(), seat, id));
+  }
+
+  /** A refusal of this try is shown, so it must name a true owner. */
+  private <T> Async<T> lastTry(Attempt<T> attempt, boolean waited) {
+    return Async.attempt(() -> attempt.run(IfOwned.FAIL, waited))
+        .recover(
+            refusal -> {
+              if (!refusal.equals(behind)) {
+                throw refusal;
+              }
+              var again = new Async<T>();
+              scheduler.after(BEHIND_POLL_NANOS, () -> lastTry(attempt, true).forwardTo(again));
+              return again;
+            });
+  }
+
+  /** The claim is over, so a place that was kept for it goes to the next. */
+  private void vacate(Name name, Activate claim) {
+    Line line = lines.get(name);
+    Waiter<?> kept = line == null ? null : line.placeOf(claim);
+    if (kept != null && kept.away) {
+      kept.lapse();
+    }
+  }
+
+  private <T> Async<T> join(Name name, Activate claim, Attempt<T> attempt, @Nullable T askAgain) {
     Line line = lines.computeIfAbsent(name, Line::new);
     // A repeat takes the place of the call that it repeats.
-    Waiter<?> earlier = line.waiters.stream().filter(w -> w.is(claim)).findAny().orElse(null);
+    Waiter<?> earlier = line.placeOf(claim);
     int room = Announcements.isPrefetch(claim) ? MAX_WAITERS_FOR_PREFETCH : MAX_WAITERS;
     if (earlier == null && (line.claimants() >= Limits.WAITERS || waiting >= room)) {
       line.advance();
       throw new Refusal(ErrorCode.OVERLOADED, "too many claimants are waiting already", 1_000);
     }
-    var waiter = new Waiter<>(line, claim, attempt);
+    var waiter = new Waiter<>(line, claim, attempt, askAgain);
     waiting++;
-    if (claim.getIfOwned() == IfOwned.TAKE) {
-      line.waiters.addFirst(waiter);
-    } else if (earlier != null) {
-      line.waiters.add(line.waiters.indexOf(earlier) + 1, waiter);
-    } else {
-      line.waiters.add(line.claimants(), waiter);
-    }
     if (earlier != null) {
+      line.waiters.add(line.waiters.indexOf(earlier) + 1, waiter);
       earlier.giveUp();
+    } else {
+      line.waiters.add(claim.getIfOwned() == IfOwned.TAKE ? 0 : line.claimants(), waiter);
     }
     // The owner may have let go between the refusal and now.
     line.advance();
@@ -114,6 +187,11 @@ public final class Waiters {
       return (int) waiters.stream().filter(each -> !Announcements.isPrefetch(each.claim)).count();
     }
 
+    /** The last, as a call that is repeated stays until its try has ended. */
+    @Nullable Waiter<?> placeOf(Activate claim) {
+      return waiters.reversed().stream().filter(each -> each.is(claim)).findFirst().orElse(null);
+    }
+
     void advance() {
       tryAgain = trying;
       if (trying) {
@@ -125,6 +203,9 @@ public final class Waiters {
         return;
       }
       Waiter<?> first = waiters.getFirst();
+      if (first.away) {
+        return;
+      }
       trying = true;
       first
           .tryNow()
@@ -144,15 +225,25 @@ public final class Waiters {
     final Line line;
     final Activate claim;
     final Attempt<T> attempt;
-    final Scheduler.Timer deadline;
+    final @Nullable T askAgain;
+    Scheduler.Timer deadline;
     boolean trying;
     boolean outOfTime;
 
-    Waiter(Line line, Activate claim, Attempt<T> attempt) {
+    /** It has been told to ask again, and only its place is left. */
+    boolean away;
+
+    Waiter(Line line, Activate claim, Attempt<T> attempt, @Nullable T askAgain) {
       this.line = line;
       this.claim = claim;
       this.attempt = attempt;
-      deadline = scheduler.after(TimeUnit.MILLISECONDS.toNanos(claim.getWaitMs()), this::giveUp);
+      this.askAgain = askAgain;
+      long waitNanos = TimeUnit.MILLISECONDS.toNanos(claim.getWaitMs());
+      // A prefetch disturbs nobody by staying.
+      deadline =
+          askAgain != null && waitNanos > STINT_NANOS && !Announcements.isPrefetch(claim)
+              ? scheduler.after(STINT_NANOS, () -> sendAway(askAgain))
+              : scheduler.after(waitNanos, this::giveUp);
     }
 
     boolean is(Activate other) {
@@ -161,34 +252,67 @@ public final class Waiters {
 
     Async<T> tryNow() {
       trying = true;
-      Async<T> outcome = Async.attempt(() -> attempt.run(claim.getIfOwned(), true));
-      outcome.whenDone(
-          value -> finish(outcome),
-          refusal -> {
+      // An owner is evicted only by a call that has just come.
+      IfOwned ifOwned = askAgain == null ? claim.getIfOwned() : IfOwned.WAIT;
+      Async<T> outcome = Async.attempt(() -> attempt.run(ifOwned, true));
+      outcome.always(
+          () -> {
             trying = false;
-            if (refusal.code() != ErrorCode.OWNED) {
-              finish(outcome);
-            } else if (outOfTime) {
-              giveUp();
+            if (!away) {
+              outcome.whenDone(this::served, this::refused);
             }
           });
       return outcome;
     }
 
-    /** A try that is under way may still grant, so it is never answered over. */
-    void giveUp() {
-      outOfTime = true;
-      if (!trying) {
-        trying = true;
-        finish(Async.attempt(() -> attempt.run(IfOwned.FAIL, true)));
+    private void served(T value) {
+      if (value.equals(askAgain) && !outOfTime) {
+        sendAway(value);
+      } else {
+        finish(Async.of(value));
       }
     }
 
-    private void finish(Async<T> outcome) {
+    private void refused(Refusal refusal) {
+      if (refusal.code() != ErrorCode.OWNED) {
+        finish(Async.refused(refusal));
+      } else if (outOfTime) {
+        giveUp();
+      }
+    }
+
+    /** A try that is under way may still grant, so it is never answered over. */
+    void giveUp() {
+      outOfTime = true;
+      if (away) {
+        leave();
+      } else if (!trying) {
+        finish(lastTry(attempt, true));
+      }
+    }
+
+    private void sendAway(T answer) {
+      away = true;
       deadline.cancel();
-      line.waiters.remove(this);
-      waiting--;
+      deadline = scheduler.after(PLACE_KEPT_NANOS, this::lapse);
+      result.complete(answer);
+    }
+
+    void lapse() {
+      leave();
+      line.advance();
+    }
+
+    private void finish(Async<T> outcome) {
+      leave();
       outcome.forwardTo(result);
+    }
+
+    private void leave() {
+      deadline.cancel();
+      if (line.waiters.remove(this)) {
+        waiting--;
+      }
     }
   }
 }

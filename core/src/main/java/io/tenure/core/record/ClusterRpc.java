@@ -12,6 +12,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.Ids;
@@ -139,6 +140,14 @@ public final class ClusterRpc {
 
   public boolean seemsDark(int seat) {
     return !configView.isOurs(seat) && group.seemsDark(configView.seat(seat));
+  }
+
+  /** Refuses if the list has standbys, and all of them seem dark. */
+  void requireStandby(KeeperList list) {
+    if (list.getMembersCount() > 1
+        && ConfigView.standbys(list).stream().allMatch(this::seemsDark)) {
+      throw Refusals.unavailable("no standby cluster of this object can be reached");
+    }
   }
 
   static boolean isBackground(ClusterRequest request) {

@@ -133,13 +133,6 @@ public final class ConfigView {
     return seat.getId();
   }
 
-  /** A restore's sweep would miss an object that moved. */
-  public void requireNoRestore() {
-    if (group.configuration().hasRestore()) {
-      throw Refusals.restoring();
-    }
-  }
-
   public void requireJoined() {
     ownSeat();
   }

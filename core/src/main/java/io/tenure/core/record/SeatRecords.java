@@ -83,6 +83,15 @@ public final class SeatRecords {
     return current(served, seat, id, Terms.of(IfOwned.FAIL), Purpose.BACKGROUND, work);
   }
 
+  /**
+   * Refuses unless the seat could save an object that arrived now. A move is never undone, so one
+   * that was sent all the same would be trapped.
+   */
+  public void requireRoom(ServedShard served, int seat) {
+    served.primary().requireRules();
+    rpc.requireStandby(ConfigView.current(configView.chain(served.table(), seat)));
+  }
+
   /** One turn on many records of a seat, just as they lie here. */
   public <T> Async<T> inBatch(ServedShard served, Function<RecordBatch, Async<T>> work) {
     return served.withFreeKeys(

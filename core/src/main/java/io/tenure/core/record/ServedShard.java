@@ -13,7 +13,9 @@ import io.tenure.core.wire.SendStamp;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,6 +35,9 @@ public final class ServedShard {
   /** The keys that are taken, each with the work that waits for it, if any has come. */
   private final Map<ByteString, @Nullable ArrayDeque<Runnable>> locks = new HashMap<>();
 
+  /** The changes to each mark that wait for its next commit. */
+  private final Map<Key, Raising> raisings = new HashMap<>();
+
   private final int table;
   private final long leastVersion;
   private long stamps;
@@ -51,6 +56,8 @@ public final class ServedShard {
 
     boolean needs(Key image);
   }
+
+  private record Raising(List<UnaryOperator<ShardMark.Builder>> changes, Async<Done> committed) {}
 
   ServedShard(PrimaryHandle primary, Scheduler scheduler, long givenUpIn) {
     this.primary = primary;
@@ -194,22 +201,45 @@ public final class ServedShard {
     return read(key.bytes(), ShardMark.getDefaultInstance());
   }
 
-  /** Commits a change to a mark, unless it changes nothing. */
+  /**
+   * Commits a change to a mark, unless it changes nothing. Thousands may come at once, so all that
+   * wait share one commit.
+   */
   public Async<Done> raise(Key key, UnaryOperator<ShardMark.Builder> change) {
     if (change.apply(mark(key).toBuilder()).build().equals(mark(key))) {
       return Async.DONE;
     }
-    return withKeyLock(
-        key.bytes(),
-        () -> {
-          ShardMark before = mark(key);
-          ShardMark after = change.apply(before.toBuilder()).build();
-          if (after.equals(before)) {
-            return Async.DONE;
-          }
-          Async<Done> pause = beforeChange(key.bytes(), null);
-          return toldAfter(pause, primary().mark(key.bytes(), after.toByteString()));
-        });
+    Raising waiting = raisings.get(key);
+    if (waiting != null) {
+      waiting.changes.add(change);
+      return waiting.committed;
+    }
+    var raising = new Raising(new ArrayList<>(List.of(change)), new Async<>());
+    raisings.put(key, raising);
+    Async<Done> committed =
+        withKeyLock(
+            key.bytes(),
+            () -> {
+              raisings.remove(key);
+              return commitMark(key, raising.changes);
+            });
+    committed.always(() -> raisings.remove(key, raising));
+    committed.forwardTo(raising.committed);
+    return raising.committed;
+  }
+
+  private Async<Done> commitMark(Key key, List<UnaryOperator<ShardMark.Builder>> changes) {
+    ShardMark before = mark(key);
+    ShardMark.Builder changed = before.toBuilder();
+    for (UnaryOperator<ShardMark.Builder> change : changes) {
+      changed = change.apply(changed);
+    }
+    ShardMark after = changed.build();
+    if (after.equals(before)) {
+      return Async.DONE;
+    }
+    Async<Done> pause = beforeChange(key.bytes(), null);
+    return toldAfter(pause, primary().mark(key.bytes(), after.toByteString()));
   }
 
   /** Makes sure that no later primary of the shard acts under an earlier configuration. */

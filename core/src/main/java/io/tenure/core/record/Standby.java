@@ -17,6 +17,13 @@ import java.util.Set;
 
 /** This cluster as the keeper of other clusters' {@code survive: cluster} records. */
 public final class Standby {
+  /**
+   * The order of one record's copies. The sequence begins again when a restore brings back a
+   * forgotten id, and the generation is then above all earlier ones.
+   */
+  public static final Comparator<Head> COPY_ORDER =
+      Comparator.comparingLong(Head::getGeneration).thenComparingLong(Head::getSequence);
+
   private static final Comparator<SendStamp> SEND_ORDER =
       Comparator.comparingLong(SendStamp::getTerm).thenComparingLong(SendStamp::getCount);
 
@@ -80,7 +87,7 @@ public final class Standby {
 
   private boolean isOvertaken(
       ServedShard served, ClusterRequest request, String id, Head kept, Head copy) {
-    return kept.getSequence() > copy.getSequence()
+    return COPY_ORDER.compare(kept, copy) > 0
         || (kept.getKind() == Head.Kind.NONE && mayBePurged(served, request, id));
   }
 
@@ -105,6 +112,9 @@ public final class Standby {
         key,
         () -> {
           requireOpen(served, request);
+          if (outlivesPurge(served.read(key, Head.getDefaultInstance()), request)) {
+            throw Refusals.unavailable("the purge was overtaken on its way");
+          }
           return served
               .raise(ServedShard.seatMark(request.getSubject()), mark -> notePurge(mark, request))
               .then(
@@ -114,6 +124,16 @@ public final class Standby {
                           : served.primary().remove(key))
               .map(removed -> requireOpen(served, request));
         });
+  }
+
+  /** A restore may have brought the id back since. An older host names no generation. */
+  private static boolean outlivesPurge(Head kept, ClusterRequest purge) {
+    return switch (kept.getKind()) {
+      case NONE -> false;
+      case DELETED ->
+          purge.hasPurgeGeneration() && kept.getGeneration() > purge.getPurgeGeneration();
+      default -> true;
+    };
   }
 
   private static ShardMark.Builder notePurge(ShardMark.Builder mark, ClusterRequest request) {

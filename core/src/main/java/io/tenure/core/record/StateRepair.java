@@ -104,7 +104,7 @@ public final class StateRepair {
 
   private static ByteString stateOf(Head head, ClusterAnswer copy) {
     if (copy.getHead().getKind() != head.getKind()
-        || copy.getHead().getSequence() != head.getSequence()) {
+        || Standby.COPY_ORDER.compare(copy.getHead(), head) != 0) {
       throw Refusals.unavailable("the standby has another change of the record");
     }
     return copy.getBody();

@@ -1,0 +1,184 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Head;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.Keeper;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.world.SimNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing that began before a restore may land after it, or keep it from ending. */
+class AcrossARestoreTest {
+  private final Stage stage = Stage.of("a", "b", "c");
+  private final Keeper keeper =
+      new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE);
+  private boolean holding = true;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"inventory", "escrow"})
+  void aLateMoveBringsNoSecondObject(String className) {
+    String id = mint(className, "offer");
+    Keeper.Backup backup = keeper.backup();
+    stage.put("a", className, id, "ruined");
+    SimNetwork.Fault late =
+        hold(
+            flight ->
+                flight.body() instanceof ClusterAnswer answer
+                    && answer.getHead().getCarrying() == Head.Kind.HELD
+                    && flight.to().cluster().equals("b"));
+    stage.await(stage.client("b").prefetch(className, id, false));
+    stage.run(1);
+
+    restore(backup);
+    late.heal();
+    stage.run(1);
+
+    assertThat(stage.get("b", className, id)).isEqualTo("offer");
+  }
+
+  @Test
+  void aLatePurgeLeavesTheRestoredCopies() {
+    String id = mint("escrow", "offer");
+    Keeper.Backup backup = keeper.backup();
+    SimNetwork.Fault late = holdRequests(ClusterRequest::hasPurge);
+    stage.await(stage.client("a").delete(stage.hold("a", "escrow", id)));
+    stage.run(40);
+
+    restore(backup);
+    stage.put("a", "escrow", id, "agreed");
+    late.heal();
+
+    assertThat(fromStandbys(id)).isEqualTo("agreed");
+  }
+
+  @Test
+  void aLateCopyDoesNotOutrankTheRestoredOnes() {
+    String id = mint("escrow", "offer");
+    Keeper.Backup backup = keeper.backup();
+    SimNetwork.Fault late =
+        hold(
+            flight ->
+                flight.body() instanceof ClusterRequest request
+                    && request.getCopy().getHead().getKind() == Head.Kind.HELD
+                    && flight.to().cluster().equals("c"));
+    for (int round = 0; round < 5; round++) {
+      stage.put("a", "escrow", id, "offer " + round);
+    }
+    stage.await(stage.client("a").delete(stage.hold("a", "escrow", id)));
+    stage.run(40);
+    assertThat(stage.records("a")).isEmpty();
+
+    restore(backup);
+    stage.put("a", "escrow", id, "agreed");
+    late.heal();
+
+    assertThat(fromStandbys(id)).isEqualTo("agreed");
+  }
+
+  @Test
+  void aWayRoundThatWasFoundBeforeIsNotBelieved() {
+    String id = mint("inventory", "offer");
+    Keeper.Backup backup = keeper.backup();
+    stage.hold("b", "inventory", id);
+    SimNetwork.Fault outage = stage.darken("a");
+    assertThat(claimIn("c", id)).isEqualTo(ErrorCode.OWNED);
+    outage.heal();
+    stage.run(10);
+
+    restore(backup);
+    stage.darken("a");
+
+    assertThat(claimIn("c", id)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aClosedGroupTakesNoImport() {
+    keeper.close(keeper.backup());
+    assertThat(stage.refusal(importInA())).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(stage.records("a")).isEmpty();
+  }
+
+  @Test
+  void aLateImportCreatesNothing() {
+    Keeper.Backup backup = keeper.backup();
+    SimNetwork.Fault late = holdRequests(ClusterRequest::hasRestore);
+    importInA();
+    stage.run(1);
+
+    restore(backup);
+    late.heal();
+    stage.run(30);
+
+    assertThat(keeper.backup().objects()).isEmpty();
+  }
+
+  @Test
+  void manyMintedObjectsAreClearedFromSlowStandbys() {
+    Keeper.Backup backup = keeper.backup();
+    SimClient client = stage.client("a");
+    for (int batch = 0; batch < 15; batch++) {
+      var mints = new ArrayList<Async<Holding>>();
+      for (int i = 0; i < 200; i++) {
+        mints.add(client.mint("escrow", ByteString.EMPTY));
+      }
+      stage.await(Async.all(mints));
+    }
+    stage.group.hosts().forEach(host -> host.disk().latency(Duration.ofMillis(60)));
+    long began = stage.world.nowNanos();
+
+    keeper.restore(backup);
+
+    assertThat(Duration.ofNanos(stage.world.nowNanos() - began)).isLessThan(Duration.ofMinutes(1));
+    assertThat(stage.records("b")).isEmpty();
+  }
+
+  private String mint(String className, String state) {
+    Holding minted = stage.await(stage.client("a").mint(className, ByteString.copyFromUtf8(state)));
+    stage.await(stage.client("a").release(minted));
+    return minted.id();
+  }
+
+  private Async<?> importInA() {
+    return Async.attempt(() -> Imports.load(stage.group.node("a"), "inventory", Imports.ids(20)));
+  }
+
+  private ErrorCode claimIn(String cluster, String id) {
+    return stage.refusal(stage.client(cluster).activate("inventory", id, Claim.FAIL));
+  }
+
+  /** Holds back what is sent before the restore. */
+  private SimNetwork.Fault hold(Predicate<SimNetwork.Flight> which) {
+    return stage.world.network().hold(flight -> holding && which.test(flight));
+  }
+
+  private SimNetwork.Fault holdRequests(Predicate<ClusterRequest> which) {
+    return hold(flight -> flight.body() instanceof ClusterRequest request && which.test(request));
+  }
+
+  private void restore(Keeper.Backup backup) {
+    keeper.close(backup);
+    holding = false;
+    keeper.restore(backup);
+    stage.run(2);
+  }
+
+  private String fromStandbys(String id) {
+    stage.run(1);
+    stage.darken("a");
+    stage.retire("b", "a", "b");
+    return stage.get("b", "escrow", id);
+  }
+}

@@ -1,0 +1,66 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.config.change.Change;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.SimClient;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Moves must never leave an intact object where nobody can have it. */
+class TrapsTest {
+  @Test
+  void aClusterWithNoStandbyFetchesNothing() {
+    var others = new ArrayList<>(List.of("a", "b", "c", "d", "e"));
+    var stage = new Stage(others);
+    List<String> keepers = stage.keepers("a", "escrow");
+    others.removeAll(keepers);
+    String home =
+        others.stream()
+            .filter(
+                each ->
+                    !keepers.subList(1, 3).containsAll(stage.keepers(each, "escrow").subList(1, 3)))
+            .findFirst()
+            .orElseThrow();
+    stage.put(home, "escrow", "e", "terms");
+    stage.darken(keepers.get(1), keepers.get(2));
+    stage.run(10);
+
+    stage.await(stage.client("a").prefetch("escrow", "e", false));
+    assertThat(stage.refusal(stage.client("a").activate("escrow", "e", Claim.FAIL)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+
+    assertThat(stage.get(home, "escrow", "e")).isEqualTo("terms");
+  }
+
+  @Test
+  void aMintedObjectIsFoundAtTheEndOfALongTrail() {
+    var stage = new Stage(List.of("p", "q"), "r");
+    SimClient minter = stage.client("p");
+    Holding minted = stage.await(minter.mint("inventory", ByteString.copyFromUtf8("sword")));
+    stage.await(minter.release(minted));
+    for (int round = 0; round < 36; round++) {
+      SimClient visitor = addAndConnect(stage);
+      stage.await(visitor.activate("inventory", minted.id(), Claim.FAIL).then(visitor::release));
+      stage.await(visitor.close());
+      stage.retire("p", "r", round % 2 == 0 ? "p" : "q");
+      stage.awaitHandover("p");
+    }
+
+    Holding found =
+        stage.await(addAndConnect(stage).activate("inventory", minted.id(), Claim.FAIL));
+
+    assertThat(Stage.text(found)).isEqualTo("sword");
+  }
+
+  private static SimClient addAndConnect(Stage stage) {
+    stage.group.change("p", new Change.Add(List.of("r")));
+    stage.group.awaitServing();
+    return stage.group.client("r");
+  }
+}
