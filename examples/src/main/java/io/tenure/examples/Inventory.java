@@ -15,6 +15,13 @@ import java.util.TreeMap;
 public record Inventory(List<String> items, Map<String, String> pledges) {
   private static final String COLLECTED = "";
 
+  /** The item is gone, or the player has pledged to this trade before. */
+  static final class CannotPledge extends IllegalArgumentException {
+    CannotPledge(String item) {
+      super(item + " cannot be set aside for this trade");
+    }
+  }
+
   public Inventory {
     items = List.copyOf(items);
     pledges = Map.copyOf(pledges);
@@ -45,23 +52,23 @@ public record Inventory(List<String> items, Map<String, String> pledges) {
     return Fields.write(fields);
   }
 
-  boolean canPledge(String escrow, String item) {
-    return items.contains(item) && !pledges.containsKey(escrow);
-  }
-
-  boolean collected(String escrow) {
+  private boolean collected(String escrow) {
     return COLLECTED.equals(pledges.get(escrow));
   }
 
   Inventory pledge(String escrow, String item) {
     var rest = new ArrayList<>(items);
-    rest.remove(item);
+    if (!rest.remove(item) || pledges.containsKey(escrow)) {
+      throw new CannotPledge(item);
+    }
     return new Inventory(rest, pledgesWith(escrow, item));
   }
 
-  /** Gives up the pledged item for another. */
+  /** Gives up the pledged item for another, unless that has been done. */
   Inventory collect(String escrow, String item) {
-    return new Inventory(itemsWith(item), pledgesWith(escrow, COLLECTED));
+    return pledges.containsKey(escrow) && !collected(escrow)
+        ? new Inventory(itemsWith(item), pledgesWith(escrow, COLLECTED))
+        : this;
   }
 
   /** Drops a trade. An item that is still pledged to it comes back. */

@@ -10,8 +10,8 @@ public final class Login {
 
   /** The game's side of a player who is online. Each method runs at most once, and may block. */
   public interface Presence {
-    /** The player is logging in elsewhere. Stop play and {@code writeAndRelease}, within 2 s. */
-    void saveAndLeave(Owned inventory);
+    /** The player is logging in elsewhere. Stop play within 2 s; the last save then follows. */
+    void leave(Player player);
 
     /** The inventory is no longer this server's. Stop play; what was not saved cannot be. */
     void disconnect();
@@ -31,21 +31,24 @@ public final class Login {
    * The old server is asked to save and let go. If it has hung or died, its grant is revoked, and
    * the login takes one session lease longer. Close the result at logout.
    */
-  public static Owned takeOver(Tenure tenure, String player, Presence presence) {
-    Owned inventory = tenure.activate(INVENTORIES, player, Claim.TAKE.orCreate());
+  public static Player takeOver(Tenure tenure, String id, Presence presence) {
+    Owned inventory = tenure.activate(INVENTORIES, id, Claim.TAKE.orCreate());
+    Player player;
     try {
-      new Trades(tenure).settle(inventory);
+      player = new Player(inventory);
+      new Trades(tenure).settle(player);
     } catch (RuntimeException failure) {
       inventory.close();
       throw failure;
     }
-    return inventory
+    inventory
         .onLost(loss -> presence.disconnect())
         .onWanted(
             () -> {
-              try (inventory) {
-                presence.saveAndLeave(inventory);
+              try (player) {
+                presence.leave(player);
               }
             });
+    return player;
   }
 }

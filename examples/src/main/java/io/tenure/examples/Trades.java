@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * or losing one. Each player first sets an item aside; one write to an escrow then decides the
  * trade; each player then {@linkplain #settle settles} by what the escrow says.
  *
- * <p>After any exception, and at every login, settle. That is all the recovery there is. One thread
- * at a time may work on one inventory.
+ * <p>After any exception, and at every login, settle. That is all the recovery there is. Any thread
+ * may make any of these calls.
  */
 public final class Trades {
   public static final String ESCROWS = "escrow";
@@ -26,15 +26,14 @@ public final class Trades {
   }
 
   /** Sets the item aside and returns the escrow's id, for the buyer's server to accept. */
-  public String offer(Owned seller, String item, String buyer, String askedItem) {
-    Inventory inventory = Inventory.of(seller.state());
-    if (!inventory.items().contains(item) || buyer.equals(seller.id())) {
+  public String offer(Player seller, String item, String buyer, String askedItem) {
+    if (!seller.items().contains(item) || buyer.equals(seller.id())) {
       throw new IllegalArgumentException(seller.id() + " cannot offer " + item + " to " + buyer);
     }
     try (Owned escrow = tenure.mint(ESCROWS)) {
       try {
-        seller.write(inventory.pledge(escrow.id(), item).bytes());
-      } catch (TenureException failure) {
+        seller.save(inventory -> inventory.pledge(escrow.id(), item));
+      } catch (TenureException | Inventory.CannotPledge failure) {
         // No inventory may name this escrow, and then no settlement would remove it.
         var unused = escrow.deleteAsync();
         throw failure;
@@ -51,38 +50,35 @@ public final class Trades {
   }
 
   /** False if the offer is gone, is not for this player, or asks for an item that they lack. */
-  public boolean accept(Owned buyer, String escrowId) {
-    Inventory inventory = Inventory.of(buyer.state());
+  public boolean accept(Player buyer, String escrowId) {
     try (Owned escrow = find(escrowId)) {
       Escrow terms = escrow == null ? null : Escrow.of(escrow.state()).orElse(null);
-      if (escrow == null
-          || terms == null
-          || terms.agreed()
-          || !terms.buyer().equals(buyer.id())
-          || !inventory.canPledge(escrowId, terms.asked())) {
+      if (escrow == null || terms == null || terms.agreed() || !terms.buyer().equals(buyer.id())) {
         return false;
       }
-      buyer.write(inventory.pledge(escrowId, terms.asked()).bytes());
+      buyer.save(inventory -> inventory.pledge(escrowId, terms.asked()));
       // The trade happens if, and only if, this write is saved.
       escrow.writeAndRelease(terms.agree().bytes());
       return true;
+    } catch (Inventory.CannotPledge lacking) {
+      return false;
     }
   }
 
   /** Completes the player's agreed trades, and calls off the rest. Safe to repeat. */
-  public void settle(Owned player) {
-    for (String escrowId : Inventory.of(player.state()).pledges().keySet()) {
+  public void settle(Player player) {
+    for (String escrowId : player.inventory().pledges().keySet()) {
       try (Owned escrow = find(escrowId)) {
         if (escrow != null) {
           conclude(player, escrow);
         }
       }
       // An agreed escrow lasts until both have collected, so an item still pledged was not traded.
-      player.write(Inventory.of(player.state()).without(escrowId).bytes());
+      player.save(inventory -> inventory.without(escrowId));
     }
   }
 
-  private static void conclude(Owned player, Owned escrow) {
+  private static void conclude(Player player, Owned escrow) {
     Optional<Escrow> agreed = Escrow.of(escrow.state()).filter(Escrow::agreed);
     if (agreed.isEmpty()) {
       // Deleted before the item returns, so that nobody can agree afterwards.
@@ -90,10 +86,8 @@ public final class Trades {
       return;
     }
     Escrow terms = agreed.get();
-    Inventory inventory = Inventory.of(player.state());
-    if (!inventory.collected(escrow.id())) {
-      player.write(inventory.collect(escrow.id(), terms.itemFor(player.id())).bytes());
-    }
+    // Saved even if the copy has the item already: an earlier attempt's write may have failed.
+    player.save(inventory -> inventory.collect(escrow.id(), terms.itemFor(player.id())));
     if (terms.collectedByTheOther(player.id())) {
       escrow.delete();
     } else {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The promises of a cluster in one map, behind a real socket, with one fault at a chosen call. */
@@ -35,6 +36,9 @@ final class FakeCluster implements AutoCloseable {
     /** The call takes effect, if it still can, just before the object's next activation. */
     UNKNOWN_AND_LATE
   }
+
+  /** Holds one call back, unanswered and not yet applied, until {@code resume} is completed. */
+  record Pause(CompletableFuture<Void> reached, CompletableFuture<Void> resume) {}
 
   private static final class Stored {
     long owner;
@@ -51,6 +55,7 @@ final class FakeCluster implements AutoCloseable {
   private long lastSession;
   private Fault fault = Fault.NONE;
   private int callsUntilFault = -1;
+  private Pause pause;
   private Request doomed;
   private Consumer<Response> dead;
 
@@ -76,6 +81,13 @@ final class FakeCluster implements AutoCloseable {
   synchronized void plan(Fault fault, int call) {
     this.fault = fault;
     callsUntilFault = call;
+  }
+
+  /** Pauses the object call with this index, counting from now. */
+  synchronized Pause pauseAt(int call) {
+    callsUntilFault = call;
+    pause = new Pause(new CompletableFuture<>(), new CompletableFuture<>());
+    return pause;
   }
 
   synchronized boolean struck() {
@@ -130,6 +142,11 @@ final class FakeCluster implements AutoCloseable {
       doomed = null;
       reply.accept(failure(ErrorCode.RULES_UNMET));
     } else if (objectCall && callsUntilFault >= 0 && callsUntilFault-- == 0) {
+      if (pause != null) {
+        var unused = pause.resume().thenRun(() -> handle(request, out));
+        pause.reached().complete(null);
+        return;
+      }
       strike(request, out);
       reply.accept(failure(out.equals(dead) ? ErrorCode.FORBIDDEN : ErrorCode.UNKNOWN));
     } else {

@@ -57,7 +57,8 @@ class TradesTest {
       try (var cluster = stocked();
           var server = Tenure.connect(cluster.address())) {
         String escrow;
-        try (Owned ann = server.activate(Login.INVENTORIES, "ann")) {
+        try (Owned owned = server.activate(Login.INVENTORIES, "ann")) {
+          var ann = new Player(owned);
           var trades = new Trades(server);
           escrow = trades.offer(ann, "sword", "bob", "shield");
           cluster.plan(fault, call);
@@ -80,7 +81,7 @@ class TradesTest {
       stock(server, "eve", "shield");
       String escrow;
       try (Owned ann = server.activate(Login.INVENTORIES, "ann")) {
-        escrow = new Trades(server).offer(ann, "sword", "bob", "shield");
+        escrow = new Trades(server).offer(new Player(ann), "sword", "bob", "shield");
       }
       assertThat(accept(cluster, "eve", escrow)).isFalse();
       assertThat(accept(cluster, "bob", escrow)).isTrue();
@@ -90,12 +91,12 @@ class TradesTest {
 
   @Test
   void aLoginElsewhereGetsWhatTheOldServerSaves() throws IOException {
-    var unsaved = new Inventory(List.of("sword", "gem 💎"), Map.of());
+    var unsaved = List.of("sword", "gem 💎");
     var presence =
         new Login.Presence() {
           @Override
-          public void saveAndLeave(Owned inventory) {
-            inventory.write(unsaved.bytes());
+          public void leave(Player player) {
+            player.play(items -> unsaved);
           }
 
           @Override
@@ -104,9 +105,9 @@ class TradesTest {
     try (var cluster = stocked();
         var old = Tenure.connect(cluster.address());
         var fresh = Tenure.connect(cluster.address());
-        Owned before = Login.takeOver(old, "ann", presence);
-        Owned after = Login.takeOver(fresh, "ann", presence)) {
-      assertThat(Inventory.of(after.state())).isEqualTo(unsaved);
+        Player before = Login.takeOver(old, "ann", presence);
+        Player after = Login.takeOver(fresh, "ann", presence)) {
+      assertThat(after.items()).isEqualTo(unsaved);
       assertThat(before.isOwned()).isFalse();
     }
   }
@@ -117,8 +118,10 @@ class TradesTest {
   private static boolean trade(FakeCluster cluster, Fault fault, int call) {
     try (var sellers = Tenure.connect(cluster.address());
         var buyers = Tenure.connect(cluster.address());
-        Owned ann = sellers.activate(Login.INVENTORIES, "ann");
-        Owned bob = buyers.activate(Login.INVENTORIES, "bob")) {
+        Owned hers = sellers.activate(Login.INVENTORIES, "ann");
+        Owned his = buyers.activate(Login.INVENTORIES, "bob")) {
+      var ann = new Player(hers);
+      var bob = new Player(his);
       cluster.plan(fault, call);
       var accepted = new ArrayList<Boolean>();
       attempt(
@@ -132,7 +135,7 @@ class TradesTest {
     }
   }
 
-  private static void attempt(Runnable step) {
+  static void attempt(Runnable step) {
     try {
       step.run();
     } catch (TenureException expected) {
@@ -143,21 +146,21 @@ class TradesTest {
   private static boolean accept(FakeCluster cluster, String player, String escrow) {
     try (var server = Tenure.connect(cluster.address());
         Owned inventory = server.activate(Login.INVENTORIES, player)) {
-      return new Trades(server).accept(inventory, escrow);
+      return new Trades(server).accept(new Player(inventory), escrow);
     }
   }
 
-  private static List<String> settle(FakeCluster cluster, String player) {
+  static List<String> settle(FakeCluster cluster, String player) {
     try (var server = Tenure.connect(cluster.address());
         Owned owned = server.activate(Login.INVENTORIES, player, Claim.TAKE)) {
-      new Trades(server).settle(owned);
+      new Trades(server).settle(new Player(owned));
       Inventory inventory = Inventory.of(owned.state());
       assertThat(inventory.pledges()).isEmpty();
       return inventory.items();
     }
   }
 
-  private static FakeCluster stocked() throws IOException {
+  static FakeCluster stocked() throws IOException {
     var cluster = new FakeCluster();
     try (var server = Tenure.connect(cluster.address())) {
       stock(server, "ann", "sword");

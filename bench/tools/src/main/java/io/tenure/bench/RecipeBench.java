@@ -1,9 +1,8 @@
 package io.tenure.bench;
 
-import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
-import io.tenure.examples.Inventory;
 import io.tenure.examples.Login;
+import io.tenure.examples.Player;
 import io.tenure.examples.Trades;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,8 +22,8 @@ public final class RecipeBench {
   private static final Login.Presence SAVING =
       new Login.Presence() {
         @Override
-        public void saveAndLeave(Owned inventory) {
-          inventory.writeAndRelease(inventory.state());
+        public void leave(Player player) {
+          player.play(items -> items);
         }
 
         @Override
@@ -57,8 +56,8 @@ public final class RecipeBench {
   }
 
   private void trade(String name, boolean announced) throws InterruptedException {
-    try (Owned seller = stocked(home, name + "-seller", "sword");
-        Owned buyer = stocked(away, name + "-buyer", "shield")) {
+    try (Player seller = stocked(home, name + "-seller", "sword");
+        Player buyer = stocked(away, name + "-buyer", "shield")) {
       var sellers = new Trades(home);
       var buyers = new Trades(away);
       String escrow = timed(() -> sellers.offer(seller, "sword", buyer.id(), "shield"));
@@ -91,21 +90,22 @@ public final class RecipeBench {
   }
 
   private void login(String player, String figure) {
-    try (Owned inventory = timed(() -> Login.takeOver(away, player, SAVING))) {
+    try (Player inventory = timed(() -> Login.takeOver(away, player, SAVING))) {
       requireHas(inventory, "sword");
     }
     record(figure);
   }
 
-  private static Owned stocked(Tenure server, String player, String item) {
-    Owned inventory = Login.takeOver(server, player, SAVING);
-    inventory.write(new Inventory(List.of(item), Map.of()).bytes());
+  private static Player stocked(Tenure server, String player, String item) {
+    Player inventory = Login.takeOver(server, player, SAVING);
+    inventory.play(_ -> List.of(item));
+    inventory.save();
     return inventory;
   }
 
-  private static void requireHas(Owned player, String item) {
-    if (!Inventory.of(player.state()).equals(new Inventory(List.of(item), Map.of()))) {
-      throw new IllegalStateException(player + " should have just a " + item);
+  private static void requireHas(Player player, String item) {
+    if (!player.items().equals(List.of(item))) {
+      throw new IllegalStateException(player.id() + " should have just a " + item);
     }
   }
 

@@ -7,6 +7,7 @@ import io.tenure.client.Tenure;
 import io.tenure.client.TenureException;
 import io.tenure.examples.Inventory;
 import io.tenure.examples.Login;
+import io.tenure.examples.Player;
 import io.tenure.examples.Trades;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ final class Market {
   private static final Login.Presence PRESENCE =
       new Login.Presence() {
         @Override
-        public void saveAndLeave(Owned inventory) {}
+        public void leave(Player player) {}
 
         @Override
         public void disconnect() {}
@@ -103,8 +104,8 @@ final class Market {
     return gather(
         some,
         player -> {
-          try (Owned inventory = Login.takeOver(server(player), player, PRESENCE)) {
-            return Inventory.of(inventory.state()).items();
+          try (Player online = Login.takeOver(server(player), player, PRESENCE)) {
+            return online.items();
           }
         });
   }
@@ -167,9 +168,10 @@ final class Market {
   private void trade(String sellerId, String buyerId) {
     Tenure sellers = server(sellerId);
     Tenure buyers = server(buyerId);
-    try (Owned seller = Login.takeOver(sellers, sellerId, PRESENCE);
-        Owned buyer = Login.takeOver(buyers, buyerId, PRESENCE)) {
-      String escrow = new Trades(sellers).offer(seller, anyItem(seller), buyerId, anyItem(buyer));
+    try (Player seller = Login.takeOver(sellers, sellerId, PRESENCE);
+        Player buyer = Login.takeOver(buyers, buyerId, PRESENCE)) {
+      String escrow =
+          new Trades(sellers).offer(seller, anyOf(seller.items()), buyerId, anyOf(buyer.items()));
       new Trades(buyers).expect(escrow);
       boolean agreed = new Trades(buyers).accept(buyer, escrow);
       new Trades(buyers).settle(buyer);
@@ -224,10 +226,6 @@ final class Market {
     } catch (ExecutionException failed) {
       throw CommandFailure.unwrap(failed);
     }
-  }
-
-  private static String anyItem(Owned player) {
-    return anyOf(Inventory.of(player.state()).items());
   }
 
   private static <T> T anyOf(List<T> choices) {

@@ -13,6 +13,7 @@ import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
 import io.tenure.client.TenureException;
 import io.tenure.examples.Inventory;
+import io.tenure.examples.Player;
 import io.tenure.examples.Trades;
 import io.tenure.host.api.BackupRoutes;
 import java.io.IOException;
@@ -147,8 +148,8 @@ class BadDeployTest {
 
   /** Any lost hold fails the test. */
   private void trade(Tenure sellers, String annId, Tenure buyers, String bobId) {
-    try (Owned ann = sellers.activate("inventory", annId, Claim.WAIT);
-        Owned bob = buyers.activate("inventory", bobId, Claim.WAIT)) {
+    try (var ann = new Player(sellers.activate("inventory", annId, Claim.WAIT));
+        var bob = new Player(buyers.activate("inventory", bobId, Claim.WAIT))) {
       while (trading.get()) {
         String escrow = new Trades(sellers).offer(ann, item(ann), bobId, item(bob));
         new Trades(buyers).accept(bob, escrow);
@@ -159,8 +160,8 @@ class BadDeployTest {
     }
   }
 
-  private static String item(Owned player) {
-    return Inventory.of(player.state()).items().getFirst();
+  private static String item(Player player) {
+    return player.items().getFirst();
   }
 
   private void assertPartIsRestoredOnlyByForce(Terminal operator, Players use, String backup)
@@ -213,7 +214,7 @@ class BadDeployTest {
     try (Tenure tenure = players.connect()) {
       for (int player = 0; player < PLAYERS; player++) {
         try (Owned owned = tenure.activate("inventory", "p" + player, Claim.WAIT)) {
-          new Trades(tenure).settle(owned);
+          new Trades(tenure).settle(new Player(owned));
           items.addAll(Inventory.of(owned.state()).items());
         }
       }
