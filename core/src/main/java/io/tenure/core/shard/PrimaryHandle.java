@@ -84,6 +84,9 @@ public interface PrimaryHandle {
   /** How long a change would queue for a member that is slow; zero if none is. */
   long waitNanos();
 
+  /** Whether every committed record is on the full number of replicas, within the strict rules. */
+  boolean isFullyReplicated();
+
   /** Whether the layout bends a {@code prefer} rule. */
   boolean relaxed();
 

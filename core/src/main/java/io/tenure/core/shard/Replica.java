@@ -39,6 +39,7 @@ public final class Replica {
   private long horizon;
   private boolean inDoubt;
   private long promised;
+  private long joinsAt;
   private long expectedBytes;
   private int unsyncedPages;
 
@@ -73,8 +74,9 @@ public final class Replica {
     return promised;
   }
 
-  public void promise(long later) {
-    promised = later;
+  /** Whether it has some of the promised term's starting tail still to take. */
+  public boolean joining() {
+    return term != promised;
   }
 
   /** Whether it may lack entries of its {@link #term} that it acknowledged. */
@@ -134,9 +136,16 @@ public final class Replica {
   }
 
   /**
-   * Joins the promised term: keeps what was committed and takes the primary's tail, in one step.
+   * Seals earlier terms, and cuts the log back to what it shares with the new primary's. The rest
+   * of the starting tail is then appended as it comes, since it may not fit in the heap.
+   *
+   * <p>Until it is all here the disk claims only its earlier term. That stays true: the primary has
+   * every committed entry, so none is cut, and whatever is added is the start of a log with them
+   * all.
    */
-  public void join(TermStart start, List<ShardEntry> tail) {
+  public void startJoining(long newTerm, TermStart start) {
+    promised = newTerm;
+    joinsAt = start.getLast();
     var theirs = new History(start.getHistoryList());
     long agreed = history.agreement(theirs, Math.min(disk.last(), start.getLast()));
     if (agreed < disk.committed()) {
@@ -148,14 +157,22 @@ public final class Replica {
       }
     }
     long committed = Math.max(disk.committed(), start.getCommitted());
-    term = promised;
-    inDoubt = false;
     history = theirs;
     gaps = gaps.plus(disk.committed(), committed);
     expectedBytes = start.getBytes();
-    disk.reset(
-        meta(), committed, tail.stream().filter(each -> each.getPosition() > committed).toList());
+    disk.reset(meta(), committed, Math.max(committed, Math.min(agreed, disk.last())));
     raiseHorizon(start.getHorizon());
+  }
+
+  /** Takes the promised term as its own, if it has just come to have all of the starting tail. */
+  public boolean finishJoining() {
+    if (!joining() || disk.last() < joinsAt) {
+      return false;
+    }
+    term = promised;
+    inDoubt = false;
+    disk.setMeta(meta());
+    return true;
   }
 
   public void raiseHorizon(long position) {
@@ -265,6 +282,7 @@ public final class Replica {
     }
     disk.drop();
     disk = store.replica(id.packed());
+    term = 0;
     gaps = Ranges.NONE;
     horizon = 0;
   }

@@ -3,10 +3,18 @@ package io.tenure.core.store;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Frames that go to the disk in one write, and share its sync. */
 final class Batch {
   static final int PAGE_BYTES = 4 << 10;
+
+  /** It takes no further frame from this size on. */
+  static final int FULL_BYTES = 4 << 20;
+
   private static final int SMALL_BYTES = 32 << 10;
   private static final int AHEAD_BYTES = 256 << 10;
 
@@ -14,6 +22,11 @@ final class Batch {
   final int offset;
   private ByteBuffer buffer;
   private Parity parity;
+
+  /** The frames that follow those in the buffer, by address. */
+  private final SequencedMap<Long, Supplier<Frame>> promised = new LinkedHashMap<>();
+
+  private int promisedBytes;
 
   Batch(Segment segment, int offset, ByteBuffer buffer) {
     this.segment = segment;
@@ -31,7 +44,7 @@ final class Batch {
   }
 
   int bytes() {
-    return buffer.position();
+    return buffer.position() + promisedBytes;
   }
 
   /** The address that follows its last frame. */
@@ -40,8 +53,36 @@ final class Batch {
   }
 
   void add(Frame frame) {
-    reserve(FrameCodec.bytes(frame.entry()));
-    FrameCodec.encode(frame, segment.tag(offset + bytes()), buffer);
+    if (promised.isEmpty()) {
+      encode(frame);
+    } else {
+      addLater(FrameCodec.bytes(frame.entry()), () -> frame);
+    }
+  }
+
+  void addLater(int bytes, Supplier<Frame> frame) {
+    promised.put(end(), frame);
+    promisedBytes += bytes;
+  }
+
+  /** Null if the frame at the address is in the buffer. */
+  @Nullable Frame promisedAt(long address) {
+    Supplier<Frame> frame = promised.get(address);
+    return frame == null ? null : frame.get();
+  }
+
+  /** Puts the promised frames in the buffer. Must come before {@link #write}. */
+  void fill() {
+    reserve(promisedBytes);
+    while (!promised.isEmpty()) {
+      Frame frame = promised.firstEntry().getValue().get();
+      promised.pollFirstEntry();
+      promisedBytes -= FrameCodec.bytes(frame.entry());
+      encode(frame);
+    }
+    if (promisedBytes != 0) {
+      throw new IllegalStateException("Frames missed their promised size by " + promisedBytes);
+    }
   }
 
   void read(long address, ByteBuffer into) {
@@ -99,9 +140,16 @@ final class Batch {
     covering.add(buffer, 0, bytes());
   }
 
+  private void encode(Frame frame) {
+    reserve(FrameCodec.bytes(frame.entry()));
+    FrameCodec.encode(frame, segment.tag(offset + buffer.position()), buffer);
+  }
+
+  /** With room for the parity, so that a full batch is not doubled for that. */
   private void reserve(int more) {
     if (buffer.remaining() < more) {
-      int capacity = Math.max(2 * buffer.capacity(), bytes() + more + PAGE_BYTES);
+      int needed = wholePages(Parity.end(0, buffer.position() + more)) + PAGE_BYTES;
+      int capacity = Math.max(Math.min(2 * buffer.capacity(), FULL_BYTES), needed);
       buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
     }
   }

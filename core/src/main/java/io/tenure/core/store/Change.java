@@ -16,25 +16,29 @@ final class Change {
   final int frontBytes;
   final int bytes;
   final ShardEntry.Kind kind;
-  final boolean bodyLost;
-  private final ShardEntry entry;
+  final ShardEntry front;
+  boolean bodyLost;
 
   /** The one after it in a replica's tail. */
   @Nullable Change next;
 
   Change(Logged logged, Digest key) {
-    entry = logged.entry();
+    front = logged.front();
     address = logged.address();
     bodyLost = logged.bodyLost();
     high = key.high();
     low = key.low();
-    kind = entry.getKind();
-    position = entry.getPosition();
-    frontBytes = FrameCodec.frontBytes(entry);
-    bytes = FrameCodec.bytes(entry);
+    kind = front.getKind();
+    position = front.getPosition();
+    frontBytes = FrameCodec.frontBytes(front);
+    bytes = logged.bytes();
+  }
+
+  Digest key() {
+    return new Digest(high, low);
   }
 
   Logged logged() {
-    return new Logged(entry, address, bodyLost);
+    return new Logged(front, address, bytes, bodyLost);
   }
 }

@@ -116,7 +116,9 @@ final class Compactor {
     }
     long newest = Segment.numberOf(log.end());
     List<Segment> sealed = segments.all().stream().filter(s -> s.number() < newest).toList();
-    long garbage = garbageBytes(sealed) - checkpoint;
+    // A tail's entries are about to replace records, so they are no reason to put a compaction off.
+    long lasting = checkpoint - segments.tailBytes();
+    long garbage = garbageBytes(sealed) - lasting;
     long kept = wantedFreeBytes.applyAsLong(room + garbage);
     // A compaction that may move less than this could never be worth its checkpoint.
     long leastMovable = Math.min(checkpoint / 2 + slack, (room - checkpoint) / 2);
@@ -141,7 +143,7 @@ final class Compactor {
     long spareRoom = usable / SPARE_ROOM_PARTS;
     long generous = Math.min(2 * live, spareRoom);
     long allowed = Math.max(Math.max(slack, generous), Math.min(ample, usable / 2));
-    long stride = Math.max(REPLAY_SEGMENTS * segmentBytes, REPLAY_CHECKPOINTS * checkpoint);
+    long stride = Math.max(REPLAY_SEGMENTS * segmentBytes, REPLAY_CHECKPOINTS * lasting);
     usefulSpareBytes = allowed + slack;
     if (ports.disk().freeBytes() < reserveBytes + kept) {
       segments.spares.drop();
@@ -152,7 +154,7 @@ final class Compactor {
       long borrowable = kept == 0 ? 0 : segments.futureHeadBytes();
       long movable = Math.min(stride, leastMovable + borrowable + usable / 2);
       movable = Math.min(movable, (room - checkpoint) / 2);
-      List<Segment> condemned = sparsest(sealed, garbage + checkpoint - allowed * 3 / 4, movable);
+      List<Segment> condemned = sparsest(sealed, garbage + lasting - allowed * 3 / 4, movable);
       if (due || garbageBytes(condemned) > wasteBytes(condemned, checkpoint)) {
         sweepBytes = writtenBytes(condemned, checkpoint);
         condemnedBytes = condemned.stream().mapToLong(segment -> segment.file.size()).sum();

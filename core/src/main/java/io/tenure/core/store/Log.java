@@ -10,6 +10,7 @@ import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * had yet to sync; recovery tells a torn write by that.
  */
 final class Log {
-  private static final int BATCH_BYTES = 4 << 20;
   private static final int SCRATCH_BYTES = 64 << 10;
 
   /**
@@ -86,16 +86,37 @@ final class Log {
 
   /** Returns the frame's address. */
   long append(Frame frame) {
+    Batch batch = gathering();
+    batch.add(frame);
+    return appended(batch);
+  }
+
+  /**
+   * Gives a frame its address, but asks for it only when it is written or read. So any amount may
+   * be copied from earlier in the log in one step, and only a batch of it is ever in the heap.
+   *
+   * @param bytes exactly what the frame will take
+   */
+  long appendLater(int bytes, Supplier<Frame> frame) {
+    Batch batch = gathering();
+    batch.addLater(bytes, frame);
+    return appended(batch);
+  }
+
+  private Batch gathering() {
     Segment segment = active;
     if (segment == null || Segment.offsetOf(end) >= segmentLimit) {
       segment = beginSegment();
     }
     Batch batch = unwritten.peekLast();
-    if (batch == null || batch.bytes() >= BATCH_BYTES) {
+    if (batch == null || batch.bytes() >= Batch.FULL_BYTES) {
       batch = beginBatch(segment, Segment.offsetOf(end));
     }
+    return batch;
+  }
+
+  private long appended(Batch batch) {
     long address = end;
-    batch.add(frame);
     end = batch.end();
     appendedBytes += end - address;
     if (end - writtenEnd > UNAWAITED_BYTES) {
@@ -126,18 +147,38 @@ final class Log {
     if (segment == null) {
       return null;
     }
+    Batch unsynced = address < syncedEnd ? null : unsyncedAt(address);
+    Frame promised = unsynced == null ? null : unsynced.promisedAt(address);
+    if (promised != null) {
+      return withBody ? soundEntry(promised) : promised.entry().toBuilder().clearBody().build();
+    }
     ByteBuffer in = scratch(bytes);
     int offset = Segment.offsetOf(address);
-    if (address < syncedEnd) {
+    if (unsynced == null) {
       segment.read(offset, in);
     } else {
-      unsyncedAt(address).read(address, in);
+      unsynced.read(address, in);
     }
     if (!FrameCodec.startsAt(in.flip(), 0, segment.tag(offset))) {
       return null;
     }
-    ByteString body = withBody ? FrameCodec.body(in, 0) : ByteString.EMPTY;
-    return body == null ? null : FrameCodec.decode(in, 0, body).entry();
+    return withBody
+        ? soundEntry(FrameCodec.decode(in, 0, FrameCodec.body(in, 0)))
+        : FrameCodec.decode(in, 0, ByteString.EMPTY).entry();
+  }
+
+  /** Null if it is damaged. */
+  @Nullable ByteString body(Logged logged) {
+    if (logged.bodyLost()) {
+      return null;
+    }
+    ShardEntry entry =
+        logged.bodyBytes() == 0 ? logged.front() : read(logged.address(), logged.bytes(), true);
+    return entry == null ? null : entry.getBody();
+  }
+
+  private static @Nullable ShardEntry soundEntry(Frame frame) {
+    return frame.bodyLost() ? null : frame.entry();
   }
 
   boolean readsAreCold() {
@@ -253,6 +294,8 @@ final class Log {
 
   private void startWrite() {
     if (!unwritten.isEmpty() && mayQueue(unwritten.getFirst())) {
+      // While it is still in line, since one of its frames may be a copy of another.
+      unwritten.getFirst().fill();
       Batch batch = unwritten.removeFirst();
       writtenEnd = batch.end();
       long began = ports.scheduler().nowNanos();

@@ -9,7 +9,6 @@ import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -69,33 +68,22 @@ final class LogReplica implements Store.Replica {
   }
 
   @Override
-  public List<ShardEntry> tail() {
-    var entries = new ArrayList<ShardEntry>();
-    var latest = new HashMap<ByteString, ShardEntry>();
-    for (Logged logged : state.tail()) {
-      if (logged.bodyLost()) {
-        throw Records.damaged();
-      }
-      ShardEntry entry = logged.entry();
-      if (entry.getKind() == ShardEntry.Kind.HEAD) {
-        entry = Records.withBody(entry, keptBody(entry.getKey(), latest.get(entry.getKey())));
-      }
-      latest.put(entry.getKey(), entry);
-      entries.add(entry);
-    }
-    return entries;
+  public Store.Tail tail() {
+    return new TailReader(state, records, log);
   }
 
   @Override
-  public void reset(ByteString meta, long committed, List<ShardEntry> tail) {
+  public void reset(ByteString meta, long committed, long last) {
     require(committed >= committed(), "reset to", committed);
-    var entries = new ArrayList<Logged>();
-    for (ShardEntry entry : tail) {
-      require(entry.getPosition() == committed + entries.size() + 1, "take", entry.getPosition());
-      entries.add(new Logged(entry, 0, false));
+    boolean keeps = committed == committed() && last > committed && last <= last();
+    require(keeps || last == committed, "keep its tail through", last);
+    if (committed == committed() && last == last()) {
+      setMeta(meta);
+      return;
     }
-    var count = ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(0, tail.size()));
-    write(Op.RESET, Frame.arguments(committed, count, meta), stage(entries));
+    List<Logged> kept = state.tail().subList(0, (int) (last - committed));
+    var count = ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(0, kept.size()));
+    write(Op.RESET, Frame.arguments(committed, count, meta), stage(kept));
   }
 
   @Override
@@ -141,6 +129,12 @@ final class LogReplica implements Store.Replica {
   @Override
   public ByteString body(ByteString key) {
     return Objects.requireNonNullElse(records.body(key), ByteString.EMPTY);
+  }
+
+  @Override
+  public int bodyBytes(ByteString key) {
+    Row row = state.index.find(state.hash.of(key));
+    return row == null || row.isTombstone() ? 0 : Math.max(0, row.bodyBytes() - row.headBytes());
   }
 
   @Override
@@ -205,26 +199,23 @@ final class LogReplica implements Store.Replica {
     write(Op.SNAPSHOT_END, 0, ByteString.EMPTY);
   }
 
-  private ByteString keptBody(ByteString key, @Nullable ShardEntry earlierInTail) {
-    if (earlierInTail != null && earlierInTail.getKind() == ShardEntry.Kind.PUT) {
-      return earlierInTail.getBody();
-    }
-    ByteString body = earlierInTail == null ? records.body(key) : null;
-    if (body == null) {
-      throw Records.damaged();
-    }
-    return body;
-  }
-
   /** The staged frames must come right before the one that takes them. */
   private List<Logged> stage(Collection<Logged> entries) {
     open();
     var staged = new ArrayList<Logged>();
     for (Logged old : entries) {
-      long address = log.append(new Frame(Op.STAGE, id, 0, 0, old.entry(), old.bodyLost()));
-      staged.add(new Logged(old.entry(), address, old.bodyLost()));
+      long address = log.appendLater(old.bytes(), () -> staged(old));
+      staged.add(new Logged(old.front(), address, old.bytes(), old.bodyLost()));
     }
     return staged;
+  }
+
+  /** Its length is fixed before its body is read, so zeros stand in for one that is damaged. */
+  private Frame staged(Logged old) {
+    ByteString body = log.body(old);
+    ByteString filling = body != null ? body : ByteString.copyFrom(new byte[old.bodyBytes()]);
+    return new Frame(
+        Op.STAGE, id, 0, 0, old.front().toBuilder().setBody(filling).build(), body == null);
   }
 
   private void write(Op op, long position, ByteString head) {

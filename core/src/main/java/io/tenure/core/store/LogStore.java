@@ -41,12 +41,14 @@ public final class LogStore implements Store {
   private final Scrub scrub;
   private final List<Consumer<Replica>> damageListeners = new ArrayList<>();
   private final Set<Long> newlyDamaged = new TreeSet<>();
+  private final long mostUnsyncedBytes;
   private int ticksInSegment;
   private boolean inDoubt;
 
   /** Recovers what the disk holds. */
   public LogStore(Ports ports, WorkScheduler work) {
     this.ports = ports;
+    mostUnsyncedBytes = work.memory().mostUnsyncedBytes();
     segments = new Segments(ports.disk());
     log = new Log(ports, segments);
     compactor = new Compactor(ports, work, log, segments, replicas.values());
@@ -92,6 +94,11 @@ public final class LogStore implements Store {
   @Override
   public boolean inDoubt() {
     return inDoubt;
+  }
+
+  @Override
+  public boolean isSwamped() {
+    return log.unsyncedBytes() > mostUnsyncedBytes;
   }
 
   @Override

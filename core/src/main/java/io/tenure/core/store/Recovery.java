@@ -104,7 +104,7 @@ final class Recovery implements SegmentReader.Visitor {
     reach(address);
     switch (frame.op()) {
       case STAGE -> {
-        staged.add(new Logged(frame.entry(), address, frame.bodyLost()));
+        staged.add(Logged.of(frame, address));
         return;
       }
       case MOVED -> {}

@@ -92,8 +92,8 @@ final class ReplicaState {
     lastFrame = address;
     ShardEntry entry = frame.entry();
     switch (frame.op()) {
-      case APPEND -> addToTail(new Logged(entry, address, frame.bodyLost()));
-      case MERGE -> index.apply(change(new Logged(entry, address, frame.bodyLost())));
+      case APPEND -> addToTail(Logged.of(frame, address));
+      case MERGE -> index.apply(change(Logged.of(frame, address)));
       case META -> setMeta(entry.getHead());
       case RESET -> reset(entry.getHead(), entry.getPosition(), staged);
       case SNAPSHOT -> reset(entry.getHead(), frame.committed(), staged);
@@ -145,7 +145,7 @@ final class ReplicaState {
 
   private void addToTail(Logged logged) {
     Change change = change(logged);
-    segments.chargeCheckpoint(change.bytes);
+    segments.chargeTail(change.bytes);
     if (last == null) {
       first = change;
     } else {
@@ -156,7 +156,7 @@ final class ReplicaState {
   }
 
   private Change takeFromTail(Change oldest) {
-    segments.chargeCheckpoint(-oldest.bytes);
+    segments.chargeTail(-oldest.bytes);
     first = oldest.next;
     oldest.next = null;
     if (--tailSize == 0) {
@@ -166,9 +166,9 @@ final class ReplicaState {
   }
 
   private Change change(Logged logged) {
-    KeyHash.Digest key = hash.of(logged.entry().getKey());
+    KeyHash.Digest key = hash.of(logged.front().getKey());
     if (read) {
-      recent.update(key, logged.address(), logged.entry().getHead());
+      recent.update(key, logged.address(), logged.front().getHead());
     }
     return new Change(logged, key);
   }

@@ -21,6 +21,7 @@ final class Segments {
       new Long2ObjectLinkedOpenHashMap<>(4);
   private long liveBytes;
   private long checkpointBytes;
+  private long tailBytes;
   private long futureHeadBytes;
   private long rows;
   private boolean foundBadHeader;
@@ -89,11 +90,15 @@ final class Segments {
     }
   }
 
-  /**
-   * Counts rows, metadata or tail entries that each compaction writes again; if negative, no more.
-   */
+  /** Counts rows or metadata that each compaction writes again; if negative, no more. */
   void chargeCheckpoint(int bytes) {
     checkpointBytes += bytes;
+  }
+
+  /** Counts an entry of a tail, which a compaction that meets it writes again. */
+  void chargeTail(int bytes) {
+    chargeCheckpoint(bytes);
+    tailBytes += bytes;
   }
 
   /** Counts rows that an index has gained, or if negative, lost. */
@@ -118,6 +123,11 @@ final class Segments {
 
   long checkpointBytes() {
     return checkpointBytes;
+  }
+
+  /** The part of the checkpoint that as a rule commits within seconds, and leaves it. */
+  long tailBytes() {
+    return tailBytes;
   }
 
   /** No state that a crash could bring back may point into them. */

@@ -44,6 +44,9 @@ public interface Store {
    */
   boolean inDoubt();
 
+  /** Whether so much waits in the heap for the disk that other hosts' states had better not. */
+  boolean isSwamped();
+
   /** False while the disk is nearly full. Take no new bodies then, or the host may stop. */
   boolean hasRoom();
 
@@ -97,14 +100,15 @@ public interface Store {
      */
     void commit(long position);
 
-    /** The tail, with each {@code HEAD} entry turned into a {@code PUT} of the whole record. */
-    List<ShardEntry> tail();
+    /** Begins a pass over the tail, which is good until the replica next changes. */
+    Tail tail();
 
     /**
-     * In one step, sets the metadata, throws the tail away, moves {@link #committed} forward (or
-     * not at all) without changing any record, and appends a new tail.
+     * In one step, sets the metadata and throws away the tail's entries after {@code last}. It may
+     * also move {@link #committed} forward without changing any record, and then keeps no entry:
+     * {@code last} must be the same.
      */
-    void reset(ByteString meta, long committed, List<ShardEntry> tail);
+    void reset(ByteString meta, long committed, long last);
 
     /**
      * Takes a {@code PUT} or {@code TOMBSTONE} copied from another replica, at or below {@link
@@ -139,6 +143,9 @@ public interface Store {
     /** Empty if there is no committed record. */
     ByteString body(ByteString key);
 
+    /** About how large {@link #body} is, without reading it. */
+    int bodyBytes(ByteString key);
+
     /** Of the record's latest committed change; zero if there is none. */
     long position(ByteString key);
 
@@ -161,6 +168,21 @@ public interface Store {
 
     /** Removes everything. This object is not used again; the id may be. */
     void drop();
+  }
+
+  /**
+   * A tail's entries, one at a time, as their bodies together may be larger than the heap. No
+   * position is below the one asked for before.
+   */
+  interface Tail {
+    /** As it was appended. */
+    ShardEntry entry(long position);
+
+    /** With a {@code HEAD} entry turned into a {@code PUT} of the whole record. */
+    ShardEntry whole(long position);
+
+    /** About how large {@link #whole} is. It reads nothing, so it meets only known damage. */
+    int wholeBytes(long position);
   }
 
   /**

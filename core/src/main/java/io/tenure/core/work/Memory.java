@@ -33,6 +33,11 @@ public final class Memory {
   /** More calls than this would only be late, however much room there is. */
   private static final long MOST_CALLS_BYTES = 200 << 20;
 
+  private static final double UNSYNCED_SHARE = 0.05;
+
+  /** Room for one write at the disk, and for what two other hosts have under way. */
+  private static final long LEAST_UNSYNCED_BYTES = 32 << 20;
+
   /** How much a host keeps, as a share of its limit, and what it refuses from there on. */
   public enum Level {
     ROOMY(0),
@@ -78,6 +83,7 @@ public final class Memory {
   private final long keptLimit;
   private final long callsLimit;
   private final long statesLimit;
+  private final long unsyncedLimit;
   private final List<LongSupplier> kept = new ArrayList<>();
   private final Map<Use, Long> statesByUse = new EnumMap<>(Use.class);
   private long callsBytes;
@@ -89,6 +95,7 @@ public final class Memory {
     keptLimit = (long) (usable * KEPT_SHARE);
     callsLimit = Math.min((long) (usable * CALLS_SHARE), MOST_CALLS_BYTES);
     statesLimit = (long) (usable * STATES_SHARE);
+    unsyncedLimit = Math.max((long) (usable * UNSYNCED_SHARE), LEAST_UNSYNCED_BYTES);
   }
 
   /** Whether {@link #hold} counts a state of this size. */
@@ -112,6 +119,11 @@ public final class Memory {
   /** How much may be kept before the host is {@link Level#FULL}. */
   public long keepableBytes() {
     return keptLimit;
+  }
+
+  /** How much may wait for the disk before other hosts must send their states again later. */
+  public long mostUnsyncedBytes() {
+    return unsyncedLimit;
   }
 
   public Level level() {

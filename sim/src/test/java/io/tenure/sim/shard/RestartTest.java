@@ -224,7 +224,7 @@ class RestartTest extends OnSpareHosts {
   }
 
   @Test
-  void aTailLargerThanABatchIsStillTakenInOneStep() {
+  void aTailLargerThanABatchIsTakenInParts() {
     cluster.substituting = true;
     cluster.machine(c).powerOff();
     String body = "x".repeat(1 << 20);

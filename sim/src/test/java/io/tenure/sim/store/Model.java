@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** What a replica should hold, as a value. */
 record Model(
@@ -25,7 +26,11 @@ record Model(
       page.records().forEach(record -> records.put(record.getKey(), record));
       after = page.through();
     }
-    return new Model(replica.meta(), replica.committed(), replica.tail(), records);
+    List<ShardEntry> tail =
+        LongStream.rangeClosed(replica.committed() + 1, replica.last())
+            .mapToObj(replica.tail()::whole)
+            .toList();
+    return new Model(replica.meta(), replica.committed(), tail, records);
   }
 
   long last() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -19,7 +18,7 @@ class StoreCopyTest {
     var rig = new Rig(1, 1L << 30);
     Store.Replica replica = rig.replica(1);
     var keys = new TreeMap<Long, Integer>();
-    replica.reset(rig.bytes(1), 2 * RECORDS, new ArrayList<>());
+    replica.reset(rig.bytes(1), 2 * RECORDS, 2 * RECORDS);
     int lastKey = 0;
     for (long position = 2 * RECORDS; position > 0; position -= 2) {
       merge(rig, keys, position, ++lastKey);

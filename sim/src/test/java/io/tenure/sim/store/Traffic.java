@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardEntry.Kind;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -49,12 +48,10 @@ final class Traffic {
       return model.withMeta(meta);
     }
     if (pick < 980) {
-      var next =
-          new Model(meta, model.committed() + random.nextInt(20), List.of(), model.records());
-      for (int i = random.nextInt(4); i > 0; i--) {
-        next = next.append(next(next));
-      }
-      replica.reset(meta, next.committed(), next.tail());
+      long committed = model.committed() + (random.nextBoolean() ? 0 : random.nextInt(20));
+      int kept = committed == model.committed() ? random.nextInt(model.tail().size() + 1) : 0;
+      var next = new Model(meta, committed, model.tail().subList(0, kept), model.records());
+      replica.reset(meta, committed, next.last());
       return next;
     }
     long through = random.nextLong(model.committed() + 1);

@@ -18,23 +18,14 @@ import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardRun;
 import io.tenure.core.wire.ShardState;
-import io.tenure.core.wire.TermStart;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /**
  * This host as a backup: takes each batch, in any order and any number of times, and answers it.
  */
 public final class Backup {
-  /** A term's starting tail, gathered in memory so that the disk takes it in one step. */
-  private record Joining(long term, TermStart start, List<ShardEntry> tail) {
-    long last() {
-      return start.getCommitted() + tail.size();
-    }
-  }
+  /** A run of up to this size is taken however much waits for the disk. */
+  private static final int SMALL_RUN_BYTES = 64 << 10;
 
   private final Ports ports;
   private final Messenger messenger;
@@ -45,7 +36,6 @@ public final class Backup {
   private final Primaries primaries;
   private final PlacementCheck placementCheck;
   private final Consumer<Replica> onJoined;
-  private final Map<ShardId, Joining> joining = new HashMap<>();
 
   public Backup(
       Ports ports,
@@ -66,14 +56,6 @@ public final class Backup {
     this.placementCheck = placementCheck;
     this.onJoined = onJoined;
     messenger.on(ShardBatch.class, Messenger.Scope.CLUSTER, this::receive);
-  }
-
-  /** Frees the part of a tail that came for a term that has been passed. */
-  public void forgetBefore(ShardId shard, long term) {
-    Joining partial = joining.get(shard);
-    if (partial != null && partial.term() < term) {
-      joining.remove(shard);
-    }
   }
 
   private void receive(Peer from, ShardBatch batch) {
@@ -115,18 +97,6 @@ public final class Backup {
       }
       replica = promise(run);
     }
-    if (replica.term() != run.getTerm()) {
-      Joining partial = joining.get(replica.id);
-      if (partial == null) {
-        return turnAway(Verdict.SEALED);
-      }
-      if (skipsPast(run, partial.last())) {
-        return turnAway(Verdict.EARLY);
-      }
-      if (!gather(replica, partial, run)) {
-        return RunRemark.newBuilder().setIncomplete(true).build();
-      }
-    }
     return append(replica, run);
   }
 
@@ -139,26 +109,8 @@ public final class Backup {
   private Replica promise(ShardRun run) {
     primaries.resign(run.getShard());
     Replica replica = replicas.findOrCreate(run.getShard());
-    replica.promise(run.getTerm());
-    joining.put(replica.id, new Joining(run.getTerm(), run.getStart(), new ArrayList<>()));
+    replica.startJoining(run.getTerm(), run.getStart());
     return replica;
-  }
-
-  /** Whether the run brought the last of the starting tail. */
-  private boolean gather(Replica replica, Joining partial, ShardRun run) {
-    for (ShardEntry entry : run.getEntriesList()) {
-      if (entry.getPosition() > partial.last() && partial.last() < partial.start().getLast()) {
-        partial.tail().add(entry);
-      }
-    }
-    if (partial.last() < partial.start().getLast()) {
-      ports.probe().count("shard_tail_in_parts");
-      return false;
-    }
-    joining.remove(replica.id);
-    replica.join(partial.start(), partial.tail());
-    onJoined.accept(replica);
-    return true;
   }
 
   private RunRemark append(Replica replica, ShardRun run) {
@@ -166,24 +118,44 @@ public final class Backup {
     if (skipsPast(run, disk.last())) {
       return turnAway(Verdict.EARLY);
     }
+    if (run.getSerializedSize() > SMALL_RUN_BYTES && store.isSwamped()) {
+      // Each other host has its own window, so together they could fill this one's heap.
+      ports.probe().count("shard_run_put_off");
+      return RunRemark.newBuilder().setVerdict(Verdict.EARLY).build();
+    }
     for (int index = 0; index < run.getEntriesCount(); index++) {
       ShardEntry entry = run.getEntries(index);
       if (entry.getPosition() > disk.last()) {
         disk.append(entry);
       }
     }
+    if (replica.finishJoining()) {
+      onJoined.accept(replica);
+    } else if (replica.joining()) {
+      ports.probe().count("shard_tail_in_parts");
+    }
     disk.commit(run.getCommitted());
     replica.raiseHorizon(run.getHorizon());
     String objection = placementCheck.objection(ShardId.unpack(run.getShard()).table());
     MemoryState memory = placementCheck.memory();
-    if (objection.isEmpty() && replica.complete() && memory == MemoryState.MEMORY_ROOMY) {
+    long has = asksFirst(run) ? disk.last() : 0;
+    if (has == 0
+        && objection.isEmpty()
+        && replica.complete()
+        && memory == MemoryState.MEMORY_ROOMY) {
       return RunRemark.getDefaultInstance();
     }
     return RunRemark.newBuilder()
         .setIncomplete(!replica.complete())
         .setObjection(objection)
         .setMemory(memory)
+        .setLast(has)
         .build();
+  }
+
+  /** Whether the primary holds its starting tail back until it hears how much of it is needed. */
+  private static boolean asksFirst(ShardRun run) {
+    return run.getEntriesCount() == 0 && run.getStart().getLast() > run.getStart().getCommitted();
   }
 
   private static boolean skipsPast(ShardRun run, long last) {

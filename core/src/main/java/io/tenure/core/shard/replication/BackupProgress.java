@@ -1,31 +1,52 @@
 package io.tenure.core.shard.replication;
 
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.MemoryState;
 import io.tenure.core.wire.RunRemark;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardRun;
 import io.tenure.core.wire.TermStart;
-import org.jspecify.annotations.Nullable;
 
 /** What a primary has sent to, and heard from, one other member in one term. */
 final class BackupProgress {
   /**
-   * What the acknowledgement of one run will prove.
+   * One run: what its acknowledgement will prove, and enough to write it again.
    *
+   * @param after the position that its entries follow
    * @param through the position synced, or -1 if the run needed no sync
+   * @param toComplete whether it was written for a complete member
    * @param question the last read whose confirmation was asked for before the run was sent
    * @param work its part of the link's {@link Arrears}
    */
-  record Sent(BackupProgress backup, long through, long question, long work) {}
+  record Sent(
+      BackupProgress backup,
+      int attempt,
+      boolean starts,
+      long after,
+      long through,
+      boolean toComplete,
+      long question,
+      long work) {
+    /** Whether nobody waits for its answer any more. */
+    boolean isVoid() {
+      return backup.retired || attempt != backup.attempt;
+    }
+  }
 
   final ShardMember member;
   final Primary primary;
   private final Link link;
   private final long shard;
   private final long term;
-  private final long startsAfter;
-  private @Nullable TermStart unsentStart;
+  private final TermStart start;
+  private final boolean asksFirst;
+  private boolean started;
+
+  /** Rises when all that is unanswered must be written afresh. */
+  private int attempt;
+
   private long sent;
   private long unsentWork;
   private long synced = -1;
@@ -40,14 +61,18 @@ final class BackupProgress {
   private boolean queued;
   private boolean retired;
 
-  BackupProgress(Primary primary, Link link, ShardMember member, long term, TermStart start) {
+  /**
+   * @param asksFirst whether to send no entry until the member has said which it has
+   */
+  BackupProgress(
+      Primary primary, Link link, ShardMember member, TermStart start, boolean asksFirst) {
     this.primary = primary;
     this.link = link;
     this.member = member;
-    this.term = term;
+    this.start = start;
+    this.asksFirst = asksFirst;
+    term = primary.term().getNumber();
     shard = primary.replica().id.packed();
-    unsentStart = start;
-    startsAfter = start.getLast();
     sent = start.getCommitted();
     toldHorizon = start.getHorizon();
     link.retain();
@@ -55,7 +80,7 @@ final class BackupProgress {
   }
 
   boolean joined() {
-    return synced >= startsAfter;
+    return synced >= start.getLast();
   }
 
   long synced() {
@@ -113,6 +138,8 @@ final class BackupProgress {
     boolean untoldForATick = toldCommitted < committedAtTick;
     committedAtTick = primary.tail().committed();
     if (untoldForATick
+        || !started
+        || sent < primary.tail().last()
         || toldHorizon < primary.replica().horizon()
         || !complete
         || !objection.isEmpty()
@@ -127,33 +154,79 @@ final class BackupProgress {
     Tail tail = primary.tail();
     toldCommitted = tail.committed();
     run.setShard(shard).setTerm(term).setCommitted(toldCommitted);
-    if (unsentStart != null) {
-      run.setStart(unsentStart);
-      unsentStart = null;
+    if (!started) {
+      run.setStart(start);
+      started = true;
     }
     if (toldHorizon < primary.replica().horizon()) {
       toldHorizon = primary.replica().horizon();
       run.setHorizon(toldHorizon);
     }
-    int left = room;
-    while (sent < tail.last() && left > 0) {
-      Tail.Change change = tail.at(++sent);
-      ShardEntry entry = complete ? change.entry : change.whole;
-      run.addEntries(entry);
-      left -= entry.getSerializedSize();
-    }
+    long after = sent;
+    long last = asksFirst && synced < 0 ? after : tail.last();
+    int bytes = addEntries(run, after, last, complete, room);
+    sent += run.getEntriesCount();
     long work = unsentWork;
     if (sent < tail.last()) {
-      work = Math.min(work, room - left);
+      work = Math.min(work, bytes);
+    }
+    if (sent < last && bytes >= room) {
       wake();
     }
     unsentWork -= work;
-    return new Sent(this, run.hasStart() || left < room ? sent : -1, primary.questions(), work);
+    long through = run.hasStart() || sent > after ? sent : -1;
+    return new Sent(
+        this, attempt, run.hasStart(), after, through, complete, primary.questions(), work);
+  }
+
+  /** A link keeps no entries while it waits, or a host's many links could fill its heap. */
+  ShardRun writeAgain(Sent earlier) {
+    ShardRun.Builder run = ShardRun.newBuilder().setShard(shard).setTerm(term);
+    if (earlier.isVoid()) {
+      return run.build();
+    }
+    run.setCommitted(primary.tail().committed()).setHorizon(toldHorizon);
+    if (earlier.starts()) {
+      run.setStart(start);
+    }
+    long after = Math.max(earlier.after(), synced);
+    addEntries(run, after, earlier.through(), earlier.toComplete(), Integer.MAX_VALUE);
+    if (after + run.getEntriesCount() < earlier.through()) {
+      // Later runs would be turned away for good, and block the link for every other shard.
+      attempt++;
+      started = synced >= 0;
+      sent = Math.max(synced, start.getCommitted());
+    }
+    return run.build();
+  }
+
+  /** Stops once the room is used, or before a damaged entry. Returns the bytes added. */
+  private int addEntries(
+      ShardRun.Builder run, long after, long through, boolean toComplete, int room) {
+    Store.Tail onDisk = null;
+    int bytes = 0;
+    for (long position = after + 1; position <= through && bytes < room; position++) {
+      Tail.Change change = primary.tail().at(position);
+      boolean whole = !toComplete && (change.needsBody || position <= start.getLast());
+      ShardEntry entry = change.entry();
+      if (entry == null || (whole && entry.getKind() == ShardEntry.Kind.HEAD)) {
+        onDisk = onDisk == null ? primary.replica().disk().tail() : onDisk;
+        try {
+          entry = whole ? onDisk.whole(position) : onDisk.entry(position);
+        } catch (Refusal damaged) {
+          primary.cannotRead(damaged);
+          break;
+        }
+      }
+      run.addEntries(entry);
+      bytes += entry.getSerializedSize();
+    }
+    return bytes;
   }
 
   /** The caller then advances the leader. */
   void acknowledge(long batch, Sent run, RunRemark remark) {
-    if (retired) {
+    if (run.isVoid()) {
       return;
     }
     if (remark.getVerdict() == RunRemark.Verdict.SEALED) {
@@ -162,7 +235,12 @@ final class BackupProgress {
     }
     boolean wasJoined = joined();
     boolean wasComplete = complete;
-    synced = Math.max(synced, run.through());
+    boolean wasHeard = synced >= 0;
+    synced = Math.max(synced, Math.max(run.through(), remark.getLast()));
+    sent = Math.max(sent, synced);
+    if (!wasHeard && sent < primary.tail().last()) {
+      wake();
+    }
     answered = Math.max(answered, run.question());
     if (batch >= latestBatch) {
       latestBatch = batch;

@@ -32,7 +32,8 @@ final class Link {
   private static final int CHEAP_BYTES = 16 << 10;
 
   private static final class Flight {
-    final ShardBatch batch;
+    final long id;
+    final int bytes;
     final List<BackupProgress.Sent> runs;
     final Arrears.Lot lot;
     final PeerTimer.Sent timed;
@@ -45,7 +46,8 @@ final class Link {
 
     Flight(
         ShardBatch batch, List<BackupProgress.Sent> runs, Arrears.Lot lot, PeerTimer.Sent timed) {
-      this.batch = batch;
+      id = batch.getId();
+      bytes = batch.getSerializedSize();
       this.runs = runs;
       this.lot = lot;
       this.timed = timed;
@@ -141,7 +143,7 @@ final class Link {
               : RunRemark.getDefaultInstance();
       BackupProgress.Sent sent = flight.runs.get(run);
       if (remark.getVerdict() == RunRemark.Verdict.EARLY) {
-        flight.early |= !sent.backup().retired();
+        flight.early |= !sent.isVoid();
       } else {
         sent.backup().acknowledge(ack.getId(), sent, remark);
         answered.add(sent.backup().primary);
@@ -173,7 +175,7 @@ final class Link {
 
   private void dropRetired() {
     for (Flight flight : List.copyOf(flights)) {
-      if (flight.runs.stream().allMatch(run -> run.backup().retired())) {
+      if (flight.runs.stream().allMatch(BackupProgress.Sent::isVoid)) {
         timer.dropped();
         land(flight);
         arrears.forgive(flight.lot.work());
@@ -183,11 +185,11 @@ final class Link {
 
   private void land(Flight flight) {
     flights.remove(flight);
-    flightBytes -= flight.batch.getSerializedSize();
+    flightBytes -= flight.bytes;
   }
 
   private void repeat(Flight flight) {
-    if (flight.batch.getSerializedSize() <= CHEAP_BYTES) {
+    if (flight.bytes <= CHEAP_BYTES) {
       transmit(flight);
     } else if (address != null) {
       if (flight.chaser == 0) {
@@ -231,21 +233,27 @@ final class Link {
       flightBytes += whole.getSerializedSize();
       var flight = new Flight(whole, runs, arrears.begin(work), timer.sent(flightBytes));
       flights.add(flight);
-      transmit(flight);
+      transmit(flight, whole);
     }
   }
 
   private void transmit(Flight flight) {
+    ShardBatch.Builder again = batch(flight.id);
+    flight.runs.forEach(sent -> again.addRuns(sent.backup().writeAgain(sent)));
+    transmit(flight, again.build());
+  }
+
+  private void transmit(Flight flight, ShardBatch batch) {
     flight.chaser = 0;
     flight.sentAsOldest = flights.indexOf(flight) == 0;
     if (address != null) {
-      messenger.send(address, flight.batch);
+      messenger.send(address, batch);
     }
   }
 
   private @Nullable Flight find(long id) {
     for (Flight flight : flights) {
-      if (flight.batch.getId() == id) {
+      if (flight.id == id) {
         return flight;
       }
     }

@@ -142,15 +142,12 @@ final class LiveHandle implements PrimaryHandle {
     return Async.attempt(
         () -> {
           requireRoomFor(changes, save);
-          var entries = new ArrayList<ShardEntry>(changes.size());
-          var wholes = new ArrayList<ShardEntry>(changes.size());
+          var proposals = new ArrayList<Tail.Proposal>(changes.size());
           for (ShardEntry.Builder change : changes) {
-            ShardEntry entry =
-                change.setPosition(primary.tail().last() + 1 + entries.size()).build();
-            entries.add(entry);
-            wholes.add(asSentToIncomplete(entry));
+            long position = primary.tail().last() + 1 + proposals.size();
+            proposals.add(propose(change.setPosition(position).build()));
           }
-          return primary.appendAll(entries, wholes, save);
+          return primary.append(proposals, save);
         });
   }
 
@@ -177,6 +174,11 @@ final class LiveHandle implements PrimaryHandle {
   @Override
   public long waitNanos() {
     return primary.waitNanos();
+  }
+
+  @Override
+  public boolean isFullyReplicated() {
+    return serving && primary.isFullyReplicated();
   }
 
   @Override
@@ -237,20 +239,17 @@ final class LiveHandle implements PrimaryHandle {
             .setHead(head)
             .setBody(body)
             .build();
-    ShardEntry whole;
-    try {
-      whole = asSentToIncomplete(entry);
-    } catch (Refusal damaged) {
-      return Async.refused(damaged);
-    }
-    return primary.append(entry, whole, save);
+    return Async.attempt(() -> primary.append(List.of(propose(entry)), save));
   }
 
-  /** Alone, a head would outrank the record that is being copied, and hide its body. */
-  private ShardEntry asSentToIncomplete(ShardEntry entry) {
-    return entry.getKind() == ShardEntry.Kind.HEAD && primary.needsBody(entry.getKey())
-        ? entry.toBuilder().setKind(ShardEntry.Kind.PUT).setBody(body(entry.getKey())).build()
-        : entry;
+  /**
+   * Alone, a head would outrank the record that is being copied, and hide its body. That is read
+   * again as it is sent, but damage found here costs only this change.
+   */
+  private Tail.Proposal propose(ShardEntry entry) {
+    boolean needsBody =
+        entry.getKind() == ShardEntry.Kind.HEAD && primary.needsBody(entry.getKey());
+    return new Tail.Proposal(entry, needsBody, needsBody ? disk().body(entry.getKey()).size() : 0);
   }
 
   /** After the handle the disk may belong to another term, or be gone. */

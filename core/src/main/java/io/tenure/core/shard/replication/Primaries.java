@@ -154,6 +154,13 @@ public final class Primaries {
     reports.check(primary);
   }
 
+  /** Asks that another member lead, if the term has yet to open. */
+  void decline(ShardId shard, ShardTerm term, Refusal damaged) {
+    LOG.warn("Cannot lead shard {}: {}", shard, damaged.reason());
+    ports.probe().count("shard_tail_unreadable");
+    reports.decline(shard, term.getNumber());
+  }
+
   private void enter(Replica replica, ShardTerm term) {
     long shard = replica.id.packed();
     Primary primary = byShard.get(shard);
@@ -164,10 +171,8 @@ public final class Primaries {
     try {
       primary.enter(term);
     } catch (Refusal damaged) {
-      LOG.warn("Cannot lead shard {}: {}", replica.id, damaged.reason());
-      ports.probe().count("shard_tail_unreadable");
       resign(shard);
-      reports.decline(replica.id, term.getNumber());
+      decline(replica.id, term, damaged);
       // If no other member can lead, a copy may yet mend the damage.
       ports.scheduler().after(UNREADABLE_RETRY_NANOS, () -> follow(replica.id));
     }

@@ -7,8 +7,8 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.MemoryState;
-import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
@@ -35,6 +35,9 @@ final class Primary {
 
   /** While a former member may return, its copy is worth more than the tombstones' space. */
   private static final int PATIENT_HORIZON_TICKS = 600;
+
+  /** A larger starting tail is worth a round trip to learn how much of it a member needs. */
+  private static final int SMALL_TAIL_BYTES = 64 << 10;
 
   /** Leaves room for the handles that one term may have. */
   private static final int HANDLE_BITS = 20;
@@ -107,14 +110,11 @@ final class Primary {
     return questions;
   }
 
-  /** Seals earlier terms and sends the members this one's tail. Refused if it cannot be read. */
+  /** Seals earlier terms and sends the members this one's tail. Refused if that is damaged. */
   void enter(ShardTerm next) {
-    if (next.getMembersCount() > 1) {
-      tail.makeWhole(replica.disk().tail());
-    } else {
-      // With nobody to send it to, a damaged entry costs its record and not the shard.
-      tail.extendTo(replica.disk().last());
-    }
+    // With nobody to send it to, a damaged entry costs its record and not the shard.
+    boolean large = next.getMembersCount() > 1 && checkTail() > SMALL_TAIL_BYTES;
+    tail.extendTo(replica.disk().last());
     term = next;
     open = false;
     counted = (int) next.getMembersList().stream().filter(each -> !each.getLeaving()).count();
@@ -122,10 +122,28 @@ final class Primary {
     termStartsAfter = start.getLast();
     retireBackups();
     for (ShardMember member : next.getMembersList().subList(1, next.getMembersCount())) {
-      backups.add(
-          new BackupProgress(this, host.outbox().link(member), member, next.getNumber(), start));
+      backups.add(new BackupProgress(this, host.outbox().link(member), member, start, large));
     }
     syncSoon();
+  }
+
+  /** Returns its size with every body. Of a large one, only damage that is known is refused. */
+  private long checkTail() {
+    Store.Replica disk = replica.disk();
+    Store.Tail entries = disk.tail();
+    long bytes = 0;
+    for (long position = disk.committed() + 1; position <= disk.last(); position++) {
+      bytes += entries.wholeBytes(position);
+      if (bytes <= SMALL_TAIL_BYTES) {
+        entries.whole(position);
+      }
+    }
+    return bytes;
+  }
+
+  /** An entry that a member needs has turned out to be damaged. */
+  void cannotRead(Refusal damaged) {
+    host.decline(replica.id, term, damaged);
   }
 
   void opened() {
@@ -151,6 +169,10 @@ final class Primary {
    */
   boolean needsBody(ByteString key) {
     return !backupsComplete() && replica.disk().position(key) <= termStartsAfter;
+  }
+
+  boolean isFullyReplicated() {
+    return open && whyCannotSave() == null && replica.complete() && backupsComplete();
   }
 
   private boolean backupsComplete() {
@@ -214,22 +236,16 @@ final class Primary {
         member.getHost() + " has no memory for more objects; add hosts, or give them larger heaps");
   }
 
-  Async<Done> append(ShardEntry entry, ShardEntry whole, boolean save) {
-    replica.disk().append(entry);
-    Async<Done> result = tail.add(entry, whole, save);
-    send(Arrears.workOf(whole.getSerializedSize()));
-    return result;
-  }
-
   /** Entries that one caller waits for count as one change, of their joint size. */
-  Async<Done> appendAll(List<ShardEntry> entries, List<ShardEntry> wholes, boolean save) {
-    int bytes = 0;
-    for (int i = 0; i < entries.size(); i++) {
-      replica.disk().append(entries.get(i));
-      bytes += wholes.get(i).getSerializedSize();
+  Async<Done> append(List<Tail.Proposal> proposals, boolean save) {
+    long bytes = 0;
+    for (Tail.Proposal proposal : proposals) {
+      replica.disk().append(proposal.entry());
+      bytes += proposal.bytes();
     }
-    Async<Done> result = tail.addAll(entries, wholes, bytes, save);
-    send(Arrears.workOf(bytes));
+    int size = Math.clamp(bytes, 0, Integer.MAX_VALUE);
+    Async<Done> result = tail.add(proposals, size, save);
+    send(Arrears.workOf(size));
     return result;
   }
 

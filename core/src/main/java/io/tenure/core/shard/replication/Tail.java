@@ -40,22 +40,38 @@ final class Tail {
     }
   }
 
+  /**
+   * A new entry.
+   *
+   * @param keptBytes of the body that an incomplete member must be sent with this head
+   */
+  record Proposal(ShardEntry entry, boolean needsBody, int keptBytes) {
+    int bytes() {
+      return entry.getSerializedSize() + keptBytes;
+    }
+  }
+
   /** One uncommitted entry. */
   static final class Change {
-    final ShardEntry entry;
-
-    /** What a member that may lack the body is sent. */
-    ShardEntry whole;
+    /** Whether a member that is incomplete must be sent the whole record, and not just a head. */
+    final boolean needsBody;
 
     private final int size;
     private final boolean save;
     private @Nullable Async<Done> result;
 
-    private Change(ShardEntry entry, ShardEntry whole, int size, boolean save) {
+    /** Null once no budget counts it. The disk has it. */
+    private @Nullable ShardEntry entry;
+
+    private Change(@Nullable ShardEntry entry, boolean needsBody, int size, boolean save) {
       this.entry = entry;
-      this.whole = whole;
+      this.needsBody = needsBody;
       this.save = save;
       this.size = size;
+    }
+
+    @Nullable ShardEntry entry() {
+      return entry;
     }
 
     /** Whether a caller waits to hear that it has its full number of copies, within the rules. */
@@ -90,16 +106,13 @@ final class Tail {
     return changes.get((int) (position - committed - 1));
   }
 
-  Async<Done> add(ShardEntry entry, ShardEntry whole, boolean save) {
-    return await(new Change(entry, whole, whole.getSerializedSize(), save));
-  }
-
   /** The caller waits for the last entry, which is charged for all. */
-  Async<Done> addAll(List<ShardEntry> entries, List<ShardEntry> wholes, int bytes, boolean save) {
-    for (int i = 0; i < entries.size() - 1; i++) {
-      changes.add(new Change(entries.get(i), wholes.get(i), 0, false));
+  Async<Done> add(List<Proposal> proposals, int bytes, boolean save) {
+    for (Proposal each : proposals.subList(0, proposals.size() - 1)) {
+      changes.add(new Change(each.entry(), each.needsBody(), 0, false));
     }
-    return await(new Change(entries.getLast(), wholes.getLast(), bytes, save));
+    Proposal last = proposals.getLast();
+    return await(new Change(last.entry(), last.needsBody(), bytes, save));
   }
 
   private Async<Done> await(Change change) {
@@ -111,22 +124,10 @@ final class Tail {
     return result;
   }
 
-  /** Takes the whole tail from the disk, since a new term's members may lack any body. */
-  void makeWhole(List<ShardEntry> entries) {
-    for (ShardEntry whole : entries) {
-      if (whole.getPosition() > last()) {
-        changes.add(new Change(whole, whole, 0, false));
-      } else {
-        at(whole.getPosition()).whole = whole;
-      }
-    }
-  }
-
-  /** Makes room for entries that are on the disk and need not be sent. */
+  /** Makes room for entries that are only on the disk. */
   void extendTo(long position) {
     while (last() < position) {
-      changes.add(
-          new Change(ShardEntry.getDefaultInstance(), ShardEntry.getDefaultInstance(), 0, false));
+      changes.add(new Change(null, true, 0, false));
     }
   }
 
@@ -142,11 +143,13 @@ final class Tail {
   }
 
   /**
-   * Lets go of all callers. The entries stay, but a stuck shard no longer crowds out the others.
+   * Lets go of all callers. The entries stay on disk, but a stuck shard no longer crowds out the
+   * others.
    */
   List<Async<Done>> takeResults() {
     var results = new ArrayList<Async<Done>>();
     for (Change change : changes) {
+      change.entry = null;
       Async<Done> result = takeResult(change);
       if (result != null) {
         results.add(result);

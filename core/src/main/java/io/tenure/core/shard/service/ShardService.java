@@ -60,7 +60,6 @@ public final class ShardService implements Shards {
   private final Replicas replicas;
   private final Primaries primaries;
   private final Copier copier;
-  private final Backup backup;
   private final PlacementCheck placementCheck;
   private final FailoverWaits failoverWaits;
   private long rosterChangedNanos;
@@ -101,9 +100,7 @@ public final class ShardService implements Shards {
             placementCheck,
             steps,
             primaries::coverageChanged);
-    backup =
-        new Backup(
-            ports, messenger, store, map, replicas, primaries, placementCheck, copier::consider);
+    new Backup(ports, messenger, store, map, replicas, primaries, placementCheck, copier::consider);
     new DiskService(ports.self(), replicas, primaries, steps).serve(messenger, controller);
 
     var changed =
@@ -232,7 +229,6 @@ public final class ShardService implements Shards {
     if (replica == null || state == null) {
       return;
     }
-    backup.forgetBefore(shard, state.getOpen().getNumber());
     if (isSpare(replica, state)) {
       replicas.drop(replica);
     } else {
