@@ -41,6 +41,7 @@ final class Gatekeeper implements HostPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(Gatekeeper.class);
   private static final long NOTICE_NANOS = SECONDS.toNanos(1);
   private static final long MAX_REFUSAL_NANOS = SECONDS.toNanos(16);
+  private static final int MOST_HEADROOMS = 3;
   // Whatever the rules say, copies leave this much of the disk for the writes of clients.
   private static final int FLOOR_PERCENT = 2;
   private static final long MAX_FLOOR_BYTES = 1L << 30;
@@ -66,6 +67,8 @@ final class Gatekeeper implements HostPolicy {
   // A refusal that is soon followed by another stands for longer, or moves would go to and fro.
   private long refusalNanos;
   private long refusedAtNanos;
+  // How often it has begun to turn copies away since the hosts or the operator's orders changed.
+  private int refusals;
   private long reservedBytes;
   private long expectedBytes;
   // The most that was free when the store had no room. Copies stay well clear of it.
@@ -91,6 +94,8 @@ final class Gatekeeper implements HostPolicy {
     this.memory = memory;
     pacer = new Pacer(ports.scheduler(), orders.bytesPerSecond());
     orders.onChange(() -> pacer.setRate(orders.bytesPerSecond()));
+    orders.onChange(() -> refusals = 0);
+    roster.onChange(() -> refusals = 0);
     notice = new Coalesced(ports.scheduler(), 0, this::notifyLeader);
     repeat = new Coalesced(ports.scheduler(), NOTICE_NANOS, this::notifyLeader);
     terms = new TermJudge(roster, tables);
@@ -185,6 +190,7 @@ final class Gatekeeper implements HostPolicy {
       boolean again = refusalNanos > 0 && now - refusedAtNanos < 4 * MAX_REFUSAL_NANOS;
       refusalNanos = again ? Math.min(2 * refusalNanos, MAX_REFUSAL_NANOS) : NOTICE_NANOS;
       refusedAtNanos = now;
+      refusals++;
     }
     if (refusedBytes.put(table, bytes) == null) {
       ports.probe().count("layout_copy_turned_away");
@@ -209,9 +215,12 @@ final class Gatekeeper implements HostPolicy {
     }
     if (refusalNanos <= NOTICE_NANOS
         || ports.scheduler().nowNanos() - refusedAtNanos >= refusalNanos) {
+      // The planner sends several replicas at once and takes them back together. So a host that
+      // asked for more as soon as one would fit would be sent the same ones for ever.
+      double headroom = Terrain.HEADROOM * Math.clamp(refusals, 1, MOST_HEADROOMS);
       refusedBytes
           .entrySet()
-          .removeIf(last -> fits(last.getKey(), last.getValue() + expectedBytes, Terrain.HEADROOM));
+          .removeIf(last -> fits(last.getKey(), last.getValue() + expectedBytes, headroom));
     }
     ports.probe().count("layout_disk_notice");
     Address leader = controller.leader();
