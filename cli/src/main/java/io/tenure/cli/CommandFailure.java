@@ -42,6 +42,11 @@ public final class CommandFailure extends RuntimeException {
         : new IllegalStateException(failed);
   }
 
+  /** The same, naming the host that answered, for a command that uses many. */
+  public CommandFailure at(HostClient host) {
+    return new CommandFailure(status, code, getMessage() + " (at " + host.url() + ")");
+  }
+
   public int status() {
     return status;
   }

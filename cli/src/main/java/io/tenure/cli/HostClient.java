@@ -6,16 +6,22 @@ import io.tenure.protocol.tls.CertificateFile;
 import io.tenure.protocol.tls.TlsFailures;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
@@ -29,6 +35,7 @@ public final class HostClient {
   public static final Duration USUAL_TIMEOUT = Duration.ofSeconds(75);
 
   private static final int CONNECT_MS = 5_000;
+  private static final int PIECE_BYTES = 64 << 10;
 
   private final String base;
   private final Duration timeout;
@@ -60,6 +67,10 @@ public final class HostClient {
   /** A client for another host of the same group, with the same certificate. */
   public HostClient at(String url, Duration timeout) {
     return new HostClient(this, url, timeout);
+  }
+
+  String url() {
+    return base;
   }
 
   /** What the Java client needs to reach the same group; null if it has no TLS. */
@@ -125,13 +136,42 @@ public final class HostClient {
     }
   }
 
-  private static void send(HttpURLConnection http, byte[] body) throws IOException {
+  private void send(HttpURLConnection http, byte[] body) throws IOException {
     http.setDoOutput(true);
     http.setRequestProperty("Content-Type", "application/json");
     // Streaming also stops the JDK from silently sending the request twice.
     http.setFixedLengthStreamingMode(body.length);
     try (OutputStream out = http.getOutputStream()) {
-      out.write(body);
+      for (int from = 0; from < body.length; from += PIECE_BYTES) {
+        writeInTime(out, body, from);
+      }
+    }
+  }
+
+  /**
+   * No setting limits a write, and a frozen host takes nothing once its buffers are full. But an
+   * interrupt closes the socket that a virtual thread is waiting for.
+   */
+  private void writeInTime(OutputStream out, byte[] body, int from) throws IOException {
+    var write =
+        new FutureTask<Boolean>(
+            () -> {
+              out.write(body, from, Math.min(PIECE_BYTES, body.length - from));
+              out.flush();
+              return true;
+            });
+    Thread.startVirtualThread(write);
+    try {
+      write.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException failed) {
+      throw failed.getCause() instanceof IOException broken ? broken : new IOException(failed);
+    } catch (TimeoutException stuck) {
+      throw new SocketTimeoutException("Write timed out");
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    } finally {
+      write.cancel(true);
     }
   }
 

@@ -3,6 +3,7 @@ package io.tenure.cli.data;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.host.status.HttpAddresses;
+import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,16 +13,20 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hosts through which an import enters one cluster. The host that takes an object decides its
- * name, which is most of the work, so every host that can be reached takes a share.
+ * The hosts through which an import, a backup or a restore enters one cluster. The host that takes
+ * a call does much of its work, so every host that can be reached takes a share.
  */
 final class Entrances {
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A host that is cut off from its cluster still answers, and refuses all that it is asked. */
+  private static final Duration REST_AFTER_REFUSING = Duration.ofSeconds(5);
 
   private static final class Entrance {
     final HostClient host;
     final String process;
     int calls;
+    long restsUntilNanos = System.nanoTime();
 
     Entrance(HostClient host, String process) {
       this.host = host;
@@ -51,7 +56,10 @@ final class Entrances {
     return Math.max(1, others.size());
   }
 
-  /** Through the least busy host. One that stops answering is left out from then on. */
+  /**
+   * Through the least busy host. One that stops answering is left out from then on, and one that
+   * says {@code UNAVAILABLE} for a while, so that the repeat goes through another.
+   */
   <T> T call(Function<HostClient, T> repeatable) {
     return call(null, repeatable);
   }
@@ -63,6 +71,10 @@ final class Entrances {
       try {
         return repeatable.apply(entrance.host);
       } catch (CommandFailure failure) {
+        if (failure.code() == ErrorCode.UNAVAILABLE) {
+          rest(entrance);
+          throw failure.at(entrance.host);
+        }
         if (failure.code() != null || entrance.equals(named)) {
           throw failure;
         }
@@ -88,9 +100,15 @@ final class Entrances {
         : others.get(ThreadLocalRandom.current().nextInt(others.size())).process;
   }
 
+  private synchronized void rest(Entrance entrance) {
+    entrance.restsUntilNanos = System.nanoTime() + REST_AFTER_REFUSING.toNanos();
+  }
+
   private synchronized Entrance enter(@Nullable String process) {
+    long now = System.nanoTime();
     Entrance entrance =
         others.stream()
+            .filter(each -> each.restsUntilNanos - now <= 0)
             .min(Comparator.comparingInt(each -> each.process.equals(process) ? -1 : each.calls))
             .orElse(named);
     entrance.calls++;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of a restore. Each is safe to repeat, from any machine. */
 final class Restoration {
@@ -28,12 +29,17 @@ final class Restoration {
   private final Consumer<String> progress;
   private final LongAdder restored = new LongAdder();
 
+  /** The group's, when this run last looked or began one. Null at a host that does not say. */
+  private @Nullable Integer era;
+
   Restoration(
       HostClient named,
       BackupFolder folder,
       List<ClassSize> parts,
       Selection selection,
+      @Nullable Integer era,
       Consumer<String> progress) {
+    this.era = era;
     this.named = named;
     this.folder = folder;
     this.parts = parts;
@@ -41,21 +47,33 @@ final class Restoration {
     this.progress = progress;
   }
 
+  /** Refuses as {@link #close} would, and changes nothing. */
+  void check(String name, int savedEra, @Nullable String replacing) {
+    if (era != null) {
+      var begin = new Restores.Begin(name, savedEra, replacing, era);
+      Pending.begin(progress, () -> named.post("/v1/restore/check", begin, Map.class));
+    }
+  }
+
   /** Closes the group to game servers. */
-  void close(BackupRoutes.Begin begin) {
-    Pending.begin(progress, () -> named.post("/v1/restore", begin, Map.class));
+  void close(String name, int savedEra, @Nullable String replacing) {
+    var begin = new Restores.Begin(name, savedEra, replacing, era);
+    era =
+        Pending.begin(progress, () -> named.post("/v1/restore", begin, BackupRoutes.Begun.class))
+            .era();
   }
 
   /** Returns once every owner must have stopped. */
   Restores.Plan plan(String name) {
-    String path = "/v1/restore/plan/" + HostClient.encode(name);
+    String path =
+        "/v1/restore/plan/" + HostClient.encode(name) + (era == null ? "" : "?era=" + era);
     return Pending.await(progress, () -> named.get(path, Restores.Plan.class));
   }
 
   /**
    * Makes the selected objects those of the backup.
    *
-   * @param homes for each cluster of the backup, where its objects go
+   * @param homes for each cluster of the backup, the joined one that its objects go to
    * @param objects how many there are to put
    */
   void rewrite(Restores.Plan plan, Map<String, String> homes, long objects) {
@@ -70,7 +88,7 @@ final class Restoration {
   }
 
   void open(Restores.Plan plan) {
-    var finish = new BackupRoutes.Finish(plan.restore());
+    var finish = new BackupRoutes.Finish(plan.restore(), era);
     Pending.await(progress, () -> named.post("/v1/restore/finish", finish, Map.class));
   }
 

@@ -7,15 +7,14 @@ import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.backup.Restores;
 import io.tenure.host.api.BackupRoutes;
-import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
@@ -61,7 +60,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
       paramLabel = "CLASS",
       split = ",",
       description = "Restore only these classes.")
-  List<String> classes = List.of();
+  @Nullable List<String> classes;
 
   @Option(
       names = "--ids",
@@ -100,19 +99,16 @@ public final class RestoreCommand implements Subcommand, Runnable {
     }
     long objects = checkAndCount();
 
-    var standing = Backoff.retrying(() -> named.get("/v1/restore", BackupRoutes.Standing.class));
+    BackupRoutes.Standing standing = standing();
     Map<String, String> homes = homes(standing.homes());
     // A minted id must not be put in two homes under one name.
     String name = folder.id() + (homes.containsValue(home) ? "-" + home : "") + selection.suffix();
-    Map<String, ClassEntry> live = named.get("/v1/classes", ClassRoutes.Listing.class).classes();
-    var differing = new TreeMap<>(manifest.classes());
-    differing
-        .entrySet()
-        .removeIf(
-            each ->
-                !selection.touches(each.getKey())
-                    || each.getValue().equals(live.get(each.getKey())));
-    List<String> otherRules = differing.keySet().stream().filter(live::containsKey).toList();
+    // A retired cluster may still run, but takes no part.
+    homes.replaceAll((_, to) -> Objects.requireNonNull(standing.homes().get(to)));
+    var saved =
+        new SavedClasses(
+            named, manifest.classes(), selection, standing.homes().keySet(), out::progress);
+    List<String> otherRules = saved.withOtherRules();
     if (!otherRules.isEmpty()) {
       out.progress(
           "The saved rules of %s differ from the present ones, which %s"
@@ -121,14 +117,15 @@ public final class RestoreCommand implements Subcommand, Runnable {
     if (!selection.isAll()) {
       out.progress(PART_WARNING);
     }
+    if (!rules) {
+      saved.keepPresentRules();
+    }
     if (dryRun) {
-      preview(live.keySet(), otherRules);
+      saved.apply(force, true);
+      preview(saved.live(), otherRules);
       return;
     }
-    if (!rules) {
-      otherRules.forEach(differing::remove);
-    }
-    restore(name, standing.backup(), differing, homes, objects);
+    restore(name, standing, saved, homes, objects);
     out.print(
         new Report(manifest.taken(), objects),
         () ->
@@ -165,10 +162,11 @@ public final class RestoreCommand implements Subcommand, Runnable {
 
   private void restore(
       String name,
-      @Nullable String unfinished,
-      Map<String, ClassEntry> toApply,
+      BackupRoutes.Standing standing,
+      SavedClasses saved,
       Map<String, String> homes,
       long objects) {
+    String unfinished = standing.backup();
     // The group is looked at once more while it is closed, under a name that cannot rewrite it.
     String look = name + "-if-empty";
     boolean ours = name.equals(unfinished) || look.equals(unfinished);
@@ -181,22 +179,21 @@ public final class RestoreCommand implements Subcommand, Runnable {
     if (mustBeEmpty && !ours) {
       occupiedClass().ifPresent(RestoreCommand::refuseToOverwrite);
     }
-    if (!toApply.isEmpty()) {
-      var apply = new ClassRoutes.Apply(toApply, force, null, "for a restore", false);
-      Pending.await(out::progress, () -> named.post("/v1/classes", apply, Map.class));
-    }
-    var steps = new Restoration(named, folder, parts(), selection, out::progress);
-    steps.close(new BackupRoutes.Begin(mustBeEmpty ? look : name, manifest.era(), unfinished));
-    out.progress("The group is closed to game servers");
+    var steps = new Restoration(named, folder, parts(), selection, standing.era(), out::progress);
+    String first = mustBeEmpty ? look : name;
+    steps.check(first, manifest.era(), unfinished);
+    saved.apply(force, false);
     Optional<String> occupied = Optional.empty();
     try {
-      Restores.Plan plan = steps.plan(mustBeEmpty ? look : name);
+      steps.close(first, manifest.era(), unfinished);
+      out.progress("The group is closed to game servers");
+      Restores.Plan plan = steps.plan(first);
       if (mustBeEmpty) {
         occupied = occupiedClass();
       }
       if (occupied.isEmpty()) {
         if (mustBeEmpty) {
-          steps.close(new BackupRoutes.Begin(name, manifest.era(), look));
+          steps.close(name, manifest.era(), look);
           plan = steps.plan(name);
         }
         if (!plan.loaded()) {
@@ -205,11 +202,30 @@ public final class RestoreCommand implements Subcommand, Runnable {
       }
       steps.open(plan);
     } catch (CommandFailure failure) {
-      throw CommandFailure.refused(
-          failure.getMessage()
-              + "\nThe group stays closed to game servers until this command is run again");
+      throw CommandFailure.refused(failure.getMessage() + "\n" + aftermath(Set.of(name, look)));
     }
     occupied.ifPresent(RestoreCommand::refuseToOverwrite);
+  }
+
+  private BackupRoutes.Standing standing() {
+    return Backoff.retrying(() -> named.get("/v1/restore", BackupRoutes.Standing.class));
+  }
+
+  /** What a run that has failed leaves. Another may have finished, and must not be undone. */
+  private String aftermath(Set<String> ownNames) {
+    String unfinished;
+    try {
+      unfinished = standing().backup();
+    } catch (CommandFailure unheard) {
+      return "Whether the group is closed is not known. Ask another host for `tenure config history`, and run this command again only if no restore has opened the group since";
+    }
+    if (unfinished == null) {
+      return "The group is open. `tenure config history` shows whether a restore has been finished; another would undo all that has been saved since";
+    }
+    return ownNames.contains(unfinished)
+        ? "The group stays closed to game servers until this command is run again"
+        : "The group is closed for the restore of backup %s, and not for this one"
+            .formatted(unfinished);
   }
 
   /** For each cluster with objects in the backup, the name to put them under. */

@@ -22,9 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 record Selection(SortedSet<String> classes, SortedMap<String, SortedSet<String>> ids) {
   /** Refuses a class that the backup does not have, as restoring it would only empty it. */
-  static Selection of(List<String> classes, @Nullable Path idsFile, Set<String> saved) {
-    var selection = new Selection(new TreeSet<>(classes), new TreeMap<>());
-    classes.forEach(each -> requireSaved(each, saved, "--class"));
+  static Selection of(@Nullable List<String> classes, @Nullable Path idsFile, Set<String> saved) {
+    var selection = new Selection(new TreeSet<>(), new TreeMap<>());
+    if (classes != null) {
+      if (classes.isEmpty()) {
+        throw CommandFailure.badInput("--class names no class");
+      }
+      classes.forEach(each -> requireSaved(each, saved, "--class"));
+      selection.classes.addAll(classes);
+    }
     if (idsFile != null) {
       selection.readIds(idsFile, saved);
     }

@@ -12,10 +12,10 @@ import io.tenure.client.Claim;
 import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
 import io.tenure.client.TenureException;
+import io.tenure.core.backup.Restores;
 import io.tenure.examples.Inventory;
 import io.tenure.examples.Player;
 import io.tenure.examples.Trades;
-import io.tenure.host.api.BackupRoutes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -189,7 +189,7 @@ class BadDeployTest {
         .forEach(line -> sums.put(line.substring(66), line.substring(0, 64)));
     byte[] id = MessageDigest.getInstance("SHA-256").digest(sums.toString().getBytes(UTF_8));
     var look =
-        new BackupRoutes.Begin(HexFormat.of().formatHex(id, 0, 8) + "-aus-if-empty", 0, null);
+        new Restores.Begin(HexFormat.of().formatHex(id, 0, 8) + "-aus-if-empty", 0, null, null);
     until(() -> new HostClient(lab.host("aus/h1").http()).post("/v1/restore", look, Map.class));
 
     assertThat(operator.refused("restore --home aus " + backup)).contains("has inventory objects");

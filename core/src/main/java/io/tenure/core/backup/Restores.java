@@ -43,6 +43,17 @@ public final class Restores {
   private final Rewriter rewriter;
 
   /**
+   * Asks to close the group.
+   *
+   * @param backup stands for all that will be put, and where
+   * @param era the backup's own, which the group's will exceed
+   * @param replacing the unfinished restore that this one takes the place of
+   * @param seenEra the group's, when it was found fit to be restored
+   */
+  public record Begin(
+      String backup, int era, @Nullable String replacing, @Nullable Integer seenEra) {}
+
+  /**
    * What is left to do.
    *
    * @param restore the configuration version that began it
@@ -76,37 +87,75 @@ public final class Restores {
     return homes;
   }
 
-  /**
-   * Closes the group, once every shard has answered, unless this very restore can go on.
-   *
-   * @param backup stands for all that will be put, and where
-   * @param era the backup's own, which the group's will exceed
-   * @param replacing the unfinished restore that this one may take the place of
-   */
-  public Async<Done> begin(String backup, int era, @Nullable String replacing, String author) {
-    Configuration present = group.configuration();
-    Restore restore = present.getRestore();
-    if (present.hasRestore()
-        && restore.getBackup().equals(backup)
-        && (restore.getLoaded() || restore.getSince() == present.getVersion())) {
-      return Async.DONE;
-    }
-    String unfinished = restore.getBackup();
-    if (present.hasRestore() && !unfinished.equals(backup) && !unfinished.equals(replacing)) {
-      throw new Refusal(
-          ErrorCode.CONFLICT, "the restore of backup " + unfinished + " has begun meanwhile");
-    }
-    musters.requireAtRest();
-    return count()
-        .then(all -> change(new Change.BeginRestore(backup, era), present.getVersion(), author));
+  /** Refuses as {@link #begin} would, and changes nothing. */
+  public Async<Done> check(Begin begin) {
+    return goesOn(begin) ? Async.DONE : requireReady(begin);
   }
 
-  /** Refused as {@code CHANGE_PENDING} until every owner must have stopped. */
-  public Async<Plan> plan(String backup) {
+  /**
+   * Closes the group, once every shard has answered, unless this very restore can go on. Gives the
+   * restore's era.
+   */
+  public Async<Integer> begin(Begin begin, String author) {
+    Configuration present = group.configuration();
+    if (goesOn(begin)) {
+      return Async.of(present.getEra());
+    }
+    var closing = new Change.BeginRestore(begin.backup(), begin.era());
+    return requireReady(begin)
+        .then(ready -> change(closing, present.getVersion(), author))
+        .map(Configuration::getEra);
+  }
+
+  private boolean goesOn(Begin begin) {
     Configuration present = group.configuration();
     Restore restore = present.getRestore();
+    return present.hasRestore()
+        && restore.getBackup().equals(begin.backup())
+        && (restore.getLoaded() || restore.getSince() == present.getVersion());
+  }
+
+  /** The command may have stalled for any time since it looked at the group. */
+  private Async<Done> requireReady(Begin begin) {
+    Configuration present = group.configuration();
+    requireEra(begin.seenEra());
+    String unfinished = present.getRestore().getBackup();
+    if (!present.hasRestore() && begin.replacing() != null) {
+      throw conflict("the restore of backup " + begin.replacing() + " has ended meanwhile");
+    }
+    if (present.hasRestore()
+        && !unfinished.equals(begin.backup())
+        && !unfinished.equals(begin.replacing())) {
+      throw conflict("the restore of backup " + unfinished + " has begun meanwhile");
+    }
+    musters.requireAtRest();
+    return count().map(all -> Done.DONE);
+  }
+
+  /**
+   * Each restore begins an era, so this shows that no other has begun. An older command has none.
+   */
+  private void requireEra(@Nullable Integer era) {
+    int present = group.configuration().getEra();
+    if (era != null && present < era) {
+      throw behind();
+    }
+    if (era != null && present > era) {
+      throw conflict("another restore has begun meanwhile, or data has been written off");
+    }
+  }
+
+  /**
+   * Refused as {@code CHANGE_PENDING} until every owner must have stopped.
+   *
+   * @param era from {@link #begin}
+   */
+  public Async<Plan> plan(String backup, @Nullable Integer era) {
+    Configuration present = group.configuration();
+    Restore restore = present.getRestore();
+    requireEra(era);
     if (!present.hasRestore() || !restore.getBackup().equals(backup)) {
-      throw new Refusal(ErrorCode.CHANGE_PENDING, "waiting for this host to learn of the restore");
+      throw era == null ? behind() : conflict("the restore has ended meanwhile");
     }
     if (restore.getLoaded()) {
       return Async.of(new Plan(restore.getSince(), true, List.of(), List.of()));
@@ -199,18 +248,19 @@ public final class Restores {
    * Opens the group. That takes two changes, as the second is made only when the first has reached
    * every active host, and so none that serves a game server would still take a late request.
    */
-  public Async<Done> finish(long restore, String author) {
+  public Async<Done> finish(long restore, @Nullable Integer era, String author) {
     Configuration present = group.configuration();
     if (!present.hasRestore() && present.getVersion() > restore) {
+      requireEra(era);
       return Async.DONE;
     }
     if (present.getRestore().getSince() == restore && present.getRestore().getLoaded()) {
-      return change(new Change.EndRestore(), present.getVersion(), author);
+      return change(new Change.EndRestore(), present.getVersion(), author).map(open -> Done.DONE);
     }
     rewriter.requireLoading(restore);
     return change(new Change.EndRestore(), restore, author)
         .then(loaded -> group.catchUp(restore + 1))
-        .then(caughtUp -> finish(restore, author));
+        .then(caughtUp -> finish(restore, era, author));
   }
 
   /**
@@ -228,18 +278,23 @@ public final class Restores {
         Muster.newBuilder().setStep(Muster.Step.COUNT).setVersion(configView.version()).build());
   }
 
-  private Async<Done> change(Change change, long after, String author) {
+  private static Refusal conflict(String why) {
+    return new Refusal(ErrorCode.CONFLICT, why);
+  }
+
+  private static Refusal behind() {
+    return new Refusal(
+        ErrorCode.CHANGE_PENDING, "waiting for this host to learn of a later configuration");
+  }
+
+  private Async<Configuration> change(Change change, long after, String author) {
     return group
         .operator()
         .change(new ChangeRequest(change, after, "", author, false))
         .handle(
-            outcome -> Async.DONE,
+            outcome -> Async.of(outcome.configuration()),
             refusal -> {
-              throw refusal.code() == ErrorCode.CONFLICT
-                  ? new Refusal(
-                      ErrorCode.CHANGE_PENDING,
-                      "waiting for this host to learn of a later configuration")
-                  : refusal;
+              throw refusal.code() == ErrorCode.CONFLICT ? behind() : refusal;
             });
   }
 }

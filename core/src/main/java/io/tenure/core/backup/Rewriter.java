@@ -59,8 +59,7 @@ final class Rewriter {
   void requireLoading(long restore) {
     Configuration configuration = configView.group().configuration();
     if (configuration.getVersion() != restore || configuration.getRestore().getSince() != restore) {
-      throw new Refusal(
-          ErrorCode.CONFLICT, "the configuration changed during the restore; run it again");
+      throw new Refusal(ErrorCode.CONFLICT, "the configuration changed during the restore");
     }
     // The group opens only when no host is active under this version, so no late request gets in.
     if (!configView.group().active()) {

@@ -60,11 +60,13 @@ public final class BackupRoutes implements RouteSet {
    *
    * @param backup the one that is being restored, if any
    * @param homes for each cluster that has ever joined, the one that has its objects now
+   * @param era null from a host of release 0.3.0, as in all that follow
    */
-  public record Standing(@Nullable String backup, Map<String, String> homes) {}
+  public record Standing(
+      @Nullable String backup, Map<String, String> homes, @Nullable Integer era) {}
 
-  /** Names a backup, and the unfinished restore that it is to replace, if any. */
-  public record Begin(String backup, int era, @Nullable String replacing) {}
+  /** The era that a restore has begun. */
+  public record Begun(@Nullable Integer era) {}
 
   /** Objects that were saved in one cluster. */
   public record Put(long restore, String className, String home, List<Line> objects) {}
@@ -79,7 +81,7 @@ public final class BackupRoutes implements RouteSet {
   public record Cleared(boolean more) {}
 
   /** Names a restore. */
-  public record Finish(long restore) {}
+  public record Finish(long restore, @Nullable Integer era) {}
 
   @Override
   public void addTo(Router router, Node node) {
@@ -116,11 +118,18 @@ public final class BackupRoutes implements RouteSet {
     router.post(
         "/v1/restore",
         Role.OPERATOR,
-        Begin.class,
-        (call, body) ->
-            restores.begin(body.backup(), body.era(), body.replacing(), call.principal()));
+        Restores.Begin.class,
+        (call, body) -> restores.begin(body, call.principal()).map(Begun::new));
+    router.post(
+        "/v1/restore/check",
+        Role.OPERATOR_STEP,
+        Restores.Begin.class,
+        (_, body) -> restores.check(body));
+
     router.get(
-        "/v1/restore/plan/{backup}", Role.OPERATOR, call -> restores.plan(call.path("backup")));
+        "/v1/restore/plan/{backup}",
+        Role.OPERATOR,
+        call -> restores.plan(call.path("backup"), era(call.query("era"))));
     router.post(
         "/v1/restore/objects", Role.OPERATOR_STEP, Put.class, (_, body) -> put(restores, body));
     router.post(
@@ -140,7 +149,7 @@ public final class BackupRoutes implements RouteSet {
         "/v1/restore/finish",
         Role.OPERATOR,
         Finish.class,
-        (call, body) -> restores.finish(body.restore(), call.principal()));
+        (call, body) -> restores.finish(body.restore(), body.era(), call.principal()));
   }
 
   private static Taken taken(Backups.Taken cut) {
@@ -159,7 +168,16 @@ public final class BackupRoutes implements RouteSet {
   private static Standing standing(Configuration held, Restores restores) {
     var homes = new TreeMap<String, String>();
     restores.homes().forEach((cluster, seat) -> homes.put(cluster, seat.getCluster()));
-    return new Standing(held.hasRestore() ? held.getRestore().getBackup() : null, homes);
+    return new Standing(
+        held.hasRestore() ? held.getRestore().getBackup() : null, homes, held.getEra());
+  }
+
+  private static @Nullable Integer era(@Nullable String text) {
+    try {
+      return text == null ? null : Integer.valueOf(text);
+    } catch (NumberFormatException bad) {
+      throw new Refusal(ErrorCode.INVALID, "era must be a number");
+    }
   }
 
   private static <T> List<T> batch(List<T> objects) {

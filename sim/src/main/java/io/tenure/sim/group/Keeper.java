@@ -90,13 +90,22 @@ public final class Keeper {
 
   /** Returns the restore's number. */
   public long close(Backup backup) {
-    call(service -> service.restores().begin(backup.name(), backup.era(), null, "keeper"));
-    return call(service -> service.restores().plan(backup.name())).restore();
+    return plan(backup, begin(backup)).restore();
+  }
+
+  private int begin(Backup backup) {
+    var begin = new Restores.Begin(backup.name(), backup.era(), null, null);
+    return call(service -> service.restores().begin(begin, "keeper"));
+  }
+
+  private Restores.Plan plan(Backup backup, int era) {
+    return call(service -> service.restores().plan(backup.name(), era));
   }
 
   public void restore(Backup backup) {
-    long restore = close(backup);
-    Restores.Plan plan = call(service -> service.restores().plan(backup.name()));
+    int era = begin(backup);
+    Restores.Plan plan = plan(backup, era);
+    long restore = plan.restore();
     if (!plan.loaded()) {
       backup.objects().keySet().forEach(name -> put(restore, backup, name));
       for (Source source : plan.sources()) {
@@ -107,18 +116,19 @@ public final class Keeper {
         }
       }
     }
-    call(service -> service.restores().finish(restore, "keeper"));
+    call(service -> service.restores().finish(restore, era, "keeper"));
   }
 
   /** Restores these objects alone. */
   public void restore(Backup backup, List<Name> names) {
-    long restore = close(backup);
+    int era = begin(backup);
+    long restore = plan(backup, era).restore();
     names.stream()
         .filter(backup.objects()::containsKey)
         .forEach(name -> put(restore, backup, name));
     names.forEach(
         name -> call(at -> at.restores().clear(restore, name.className(), List.of(name.id()))));
-    call(service -> service.restores().finish(restore, "keeper"));
+    call(service -> service.restores().finish(restore, era, "keeper"));
   }
 
   public void put(long restore, Backup backup, Name name) {

@@ -1,0 +1,176 @@
+package io.tenure.cli.operations;
+
+import static io.tenure.cli.Waiting.until;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import io.tenure.cli.Main;
+import io.tenure.cli.lab.Lab;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores that stall, are refused, or meet another group than the one that was saved. */
+class RestoreTest {
+  private static final String COMMON =
+      """
+      shards: 2
+      settings: {session-ttl: 4s}
+      java-options: [-XX:TieredStopAtLevel=1]
+      """;
+  private static final String ONE =
+      """
+      clusters: {use: {hosts: 1}}
+      joined: [use]
+      classes: {inventory: {replicas: 1, survive: rack}}
+      """;
+  private static final String TWO =
+      """
+      clusters: {use: {hosts: 1}, deu: {hosts: 1}}
+      joined: [use, deu]
+      classes:
+        inventory: {replicas: 1, survive: rack}
+        escrow: {replicas: 1, survive: cluster, standbys: {use: [deu]}}
+      """;
+
+  @TempDir(cleanup = ON_SUCCESS)
+  Path folder;
+
+  private Lab lab;
+  private Terminal operator;
+  private Players players;
+  private String backup;
+
+  @AfterEach
+  void stop() {
+    lab.close();
+  }
+
+  @Test
+  void aRunThatStalledBeforeClosingLeavesAReopenedGroupAlone() throws IOException {
+    startAndBackUp(ONE);
+    changeRules();
+    var interrupt = new IllegalStateException("interrupted");
+    stallAt(
+        "is closed",
+        " --overwrite",
+        () -> {
+          throw interrupt;
+        });
+
+    // It speaks of the rules once it has seen the unfinished restore.
+    String said = stallAt("saved rules", "", () -> finishAnotherRun(""));
+
+    assertThat(said).contains("has ended meanwhile");
+    assertThat(players.load("inventory", "ann")).isEqualTo("saved since");
+
+    said = stallAt("saved rules", " --overwrite", () -> finishAnotherRun(" --overwrite"));
+
+    assertThat(said).contains("another restore has begun meanwhile");
+    assertThat(players.load("inventory", "ann")).isEqualTo("saved since");
+  }
+
+  @Test
+  void aRunThatAnotherHasOvertakenDoesNotAskToBeRunAgain() throws IOException {
+    startAndBackUp(ONE);
+
+    String said = stallAt("Deleting", " --overwrite", () -> finishAnotherRun(""));
+
+    assertThat(said).contains("The group is open").doesNotContain("stays closed", "run it again");
+    assertThat(operator.badInput("restore --overwrite --force --class , " + backup))
+        .contains("--class names no class");
+    assertThat(players.load("inventory", "ann")).isEqualTo("saved since");
+  }
+
+  @Test
+  void theObjectsOfARetiredClusterThatStillRunsGoToItsHeir() throws IOException {
+    start("group", TWO);
+    new Players(lab, "deu").save("inventory", "bob", "shield");
+    backUp();
+    operator.run("config retire deu --wait");
+
+    operator.run("restore --overwrite", backup);
+
+    assertThat(players.load("inventory", "bob")).isEqualTo("shield");
+  }
+
+  @Test
+  void aRefusalChangesNoRules() throws IOException {
+    startAndBackUp(TWO);
+    changeRules();
+    String before = operator.run("class list");
+    lab.kill("deu/h1");
+
+    assertThat(operator.refused("restore --overwrite --rules " + backup)).contains("deu");
+    assertThat(operator.run("class list")).isEqualTo(before);
+  }
+
+  @Test
+  void standbysThatTheGroupNeverHadAreLeftOut() throws IOException {
+    start("group", TWO);
+    players.save("escrow", "e1", "terms");
+    backUp();
+    lab.close();
+    start("elsewhere", ONE);
+
+    assertThat(operator.run("restore", backup)).contains("escrow names standbys for [use]");
+    assertThat(players.load("escrow", "e1")).isEqualTo("terms");
+  }
+
+  private void start(String name, String topology) throws IOException {
+    Path own = Files.createDirectory(folder.resolve(name));
+    lab =
+        Lab.temporary(Files.writeString(own.resolve("lab.yaml"), topology + COMMON), own, _ -> {});
+    operator = new Terminal(lab.host("use/h1"));
+    players = new Players(lab, "use");
+  }
+
+  private void startAndBackUp(String topology) throws IOException {
+    start("group", topology);
+    players.save("inventory", "ann", "sword");
+    backUp();
+  }
+
+  private void backUp() {
+    backup = folder.resolve("backup").toString();
+    until(() -> operator.run("backup", backup));
+  }
+
+  private void changeRules() throws IOException {
+    String entry = "inventory: {replicas: 1, survive: rack, rules: [rack != r9]}";
+    Path file = Files.writeString(folder.resolve("rules.yaml"), entry);
+    operator.run("class apply --wait", file.toString());
+  }
+
+  private void finishAnotherRun(String options) {
+    operator.run("restore" + options, backup);
+    players.save("inventory", "ann", "saved since");
+  }
+
+  /** Runs a restore that stalls when it first prints those words. Gives all that it printed. */
+  private String stallAt(String words, String options, Runnable meanwhile) {
+    String[] args =
+        ("restore " + backup + options + " --host " + lab.host("use/h1").http()).split(" ", -1);
+    var text = new StringWriter();
+    var stalled = new AtomicBoolean();
+    var out =
+        new PrintWriter(text, true) {
+          @Override
+          public void println(String line) {
+            super.println(line);
+            if (line.contains(words) && !stalled.getAndSet(true)) {
+              meanwhile.run();
+            }
+          }
+        };
+    Main.commandLine(args).setOut(out).setErr(out).execute(args);
+    assertThat(stalled).as(text.toString()).isTrue();
+    return text.toString();
+  }
+}
