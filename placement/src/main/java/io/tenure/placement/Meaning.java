@@ -61,7 +61,13 @@ final class Meaning {
       return null;
     }
     String bare = tidy.replace("[", "").replace("]", "");
-    return new IPAddressString(bare, WRITTEN_OUT).getAddress();
+    try {
+      return new IPAddressString(bare, WRITTEN_OUT).getAddress();
+    } catch (RuntimeException unreadable) {
+      // The library returns null for most that it cannot read, but throws several kinds of
+      // exception for such as 10.0.1.300-. Stored rules and tags come here at every start.
+      return null;
+    }
   }
 
   /** Most values are like {@code r1}, and the placer asks about each very often. */

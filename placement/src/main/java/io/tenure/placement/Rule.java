@@ -3,14 +3,14 @@ package io.tenure.placement;
 import java.util.HashMap;
 import java.util.List;
 
-/** One parsed placement rule. Its {@code toString} is the text that the operator wrote. */
+/** One parsed placement rule. Its {@code toString} is the text that the operator wrote, on one line. */
 public final class Rule {
   private final String text;
   private final boolean strict;
   private final Form form;
 
   Rule(String text, boolean strict, Form form) {
-    this.text = text;
+    this.text = text.replaceAll("\\R|\\p{Cc}", " ");
     this.strict = strict;
     this.form = form;
   }

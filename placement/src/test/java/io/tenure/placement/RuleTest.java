@@ -131,6 +131,7 @@ class RuleTest {
           ip != 10.0.1                 |  7 | a subnet such as
           ip != 10.0.1.x               |  7 | a subnet such as
           ip != 10.0.1.256             |  7 | a subnet such as
+          ip != 10.0.1.300-            |  7 | a subnet such as
           ip != 10.0.1.0/33            |  7 | a subnet such as
           ip != 10.0.1.7:7400          |  7 | without its port
           ip != db1:7400               |  7 | without its port
@@ -146,6 +147,24 @@ class RuleTest {
             RuleSyntaxException.class, bad -> assertThat(bad.column()).isEqualTo(column))
         .hasMessageContaining(problem)
         .hasMessageContaining("at most N per TAG");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10.0.1.300-",
+    "0b1111111111111111__..127.",
+    "f-a:f-a:fe80:*:1%eth0/ff00:1:ffff:0b1111111111111111::",
+    "1-9:_:*:1.2-3.4.5/ff00:ff::"
+  })
+  void whatOnlyLooksLikeAnAddressIsPlainText(String value) {
+    assertThat(Policy.parse(1, List.of("ip != " + value)).excluding(H17)).isNull();
+    assertThat(H17.has("rack", value)).isFalse();
+    assertThat(Meaning.of(value)).isEqualTo(value);
+  }
+
+  @Test
+  void aRuleIsShownOnOneLine() {
+    assertThat(Rule.parse("rack =\r\nr1")).hasToString("rack = r1");
   }
 
   @Test
