@@ -131,6 +131,12 @@
         <artifactId>jackson-dataformat-csv</artifactId>
         <version>3.3.0</version>
       </dependency>
+      <!-- Jackson's own, 3.0.1, fails on a character beyond U+FFFF at the end of its buffer. -->
+      <dependency>
+        <groupId>org.snakeyaml</groupId>
+        <artifactId>snakeyaml-engine</artifactId>
+        <version>3.2</version>
+      </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>

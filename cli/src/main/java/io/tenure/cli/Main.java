@@ -51,8 +51,22 @@ public final class Main {
         .registerConverter(Size.class, converter(Size::parse))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(Main::run)
         .setParameterExceptionHandler((failure, _) -> badUsage(failure))
         .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
+  }
+
+  /** Java puts U+FFFD for each byte that the locale cannot read, which would name something else. */
+  private static int run(CommandLine.ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      if (argument.contains("\uFFFD")) {
+        throw new ParameterException(
+            parsed.asCommandLineList().getLast(),
+            "the argument '%s' is not text in this locale; give it in UTF-8, with LC_ALL=C.UTF-8"
+                .formatted(Output.printable(argument)));
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** Modelling a command takes milliseconds, so only the one that is named is modelled. */

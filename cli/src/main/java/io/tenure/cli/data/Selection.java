@@ -82,9 +82,6 @@ record Selection(SortedSet<String> classes, SortedMap<String, SortedSet<String>>
     if (parts.length < 2) {
       throw CommandFailure.badInput(where + ": expected CLASS/ID, such as inventory/ann");
     }
-    if (line.contains("\uFFFD")) {
-      throw CommandFailure.badInput(where + ": the file is not UTF-8; save it as that");
-    }
     requireSaved(parts[0], saved, where);
     try {
       Refusals.checkId(parts[1]);

@@ -5,6 +5,9 @@ import io.tenure.host.json.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -85,12 +88,23 @@ public final class StrictFile {
         throw CommandFailure.badInput(file + " is larger than the limit of 3 MiB");
       }
       boolean utf16 = bytes.length > 1 && (bytes[0] & 0xfe) == 0xfe && (bytes[1] & 0xfe) == 0xfe;
-      String text = new String(bytes, utf16 ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8);
+      String text = decode(file, bytes, utf16 ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8);
       return (text.startsWith("\uFEFF") ? text.substring(1) : text).replace("\r\n", "\n");
     } catch (NoSuchFileException missing) {
       throw CommandFailure.badInput(file + ": no such file");
     } catch (IOException unreadable) {
       throw CommandFailure.badInput(file + " cannot be read: " + unreadable);
+    }
+  }
+
+  /** A byte that was replaced in silence would make a rule or an id into another. */
+  private static String decode(Path file, byte[] bytes, Charset charset) {
+    var input = ByteBuffer.wrap(bytes);
+    try {
+      return charset.newDecoder().decode(input).toString();
+    } catch (CharacterCodingException malformed) {
+      long line = (new String(bytes, 0, input.position(), charset) + "?").lines().count();
+      throw failure(file, (int) line, "the file is not UTF-8; save it as that");
     }
   }
 

@@ -49,6 +49,23 @@ class StrictFileTest {
   }
 
   @Test
+  void aFileInAnotherEncodingIsRefusedAtItsLine() throws IOException {
+    byte[] saved = "parts: {}\r\nnames: [zürich]".getBytes(StandardCharsets.ISO_8859_1);
+    Path file = Files.write(folder.resolve("f.yaml"), saved);
+    assertThatThrownBy(() -> StrictFile.read(file, Sample.class))
+        .isInstanceOf(CommandFailure.class)
+        .hasMessageContaining("f.yaml:2: the file is not UTF-8");
+  }
+
+  @Test
+  void anEmojiMayStandAtTheEndOfTheParsersBuffer() throws IOException {
+    for (int before = 1015; before < 1030; before++) {
+      Path file = Files.writeString(folder.resolve("f.yaml"), "#".repeat(before) + "💎\n" + GOOD);
+      assertThat(StrictFile.read(file, Sample.class)).isEqualTo(READ);
+    }
+  }
+
+  @Test
   void followsAliases() throws IOException {
     Path file = Files.writeString(folder.resolve("f.yaml"), "parts: {}\nnames: [&n x, *n]");
     assertThat(StrictFile.read(file, Sample.class).names()).containsExactly("x", "x");

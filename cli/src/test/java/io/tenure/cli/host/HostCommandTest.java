@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,7 @@ class HostCommandTest {
       textBlock =
           """
           listen: 127.0.0.1:0        | --tag=freedisk=1  | freedisk is built in
+          listen: 127.0.0.1:0        | --tag=a=z\uFFFD    | is not text in this locale
           listen: 127.0.0.1:0        | --name=a/b        | cannot name a host
           listen: 127.0.0.1:0        | --join=127.0.0.1  | is not an address such as
           listen: 127.0.0.1:0        | --quota=5         | is not a size
@@ -50,5 +52,20 @@ class HostCommandTest {
     assertThat(errors.toString()).contains(message);
     assertThat(status).isEqualTo(CommandFailure.BAD_INPUT);
     assertThat(folder.resolve("data")).doesNotExist();
+  }
+
+  /** The systemd unit does not start a host again after the status for bad input. */
+  @Test
+  void aNameWithNoAddressYetIsNotBadInput() throws IOException {
+    String data = "--data=" + folder.resolve("data");
+    String[] args = {"host", "--cluster=use", "--name=h1", data, "--listen=late.invalid:0"};
+    var errors = new StringWriter();
+    System.setProperty("jdk.net.hosts.file", Files.createFile(folder.resolve("hosts")).toString());
+    try {
+      assertThat(Main.commandLine(args).setErr(new PrintWriter(errors)).execute(args)).isOne();
+    } finally {
+      System.clearProperty("jdk.net.hosts.file");
+    }
+    assertThat(errors.toString()).contains("late.invalid:0 has no IP address");
   }
 }

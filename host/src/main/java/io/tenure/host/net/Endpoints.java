@@ -3,7 +3,9 @@ package io.tenure.host.net;
 import io.netty.util.NetUtil;
 import io.tenure.core.port.Address;
 import io.tenure.protocol.Names;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,7 +32,9 @@ public final class Endpoints {
   public static InetSocketAddress resolve(Address address) {
     List<InetSocketAddress> found = resolveAll(parse(address));
     if (found.isEmpty()) {
-      throw new IllegalArgumentException("the name in " + address + " has no IP address");
+      // Not the caller's mistake: a resolver that is down says the same.
+      throw new UncheckedIOException(
+          new UnknownHostException("the name in " + address + " has no IP address"));
     }
     return found.getFirst();
   }

@@ -1,0 +1,70 @@
+package io.tenure.cli.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code bin/tenure}, in a built checkout whose Java only says which locale it was given. */
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LauncherTest {
+  @TempDir Path root;
+  private Process launcher;
+
+  @BeforeEach
+  void layOut() throws IOException {
+    for (String folder : List.of("bin", "jdk/bin", "cli/src/main", "target/run")) {
+      Files.createDirectories(root.resolve(folder));
+    }
+    for (String file : List.of("pom.xml", "cli/pom.xml", "jdk/release", "target/run/tenure.jar")) {
+      Files.createFile(root.resolve(file));
+    }
+    script("bin/tenure", Files.readString(Path.of("../bin/tenure")));
+    script("bin/find-jdk", "#!/bin/sh\necho " + root.resolve("jdk"));
+    script("jdk/bin/java", "#!/bin/sh\necho started in $(locale charmap); exit 1");
+  }
+
+  @AfterEach
+  void stop() {
+    launcher.destroyForcibly();
+  }
+
+  @Test
+  void aLockThatNamesTheStartingProcessItselfIsBroken() throws IOException {
+    assertThat(hostAfter("ln -s $$ target/run/lock")).contains("started");
+  }
+
+  @Test
+  void anOldLockThatNamesSomeOtherLiveProcessIsBroken() throws IOException {
+    assertThat(hostAfter("ln -s $PPID target/run/lock; touch -h -t 202001010000 target/run/lock"))
+        .contains("started");
+  }
+
+  @Test
+  void withNoLocaleArgumentsAreReadAsUtf8() throws IOException {
+    assertThat(hostAfter("unset LANG LC_ALL LC_CTYPE")).contains("started in UTF-8");
+  }
+
+  private String hostAfter(String commands) throws IOException {
+    launcher =
+        new ProcessBuilder("bash", "-c", commands + "; exec bin/tenure host host.yaml")
+            .directory(root.toFile())
+            .redirectErrorStream(true)
+            .start();
+    return new String(launcher.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  private void script(String name, String text) throws IOException {
+    Files.setPosixFilePermissions(
+        Files.writeString(root.resolve(name), text), PosixFilePermissions.fromString("rwx------"));
+  }
+}
