@@ -56,7 +56,9 @@ public final class Main {
         .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
   }
 
-  /** Java puts U+FFFD for each byte that the locale cannot read, which would name something else. */
+  /**
+   * Java puts U+FFFD for each byte that the locale cannot read, which would name something else.
+   */
   private static int run(CommandLine.ParseResult parsed) {
     for (String argument : parsed.originalArgs()) {
       if (argument.contains("\uFFFD")) {

@@ -174,7 +174,7 @@ public final class Host implements AutoCloseable {
     Address advertised = Objects.requireNonNullElse(spec.advertise(), spec.listen());
     CertificateFile file = CertificateWatch.open(certificate, advertised);
     var tls = new TlsGuard(file, counters);
-    new CertificateWatch(file, tls, advertised).start(chores);
+    new CertificateWatch(file, tls).start(chores);
     return tls;
   }
 

@@ -3,7 +3,9 @@ package io.tenure.placement;
 import java.util.HashMap;
 import java.util.List;
 
-/** One parsed placement rule. Its {@code toString} is the text that the operator wrote, on one line. */
+/**
+ * One parsed placement rule. Its {@code toString} is the text that the operator wrote, on one line.
+ */
 public final class Rule {
   private final String text;
   private final boolean strict;

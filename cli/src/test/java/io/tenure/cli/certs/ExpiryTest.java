@@ -37,14 +37,15 @@ class ExpiryTest {
     Authority.create(other, Duration.ofDays(1));
     Pem unrelated = Pem.read(other.resolve(Authority.CERTIFICATE));
 
-    Pem file = Pem.of(issued.keyOf(own)).plus(Pem.of(own)).plus(issuerUntil(now.plus(2, DAYS)));
+    Pem file =
+        Pem.of(issued.keyOf(own)).plus(Pem.of(own)).plus(issuerUntil(folder, now.plus(2, DAYS)));
 
     assertThat(Credentials.of(file.plus(unrelated)).expiry()).isEqualTo(now.plus(2, DAYS));
     assertThat(Credentials.of(issued.plus(unrelated)).expiry()).isEqualTo(now.plus(365, DAYS));
   }
 
   /** Tenure's own authority signs nothing that outlives it, but another may. */
-  private Pem issuerUntil(Instant end) throws Exception {
+  static Pem issuerUntil(Path folder, Instant end) throws Exception {
     X509Certificate issuer =
         Pem.read(folder.resolve(Authority.CERTIFICATE)).certificates().getFirst();
     var name = issuer.getSubjectX500Principal();

@@ -27,7 +27,8 @@ final class BodyLimit extends HttpObjectAggregator {
   @Override
   protected @Nullable Object newContinueResponse(
       HttpMessage start, int limit, ChannelPipeline pipeline) {
-    return HttpUtil.getContentLength(start, 0L) > limit
+    // Any answer from here goes out of turn, so only "100 Continue", which is not final, may.
+    return !HttpUtil.is100ContinueExpected(start) || HttpUtil.getContentLength(start, 0L) > limit
         ? null
         : super.newContinueResponse(start, limit, pipeline);
   }

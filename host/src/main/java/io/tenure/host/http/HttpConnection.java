@@ -6,8 +6,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -31,6 +33,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   /** Longer than any call may wait for its answer. */
   private static final int IDLE_SECONDS = 300;
 
+  private static final int MAX_WAITING = 128;
+
   private final Loop loop;
   private final Router router;
   private final Access access;
@@ -41,6 +45,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(2);
   private boolean busy;
   private boolean admitted;
+  private boolean overrun;
 
   private HttpConnection(
       Loop loop, Router router, Guard guard, Handlers handlers, Channel channel) {
@@ -63,13 +68,27 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         .addLast(
             new IdleStateHandler(0, 0, IDLE_SECONDS),
             connection.limiter,
-            new HttpServerCodec(),
+            // Past a depth of its own, the codec would close the connection without a word.
+            new HttpServerCodec(new HttpDecoderConfig(), Integer.MAX_VALUE),
             new BodyLimit(),
             connection);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    if (overrun) {
+      request.release();
+      return;
+    }
+    if (waiting.size() >= MAX_WAITING) {
+      overrun = true;
+      String reason =
+          "at most "
+              + MAX_WAITING
+              + " requests may wait on one connection; this and later ones were not run";
+      request.setDecoderResult(DecoderResult.failure(new Refusal(ErrorCode.OVERLOADED, reason)));
+      HttpUtil.setKeepAlive(request, false);
+    }
     waiting.add(request);
     next();
   }

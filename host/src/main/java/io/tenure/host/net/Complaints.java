@@ -1,5 +1,6 @@
 package io.tenure.host.net;
 
+import io.tenure.core.port.Address;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.HashSet;
@@ -21,17 +22,24 @@ public final class Complaints {
 
   private Complaints() {}
 
-  public static synchronized void about(@Nullable SocketAddress other, @Nullable String reason) {
+  public static void about(@Nullable SocketAddress other, @Nullable String reason) {
+    String machine = other instanceof InetSocketAddress at ? at.getHostString() : "a peer";
+    warn("Closed a connection with " + machine + ": " + reason);
+  }
+
+  static void passedOver(Address sender, @Nullable String reason) {
+    warn("Dropped a packet from " + sender + ": " + reason);
+  }
+
+  private static synchronized void warn(String text) {
     if (System.nanoTime() - periodStart > PERIOD_NANOS) {
       periodStart = System.nanoTime();
       made.clear();
     }
-    String machine = other instanceof InetSocketAddress at ? at.getHostString() : "a peer";
-    String text = machine + ": " + reason;
     String line =
         text.substring(0, Math.min(text.length(), MAX_CHARACTERS)).replaceAll("\\p{Cc}", "?");
     if (made.size() < PER_PERIOD && made.add(line)) {
-      log.warn("Closed a connection with {}", line);
+      log.warn("{}", line);
     }
   }
 }

@@ -181,7 +181,15 @@ final class Link extends Framed {
         long clusterId = frame.readLong();
         long version = frame.readLong();
         long call = frame.readLong();
-        Message body = outbox.scratch().parse(parser, frame);
+        Message body;
+        try {
+          body = outbox.scratch().parse(parser, frame);
+        } catch (InvalidProtocolBufferException unreadable) {
+          // The frame's length was sound, so the next one is too. A lost packet is sent again, but
+          // a closed link fails every open call and has its host marked down.
+          network.passOver(peer, unreadable);
+          return;
+        }
         network.deliver(peer, new Packet(group, clusterId, version, call, body));
       }
     }

@@ -40,8 +40,11 @@ public final class Listener {
   private Consumer<Channel> setUp = Channel::close;
   private final AtomicInteger connections = new AtomicInteger();
 
-  /** Those that have yet to send a byte, oldest first. Only the accepting loop touches this. */
-  private final SequencedSet<Channel> mute = new LinkedHashSet<>();
+  /**
+   * Those that have yet to send a byte, or with TLS to show a certificate, oldest first. Only the
+   * accepting loop touches this.
+   */
+  private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
 
   /** Waits for the bind, so it is not called on the loop. */
   public Listener(Loop loop, Address address, Probe probe) throws IOException {
@@ -92,9 +95,21 @@ public final class Listener {
     return connection.attr(LISTENER).get();
   }
 
+  /** Until it has {@link #proved} who it is, the connection gives way when the port is full. */
+  public static void awaitProof(Channel accepted) {
+    accepted.pipeline().get(Stranger.class).owesProof = true;
+  }
+
+  /** The other end has shown a certificate. Does nothing to a connection that was dialled. */
+  public static void proved(Channel connection) {
+    if (connection.pipeline().get(Stranger.class) != null) {
+      connection.pipeline().remove(Stranger.class);
+    }
+  }
+
   /** Refuses a new caller that is one too many. Other hosts are not asked. */
   public void requireRoom() {
-    if (connections.get() - mute.size() > maxCallers) {
+    if (connections.get() - strangers.size() > maxCallers) {
       probe.count("connection_refused_at_limit");
       throw new Refusal(
           ErrorCode.OVERLOADED, "this port has its limit of " + maxCallers + " connections", 1_000);
@@ -135,41 +150,46 @@ public final class Listener {
 
   private void admit(Channel connection) {
     // The extra quarter is for other hosts, and for telling callers why they are refused.
-    if (connections.get() >= maxCallers + maxCallers / 4 && !dropMute()) {
+    if (connections.get() >= maxCallers + maxCallers / 4 && !dropStranger()) {
       probe.count("connection_refused_at_limit");
       connection.close();
       return;
     }
     connections.incrementAndGet();
     connection.closeFuture().addListener(_ -> connections.decrementAndGet());
-    connection.pipeline().addLast(new FirstByte());
+    connection.pipeline().addLast(new Stranger());
     setUp.accept(connection);
   }
 
-  /** Connections that say nothing must not keep out a host, a game server or a health check. */
-  private boolean dropMute() {
-    if (mute.isEmpty()) {
+  /** Strangers must not keep out a host, a game server or a health check. */
+  private boolean dropStranger() {
+    if (strangers.isEmpty()) {
       return false;
     }
     probe.count("mute_connection_dropped");
-    mute.removeFirst().close();
+    strangers.removeFirst().close();
     return true;
   }
 
-  private final class FirstByte extends ChannelInboundHandlerAdapter {
+  /** Stands in a connection's pipeline for as long as it is a stranger's. */
+  private final class Stranger extends ChannelInboundHandlerAdapter {
+    private boolean owesProof;
+
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-      mute.add(context.channel());
+      strangers.add(context.channel());
     }
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-      mute.remove(context.channel());
+      strangers.remove(context.channel());
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-      context.pipeline().remove(this);
+      if (!owesProof) {
+        context.pipeline().remove(this);
+      }
       context.fireChannelRead(bytes);
     }
   }

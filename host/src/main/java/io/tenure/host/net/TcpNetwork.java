@@ -1,5 +1,6 @@
 package io.tenure.host.net;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.netty.buffer.Unpooled;
@@ -106,6 +107,11 @@ public final class TcpNetwork implements Network {
 
   @Nullable Parser<? extends Message> parser(int typeId) {
     return receiver().parser(typeId);
+  }
+
+  void passOver(Peer from, InvalidProtocolBufferException unreadable) {
+    probe.count("packet_unreadable");
+    Complaints.passedOver(from.address(), unreadable.getMessage());
   }
 
   void deliver(Peer from, Packet packet) {

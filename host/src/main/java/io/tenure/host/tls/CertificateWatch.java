@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import io.tenure.core.port.Address;
 import io.tenure.host.net.Endpoints;
 import io.tenure.protocol.tls.CertificateFile;
+import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,13 +28,11 @@ public final class CertificateWatch {
 
   private final CertificateFile file;
   private final TlsGuard guard;
-  private final Address advertised;
   private String lastWarning = "";
 
-  public CertificateWatch(CertificateFile file, TlsGuard guard, Address advertised) {
+  public CertificateWatch(CertificateFile file, TlsGuard guard) {
     this.file = file;
     this.guard = guard;
-    this.advertised = advertised;
   }
 
   /**
@@ -42,14 +41,7 @@ public final class CertificateWatch {
    * @throws IOException unless clients that are sent to {@code advertised} would accept it
    */
   public static CertificateFile open(Path path, Address advertised) throws IOException {
-    CertificateFile file = CertificateFile.open(path);
-    Identity identity = file.current().identity();
-    if (identity.kind() != Identity.Kind.HOST) {
-      throw new IOException(
-          path + " is for " + identity + "; a host needs one from `tenure certs host`");
-    }
-    requireNamed(file, advertised);
-    return file;
+    return CertificateFile.open(path, reading -> requireFit(path, reading, advertised));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the thread.
@@ -58,13 +50,10 @@ public final class CertificateWatch {
   }
 
   private void look() {
-    boolean changed = false;
     try {
-      changed = file.reload();
-      if (changed) {
+      if (file.reload()) {
         LOG.info("Reloaded {}; it expires at {}", file.path(), expiry());
       }
-      requireNamed(file, advertised);
       Duration left = Duration.between(Instant.now(), expiry());
       if (left.isNegative()) {
         warn(file.path() + " expired at " + expiry() + "; nobody can connect until it is replaced");
@@ -76,7 +65,7 @@ public final class CertificateWatch {
     } catch (IOException | RuntimeException unfit) {
       warn(unfit.getMessage() + "; the certificate in use expires at " + expiry());
     }
-    guard.closeUnvouched(changed);
+    guard.closeUnvouched();
   }
 
   private Instant expiry() {
@@ -90,13 +79,18 @@ public final class CertificateWatch {
     lastWarning = warning;
   }
 
-  private static void requireNamed(CertificateFile file, Address advertised) throws IOException {
+  private static void requireFit(Path path, Credentials reading, Address advertised)
+      throws IOException {
+    if (reading.identity().kind() != Identity.Kind.HOST) {
+      throw new IOException(
+          path + " is for " + reading.identity() + "; a host needs one from `tenure certs host`");
+    }
     String wanted = Endpoints.parse(advertised).getHostString();
-    List<String> names = addresses(file.current().certificate());
+    List<String> names = addresses(reading.certificate());
     if (names.stream().noneMatch(name -> covers(name, wanted))) {
       throw new IOException(
           "%s is for %s, but clients are sent to %s; make one with `tenure certs host --address %s`"
-              .formatted(file.path(), names, wanted, wanted));
+              .formatted(path, names, wanted, wanted));
     }
   }
 

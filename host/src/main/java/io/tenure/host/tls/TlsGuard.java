@@ -16,6 +16,7 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.net.Complaints;
 import io.tenure.host.net.Guard;
+import io.tenure.host.net.Listener;
 import io.tenure.protocol.tls.CertificateFile;
 import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
@@ -50,7 +51,18 @@ public final class TlsGuard implements Guard {
 
   private static final AttributeKey<X509Certificate> SHOWN = AttributeKey.valueOf("shown");
 
-  private record Holder(Identity identity, X509Certificate certificate) {}
+  /** The other end, with the reading of the file that vouched for it, and until when. */
+  private record Holder(
+      Identity identity, X509Certificate certificate, Credentials voucher, Instant until) {
+    static Holder of(X509Certificate certificate, Credentials voucher) {
+      return new Holder(
+          Identity.of(certificate), certificate, voucher, voucher.expiryOf(certificate));
+    }
+
+    boolean isStillTrusted(Credentials current) {
+      return voucher.equals(current) && !Instant.now().isAfter(until);
+    }
+  }
 
   private final CertificateFile file;
   private final Probe probe;
@@ -82,6 +94,7 @@ public final class TlsGuard implements Guard {
 
   @Override
   public void accepted(Channel connection) {
+    Listener.awaitProof(connection);
     connection
         .pipeline()
         .addLast(
@@ -150,19 +163,25 @@ public final class TlsGuard implements Guard {
    * A connection would otherwise outlive its certificate, or the authority behind it. Any thread
    * may call this.
    */
-  void closeUnvouched(boolean authoritiesChanged) {
+  void closeUnvouched() {
+    secured.forEach(connection -> review(connection, connection.attr(HOLDER).get()));
+  }
+
+  /** Whether the file in use vouches for the holder. If it does not, the connection is closed. */
+  private boolean review(Channel connection, Holder holder) {
     Credentials own = file.current();
-    Instant now = Instant.now();
-    for (Channel connection : secured) {
-      X509Certificate certificate = connection.attr(HOLDER).get().certificate();
-      try {
-        if (authoritiesChanged || now.isAfter(Credentials.expiry(certificate))) {
-          own.vouchFor(certificate);
-        }
-      } catch (CertificateException unfit) {
-        Complaints.about(connection.remoteAddress(), unfit.getMessage());
-        connection.close();
-      }
+    if (holder.isStillTrusted(own)) {
+      connection.attr(HOLDER).set(holder);
+      return true;
+    }
+    try {
+      own.vouchFor(holder.certificate());
+      connection.attr(HOLDER).set(Holder.of(holder.certificate(), own));
+      return true;
+    } catch (CertificateException unfit) {
+      Complaints.about(connection.remoteAddress(), unfit.getMessage());
+      connection.close();
+      return false;
     }
   }
 
@@ -183,7 +202,7 @@ public final class TlsGuard implements Guard {
         .addListener(
             handshake -> {
               if (handshake.isSuccess()) {
-                identify(connection, engine);
+                identify(connection, engine, own);
               } else if (handshake.cause() instanceof SSLException failure) {
                 probe.count("tls_handshake_failed");
                 Complaints.about(other, TlsFailures.explain(failure));
@@ -192,16 +211,17 @@ public final class TlsGuard implements Guard {
     return handler;
   }
 
-  private void identify(Channel connection, SSLEngine engine) {
+  private void identify(Channel connection, SSLEngine engine, Credentials voucher) {
     try {
       var certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
-      // A resumed session was checked only when it began.
-      Credentials.requireInDate(certificate);
-      connection.attr(HOLDER).set(new Holder(Identity.of(certificate), certificate));
-      secured.add(connection);
+      // The file may have changed during the handshake, and a resumed session was checked long ago.
+      if (review(connection, Holder.of(certificate, voucher))) {
+        secured.add(connection);
+        Listener.proved(connection);
+      }
     } catch (SSLPeerUnverifiedException anonymous) {
       probe.count("tls_without_certificate");
-    } catch (CertificateException | IllegalArgumentException unfit) {
+    } catch (IllegalArgumentException unfit) {
       Complaints.about(connection.remoteAddress(), unfit.getMessage());
       connection.close();
     }

@@ -127,6 +127,32 @@ class HttpConnectionTest {
   }
 
   @Test
+  void aPipelineThatIsTooDeepIsRefusedInItsTurn() throws IOException {
+    var stuck = new CompletableFuture<Void>();
+    // So that all have arrived before the first is read.
+    http.execute(stuck::join);
+    try (var socket = new Socket()) {
+      socket.connect(Endpoints.resolve(listener.address()));
+      socket.getOutputStream().write("GET /later HTTP/1.1\r\n\r\n".repeat(400).getBytes(UTF_8));
+      stuck.complete(null);
+      String answers = new String(socket.getInputStream().readAllBytes(), UTF_8);
+      assertThat(answers.split("busy", -1)).hasSizeGreaterThan(128);
+      assertThat(answers.substring(answers.lastIndexOf("HTTP/1.1")))
+          .contains("429", "at most 128 requests may wait");
+    } finally {
+      stuck.complete(null);
+    }
+  }
+
+  @Test
+  void anUnknownExpectationIsNotAnsweredOutOfTurn() throws IOException {
+    String second = post("/echo/b", "{\"count\":2}", "Expect: rain\r\nConnection: close");
+    assertThat(exchange("GET /later HTTP/1.1\r\n\r\n" + second))
+        .startsWith("HTTP/1.1 429")
+        .contains("HTTP/1.1 200");
+  }
+
+  @Test
   void onlyTheHandlerRunsOnTheCoreAndAnAnswersMemoryIsGivenBack() throws IOException {
     assertThat(exchange(post("/threads", "{\"thread\":\"\"}", "Connection: close")))
         .contains("\"http core http\"");

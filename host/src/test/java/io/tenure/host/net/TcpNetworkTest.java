@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnknownFieldSet;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
@@ -58,10 +59,12 @@ class TcpNetworkTest {
   private record Got(Peer from, Packet packet) {}
 
   private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
+  private final List<Request> handled = new CopyOnWriteArrayList<>();
   private final List<End> ends = new ArrayList<>();
 
   private final BlockingQueue<Channel> dialled = new LinkedBlockingQueue<>();
   private volatile boolean renewed;
+  private volatile boolean callersOweProof;
   private volatile boolean handshakesHang;
 
   private final class Renewable implements Guard {
@@ -76,7 +79,11 @@ class TcpNetworkTest {
     }
 
     @Override
-    public void accepted(Channel connection) {}
+    public void accepted(Channel connection) {
+      if (callersOweProof) {
+        Listener.awaitProof(connection);
+      }
+    }
 
     @Override
     public Future<?> dialled(Channel connection) {
@@ -117,8 +124,10 @@ class TcpNetworkTest {
                     loop,
                     clients,
                     Guard.NONE,
-                    (_, request) ->
-                        Async.of(Response.newBuilder().setId(request.getId()).build())));
+                    (_, request) -> {
+                      handled.add(request);
+                      return Async.of(Response.newBuilder().setId(request.getId()).build());
+                    }));
           });
     }
 
@@ -356,6 +365,53 @@ class TcpNetworkTest {
     for (Socket socket : mute) {
       socket.close();
     }
+  }
+
+  @Test
+  void connectionsThatSpeakButShowNoCertificateMakeRoomToo() throws Exception {
+    var end = new End();
+    callersOweProof = true;
+    var strangers = new ArrayList<Socket>();
+    for (int i = 0; i < 3 * MAX_CALLERS; i++) {
+      strangers.add(connect(end, "T"));
+      end.run(() -> {});
+    }
+    assertThat(strangers.getFirst().getInputStream().read()).isEqualTo(-1);
+    var other = new End();
+    other.send(end, packet(1));
+    assertThat(end.events.take()).isEqualTo(new Got(other.self, packet(1)));
+    for (Socket socket : strangers) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void aPacketThatDoesNotParseIsPassedOverAndItsLinkKept() throws Exception {
+    var a = new End();
+    var b = new End();
+    a.send(b, new Packet(1, 2, 3, 4, Contents.newBuilder().setUnknownFields(nested(101)).build()));
+    a.send(b, packet(1));
+    assertThat(b.events.take()).isEqualTo(new Got(a.self, packet(1)));
+  }
+
+  @Test
+  @org.junitpioneer.jupiter.ExpectedToFail("nested-unknown-fields")
+  void aClientsUnknownFieldsGoNoFurther() throws Exception {
+    try (Socket client = connect(new End(), "TNC1")) {
+      var write = Write.newBuilder().setUnknownFields(nested(99));
+      ask(client, Request.newBuilder().setWrite(write).setUnknownFields(nested(100)));
+      assertThat(Response.parseFrom(frame(client)).hasFailure()).isFalse();
+      assertThat(handled)
+          .containsExactly(Request.newBuilder().setWrite(Write.getDefaultInstance()).build());
+    }
+  }
+
+  private static UnknownFieldSet nested(int depth) {
+    var fields = UnknownFieldSet.newBuilder();
+    if (depth > 0) {
+      fields.addField(999, UnknownFieldSet.Field.newBuilder().addGroup(nested(depth - 1)).build());
+    }
+    return fields.build();
   }
 
   @Test

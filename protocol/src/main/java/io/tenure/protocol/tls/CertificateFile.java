@@ -10,12 +10,19 @@ import javax.net.ssl.SSLContext;
  * and authorities are in the one file, so that one rename changes them together.
  */
 public final class CertificateFile {
+  /** What the holder demands of every reading, the first and each later one. */
+  public interface Demand {
+    void check(Credentials reading) throws IOException;
+  }
+
   private final Path path;
+  private final Demand demand;
   private Pem loaded;
   private volatile Credentials current;
 
-  private CertificateFile(Path path) throws IOException {
+  private CertificateFile(Path path, Demand demand) throws IOException {
     this.path = path;
+    this.demand = demand;
     loaded = Pem.read(path);
     current = parse(loaded);
   }
@@ -26,7 +33,12 @@ public final class CertificateFile {
    * @throws IOException if it is unreadable, malformed or out of date; the message says which
    */
   public static CertificateFile open(Path path) throws IOException {
-    return new CertificateFile(path);
+    return open(path, reading -> {});
+  }
+
+  /** The same; a reading that does not meet {@code demand} is never put to use. */
+  public static CertificateFile open(Path path, Demand demand) throws IOException {
+    return new CertificateFile(path, demand);
   }
 
   /** For a client. It looks at the file again for each new connection. */
@@ -65,7 +77,9 @@ public final class CertificateFile {
 
   private Credentials parse(Pem pem) throws IOException {
     try {
-      return Credentials.of(pem);
+      Credentials reading = Credentials.of(pem);
+      demand.check(reading);
+      return reading;
     } catch (GeneralSecurityException | IllegalArgumentException unfit) {
       throw new IOException(path + ": " + unfit.getMessage(), unfit);
     }

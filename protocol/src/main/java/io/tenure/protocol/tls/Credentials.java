@@ -7,9 +7,11 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
+import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -41,8 +43,11 @@ public record Credentials(
     for (X509Certificate authority : authorities) {
       store.setCertificateEntry("authority-" + store.size(), authority);
     }
+    var checks = new PKIXBuilderParameters(store, null);
+    checks.setRevocationEnabled(false);
+    checks.addCertPathChecker(new ChainDates(authorities));
     var trusted = TrustManagerFactory.getInstance("PKIX");
-    trusted.init(store);
+    trusted.init(new CertPathTrustManagerParameters(checks));
     var trust = (X509TrustManager) trusted.getTrustManagers()[0];
 
     // This store never leaves memory, and PKCS12 would spend 50 ms on stretching its password.
@@ -61,7 +66,7 @@ public record Credentials(
 
   /** Throws the reason unless the certificate is in date and signed by one of the authorities. */
   public void vouchFor(X509Certificate other) throws CertificateException {
-    requireInDate(other);
+    new ChainDates(authorities).requireInDate(other);
     try {
       trust.checkClientTrusted(new X509Certificate[] {other}, other.getPublicKey().getAlgorithm());
     } catch (CertificateException untrusted) {
@@ -87,19 +92,12 @@ public record Credentials(
 
   /** When the file stops being valid: the earliest expiry from its certificate up to the root. */
   public Instant expiry() {
-    return expiryOfChain(certificate, authorities);
+    return expiryOf(certificate);
   }
 
-  /** Of authorities with one name, as after a renewal, the one that lasts longest counts. */
-  private static Instant expiryOfChain(X509Certificate link, List<X509Certificate> above) {
-    var issuer = link.getIssuerX500Principal();
-    var further = above.stream().filter(a -> !a.getSubjectX500Principal().equals(issuer)).toList();
-    return above.stream()
-        .filter(authority -> !further.contains(authority))
-        .map(authority -> expiryOfChain(authority, further))
-        .max(Instant::compareTo)
-        .filter(end -> end.isBefore(expiry(link)))
-        .orElse(expiry(link));
+  /** When this file stops vouching for a certificate that one of its authorities signed. */
+  public Instant expiryOf(X509Certificate other) {
+    return new ChainDates(authorities).expiry(other);
   }
 
   public static Instant expiry(X509Certificate certificate) {
