@@ -51,12 +51,13 @@ final class Link implements Connection.Listener {
       long sentAt, long expiry, long waitNanos, int bytes, Consumer<Response> answer) {}
 
   private final ClientPorts ports;
+  private final Home home;
   private final String address;
   private final Consumer<Response> notices;
   private final Runnable onQuiet;
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final Queue<Held> held = new ArrayDeque<>();
-  private @Nullable Connection connection;
+  private @Nullable VettedConnection connection;
   private int uploadingBytes;
   private long lastId;
   private boolean ticking;
@@ -68,7 +69,8 @@ final class Link implements Connection.Listener {
   private long nextProbe;
   private long heardAt;
 
-  Link(ClientPorts ports, String address, Consumer<Response> notices, Runnable onQuiet) {
+  Link(ClientPorts ports, Home home, String address, Consumer<Response> notices, Runnable onQuiet) {
+    this.home = home;
     this.ports = ports;
     this.address = address;
     this.notices = notices;
@@ -145,7 +147,7 @@ final class Link implements Connection.Listener {
 
   private void transmit(Request.Builder call, long expiry, Consumer<Response> answer) {
     if (connection == null) {
-      connection = ports.connect(address, this);
+      connection = new VettedConnection(ports, home, address, this);
     }
     long leftMs = Math.max(1, TimeUnit.NANOSECONDS.toMillis(expiry - ports.nowNanos()));
     Request request = call.setId(++lastId).setTimeoutMs((int) leftMs).build();
@@ -161,8 +163,7 @@ final class Link implements Connection.Listener {
 
   void close(String reason) {
     if (connection != null) {
-      connection.close();
-      closed(reason, true);
+      connection.closed(reason, true);
     }
   }
 

@@ -36,6 +36,7 @@ final class Router {
 
   private final ClientPorts ports;
   private final List<String> seeds;
+  private final Home home;
   private final Consumer<Response> notices;
   private final Map<String, Link> links = new LinkedHashMap<>();
   private final Map<String, Routes.ClassRoutes> primaries = new HashMap<>();
@@ -56,8 +57,11 @@ final class Router {
     this.ports = ports;
     this.seeds = seeds;
     this.notices = notices;
+    home = new Home(seeds);
     known = seeds.stream().map(this::link).toList();
     current = known.get(ports.random().nextInt(known.size()));
+    // Their answers decide which cluster is meant.
+    known.forEach(Link::ping);
   }
 
   /** The same host for as long as it serves. */
@@ -255,6 +259,6 @@ final class Router {
 
   private Link link(String address) {
     return links.computeIfAbsent(
-        address, unused -> new Link(ports, address, this::notice, this::scout));
+        address, unused -> new Link(ports, home, address, this::notice, this::scout));
   }
 }

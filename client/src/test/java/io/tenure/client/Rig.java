@@ -8,6 +8,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Lease;
+import io.tenure.protocol.wire.Origin;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Request.CallCase;
 import io.tenure.protocol.wire.Response;
@@ -17,11 +18,14 @@ import io.tenure.protocol.wire.Written;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A client on a hand-wound clock. Its hosts keep sessions by themselves; tests answer the rest. */
@@ -79,6 +83,13 @@ final class Rig implements ClientPorts {
   final List<Long> closedSessions = new ArrayList<>();
   final List<String> watched = new ArrayList<>();
   final Set<String> silent = new HashSet<>();
+
+  /** What each host says of itself. One that is not listed is of an earlier release. */
+  final Map<String, Origin> origins = new HashMap<>();
+
+  /** The hosts that have been sent anything but pings. */
+  final Set<String> called = new HashSet<>();
+
   final Lease.Builder lease = Lease.newBuilder().setTtlMs(10_000).setStandingMs(20_000);
   final Routes.Builder routes = Routes.newBuilder().addHosts("a:1").addHosts("b:1");
   final ClientCore client;
@@ -87,6 +98,7 @@ final class Rig implements ClientPorts {
 
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::due).thenComparingLong(Timer::order));
+  private final List<Socket> sockets = new ArrayList<>();
   private final RandomGenerator random = new SplittableRandom(1);
   private long now = -3_000_000_000L;
   private long order;
@@ -96,8 +108,13 @@ final class Rig implements ClientPorts {
   }
 
   Rig(Duration timeout) {
+    this(Options.of(List.of("a:1")).withTimeout(timeout), rig -> {});
+  }
+
+  Rig(Options options, Consumer<Rig> setUp) {
+    setUp.accept(this);
     routes.addClasses(Routes.ClassRoutes.newBuilder().setClassName("c").addPrimaries(1));
-    client = new ClientCore(this, Options.of(List.of("a:1")).withTimeout(timeout));
+    client = new ClientCore(this, options);
     pass(1);
   }
 
@@ -118,16 +135,41 @@ final class Rig implements ClientPorts {
 
   @Override
   public Connection connect(String address, Connection.Listener listener) {
-    return new Connection() {
-      @Override
-      public boolean send(Request request) {
-        after(0, () -> arrive(new Sent(address, request, listener)));
-        return true;
-      }
+    var socket = new Socket(address, listener);
+    sockets.add(socket);
+    return socket;
+  }
 
-      @Override
-      public void close() {}
-    };
+  /** The host's process ends, and another has its address. */
+  void replace(String host, Origin successor) {
+    origins.put(host, successor);
+    for (Socket socket : List.copyOf(sockets)) {
+      if (socket.host.equals(host) && sockets.remove(socket)) {
+        socket.listener.closed("connection reset", true);
+      }
+    }
+    called.remove(host);
+  }
+
+  private final class Socket implements Connection {
+    final String host;
+    final Connection.Listener listener;
+
+    Socket(String host, Connection.Listener listener) {
+      this.host = host;
+      this.listener = listener;
+    }
+
+    @Override
+    public boolean send(Request request) {
+      after(0, () -> arrive(new Sent(host, request, listener)));
+      return true;
+    }
+
+    @Override
+    public void close() {
+      sockets.remove(this);
+    }
   }
 
   void pass(long millis) {
@@ -196,6 +238,9 @@ final class Rig implements ClientPorts {
     if (silent.contains(sent.host())) {
       return;
     }
+    if (sent.request().getCallCase() != CallCase.CALL_NOT_SET) {
+      called.add(sent.host());
+    }
     if (sent.request().getWatchRoutes()) {
       watched.add(sent.host());
     }
@@ -206,7 +251,11 @@ final class Rig implements ClientPorts {
         sent.succeed();
       }
       case ROUTES -> sent.answer(Response.newBuilder().setRoutes(routes));
-      case CALL_NOT_SET -> sent.succeed();
+      case CALL_NOT_SET ->
+          sent.answer(
+              Response.newBuilder()
+                  .setDone(Empty.getDefaultInstance())
+                  .setOrigin(origins.getOrDefault(sent.host(), Origin.getDefaultInstance())));
       default -> {
         if (sent.request().hasRenew() && renewing) {
           sent.answer(Response.newBuilder().setLease(lease));

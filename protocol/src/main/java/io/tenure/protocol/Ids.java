@@ -52,6 +52,16 @@ public final class Ids {
     return (long) seat << POSITION_BITS | logPosition;
   }
 
+  /**
+   * Where a new cluster's log begins. That is as random as its id, so that it does not deal out the
+   * session ids of another group, or of one that it replaces. Half of all positions are left for
+   * its life.
+   */
+  public static long firstPosition(long clusterId) {
+    long quarter = 1L << (POSITION_BITS - 2);
+    return quarter + Math.floorMod(clusterId, quarter);
+  }
+
   public static int seatOf(long session) {
     return (int) (session >>> POSITION_BITS);
   }
@@ -63,6 +73,11 @@ public final class Ids {
   /** How every id that a session mints begins. It names the group, so backups restore elsewhere. */
   public static String mintPrefix(long group, long session) {
     return "~" + groupTag(group) + "-" + session + "-";
+  }
+
+  /** The {@link #groupTag} in a {@link #mintPrefix}. */
+  public static String groupTagOf(String mintPrefix) {
+    return mintPrefix.replaceAll("^~|-.*", "");
   }
 
   public static String mint(String mintPrefix, long request) {
@@ -85,7 +100,8 @@ public final class Ids {
     }
   }
 
-  private static String groupTag(long group) {
+  /** How clients know a group. */
+  public static String groupTag(long group) {
     return Integer.toUnsignedString((int) group, Character.MAX_RADIX);
   }
 }

@@ -8,6 +8,7 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ public interface Group {
   /** The latest release of which {@link #groupRuns} is true. */
   Release leastRelease();
 
+  /** This cluster's name. */
+  String cluster();
+
   /** This cluster's seat, or null while the configuration does not join it. */
   @Nullable Seat seat();
 
@@ -47,6 +51,12 @@ public interface Group {
 
   /** How much standing this host can vouch for on behalf of a seat; 0 if none. */
   long standingLeftNanos(int seat);
+
+  /** The classes whose owners need standing, for a lease to list. */
+  List<ObjectClass> standingClasses();
+
+  /** Whether every lease that still runs in this cluster lists the class as needing standing. */
+  boolean ownersNeedStanding(int table);
 
   /** Until the isolation limit past the end of this process's standing; 0 if it has had none. */
   long savingLeftNanos();

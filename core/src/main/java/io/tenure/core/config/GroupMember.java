@@ -23,6 +23,7 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class GroupMember implements Group {
   private final Acceptor acceptor;
   private final Relearning relearning;
   private final Standing standing;
+  private final Protections protections;
   private final LeaseGrantor grantor;
   private final HostLease lease;
   private final Settlement settlement;
@@ -65,6 +67,7 @@ public final class GroupMember implements Group {
 
     parts = new Parts(ports, settings, messenger, controller, knowledge, gossip, calls);
     acceptor = new Acceptor(parts);
+    protections = new Protections(parts, acceptor);
     relearning = new Relearning(parts, acceptor);
     var proposer = new Proposer(parts, acceptor);
     standing = new Standing(parts, acceptor, new Finisher(parts, acceptor, proposer));
@@ -127,6 +130,11 @@ public final class GroupMember implements Group {
   }
 
   @Override
+  public String cluster() {
+    return parts.ports().self().cluster();
+  }
+
+  @Override
   public @Nullable Seat seat() {
     return lease.seat();
   }
@@ -144,6 +152,16 @@ public final class GroupMember implements Group {
   @Override
   public long standingLeftNanos(int seat) {
     return lease.standingLeftNanos(seat);
+  }
+
+  @Override
+  public List<ObjectClass> standingClasses() {
+    return protections.classes();
+  }
+
+  @Override
+  public boolean ownersNeedStanding(int table) {
+    return protections.ownersKnow(table);
   }
 
   @Override

@@ -9,9 +9,11 @@ import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,26 @@ final class GroupRelease {
             ErrorCode.INVALID,
             "%s has hosts of release %s, and the group has moved on to %s; upgrade them first"
                 .formatted(seat.getCluster(), own, reached));
+      }
+    }
+  }
+
+  /** An earlier release would not tell the class's present owners that they need standing. */
+  static void requireAbleToProtect(Configuration base, Configuration next, Survey survey) {
+    for (ObjectClass before : base.getClassesList()) {
+      if (before.getSurvivesCluster()
+          || !next.getClasses(before.getTable() - 1).getSurvivesCluster()) {
+        continue;
+      }
+      List<Seat> older =
+          Seats.joined(base).stream()
+              .filter(seat -> !of(seat, survey.knowledge()).atLeast(Release.V0_3_1))
+              .toList();
+      if (!older.isEmpty()) {
+        throw new Refusal(
+            ErrorCode.CHANGE_PENDING,
+            "class %s can be protected once every host runs %s; finish upgrading %s first"
+                .formatted(before.getName(), Release.V0_3_1, Seats.listed(older)));
       }
     }
   }

@@ -149,6 +149,7 @@ public final class Operator {
     requireLiveMajority("that would be joined", Seats.joined(next), survey);
     requireSameTerms(next, survey);
     GroupRelease.requireNoneOlder(base, next, survey);
+    GroupRelease.requireAbleToProtect(base, next, survey);
     Configuration grouped = base.toBuilder().setGroup(next.getGroup()).build();
     return (base.getVersion() == 0 ? belonging.requireNoGroup() : settled(base, survey))
         .then(settled -> request.dryRun() ? Async.DONE : decide(grouped, next));

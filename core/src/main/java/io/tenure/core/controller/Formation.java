@@ -15,6 +15,7 @@ import io.tenure.core.wire.HostQuery;
 import io.tenure.core.wire.HostReport;
 import io.tenure.core.wire.RosterCommand;
 import io.tenure.core.wire.RosterHost;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
@@ -103,6 +104,9 @@ final class Formation {
                   ControlFounding.newBuilder()
                       .setEra(founder.eraAfter(0))
                       .setShardCount(request.getShardCount());
+              if (oldestRelease(found).atLeast(Release.V0_3_1)) {
+                founding.setFirstPosition(Ids.firstPosition(clusterId));
+              }
               return founder.found(clusterId, founding.build(), enrol(found), found);
             })
         .map(
@@ -126,12 +130,15 @@ final class Formation {
               .setRelease(report.getRelease());
       batch.addCommands(RosterMachine.command(RosterCommand.newBuilder().setAdmit(host)));
     }
-    var oldest =
-        new Release(found.hosts().stream().mapToInt(HostReport::getRelease).min().orElse(0));
+    Release oldest = oldestRelease(found);
     if (oldest.atLeast(Release.V0_3)) {
       batch.addCommands(ReleaseFloor.command(oldest));
     }
     return batch;
+  }
+
+  private static Release oldestRelease(Census.Result found) {
+    return new Release(found.hosts().stream().mapToInt(HostReport::getRelease).min().orElse(0));
   }
 
   private void requireUnformed(Census.Result found) {

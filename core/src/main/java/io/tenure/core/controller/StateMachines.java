@@ -152,6 +152,7 @@ final class StateMachines implements Machine {
     era = founding.getEra();
     if (founding.getShardCount() != 0) {
       shardCount = founding.getShardCount();
+      position = Math.max(position, founding.getFirstPosition());
     } else {
       position += RECOVERY_SKIP;
       machines.values().forEach(registered -> registered.machine().recovered(position));

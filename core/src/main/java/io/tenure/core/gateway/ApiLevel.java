@@ -12,6 +12,9 @@ import io.tenure.protocol.wire.Request;
  */
 record ApiLevel(Controller controller) {
   int current() {
+    if (controller.clusterRuns(Release.V0_3_1)) {
+      return 2;
+    }
     return controller.clusterRuns(Release.V0_3) ? 1 : 0;
   }
 

@@ -31,6 +31,7 @@ final class Dispatcher implements Gateway {
   private final ObjectCalls objectCalls;
   private final Intake intake;
   private final ApiLevel apiLevel;
+  private final Origins origins;
 
   /** Where a call belongs. The served shard is null unless this host serves the shard. */
   private record Destination(
@@ -55,6 +56,7 @@ final class Dispatcher implements Gateway {
       Intake intake,
       ApiLevel apiLevel) {
     this.apiLevel = apiLevel;
+    origins = new Origins(configView.group());
     this.intake = intake;
     this.configView = configView;
     this.servedShards = servedShards;
@@ -89,12 +91,15 @@ final class Dispatcher implements Gateway {
     return switch (request.getCallCase()) {
       case OPEN_SESSION ->
           sessions.open(request.getOpenSession().getLabel(), principal).map(this::leased);
-      case RENEW -> sessions.renew(request.getRenew().getSession(), principal).map(this::leased);
+      case RENEW -> {
+        origins.requireOwn(request.getRenew().getSession());
+        yield sessions.renew(request.getRenew().getSession(), principal).map(this::leased);
+      }
       case CLOSE_SESSION ->
           sessions.close(request.getCloseSession().getSession(), principal).map(ObjectCalls::done);
       case ROUTES ->
           Async.of(Response.newBuilder().setRoutes(routes.ask(caller, request.getWatchRoutes())));
-      case CALL_NOT_SET -> Async.of(ObjectCalls.done(Done.DONE));
+      case CALL_NOT_SET -> Async.of(ObjectCalls.done(Done.DONE).setOrigin(origins.own()));
       case ACTIVATE, MINT, PREFETCH, RESERVE, WRITE, READ, RELEASE, DELETE ->
           intake.admit(request, () -> route(caller, request));
     };
@@ -124,6 +129,7 @@ final class Dispatcher implements Gateway {
 
   private Destination locate(Request request) {
     Target target = Target.of(request, configView);
+    origins.requireOwn(target.session());
     if (request.hasActivate()
         || request.hasMint()
         || request.hasPrefetch()

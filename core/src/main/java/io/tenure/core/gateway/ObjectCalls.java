@@ -40,10 +40,13 @@ record ObjectCalls(
     if (!session.principal().equals(caller.principal())) {
       throw new Refusal(ErrorCode.FORBIDDEN, "the session was opened by someone else");
     }
+    // This host may have yet to hear of a class's protection that the session counts on.
+    boolean needsStanding =
+        objectClass.getSurvivesCluster() || session.alwaysNeedsStanding(objectClass);
     return switch (request.getCallCase()) {
       case ACTIVATE ->
-          granted(activate(served, request.getActivate()), caller, target, objectClass);
-      case MINT -> granted(mint(served, request.getMint(), target), caller, target, objectClass);
+          granted(activate(served, request.getActivate()), caller, target, needsStanding);
+      case MINT -> granted(mint(served, request.getMint(), target), caller, target, needsStanding);
       case RESERVE ->
           mints.reserve(served, target.id(), request.getReserve()).map(ObjectCalls::done);
       case PREFETCH -> {
@@ -81,9 +84,8 @@ record ObjectCalls(
   }
 
   private Async<Response.Builder> granted(
-      Async<Grant.Builder> grant, Caller caller, Target target, ObjectClass objectClass) {
+      Async<Grant.Builder> grant, Caller caller, Target target, boolean needsStanding) {
     owners.reachable(target.session(), caller::tellWanted);
-    return grant.map(
-        g -> Response.newBuilder().setGrant(g.setNeedsStanding(objectClass.getSurvivesCluster())));
+    return grant.map(g -> Response.newBuilder().setGrant(g.setNeedsStanding(needsStanding)));
   }
 }

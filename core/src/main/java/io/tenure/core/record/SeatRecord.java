@@ -206,7 +206,7 @@ public final class SeatRecord {
 
   /** The draft as the record's next change. */
   Head number(Head.Builder draft) {
-    KeeperList list = list();
+    KeeperList list = listFor(draft);
     boolean hasStandbys = list.getMembersCount() > 1;
     if (hasStandbys && ConfigView.standbys(list).stream().allMatch(rpc::seemsDark)) {
       throw Refusals.unavailable("no standby cluster of this object can be reached");
@@ -217,6 +217,28 @@ public final class SeatRecord {
         .setUnconfirmed(hasStandbys)
         .clearReadBy()
         .build();
+  }
+
+  /**
+   * An heir takes a record from standbys once its holder's standing has ended. So the record of an
+   * owner that may not know that it needs standing is kept from them, until it must know.
+   */
+  private KeeperList listFor(Head.Builder draft) {
+    KeeperList list = list();
+    if (!head.getOwned()
+        || !draft.getOwned()
+        || list.getMembersCount() == 1
+        || configView.group().ownersNeedStanding(served.table())) {
+      return list;
+    }
+    KeeperList last = ConfigView.list(chain(), head.getList());
+    if (last == null || last.getMembersCount() > 1) {
+      return list;
+    }
+    if (purpose != Purpose.OWNER) {
+      throw Refusals.unavailable("the object's owner has yet to hear that its class is protected");
+    }
+    return last;
   }
 
   private Async<Done> replicate(Async<Done> atHome, Head next, ByteString body) {

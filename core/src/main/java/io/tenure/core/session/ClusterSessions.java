@@ -139,6 +139,9 @@ public final class ClusterSessions implements Sessions {
             .setSeat(seat.getId())
             .setLabel(label)
             .setPrincipal(principal);
+    if (controller.clusterRuns(Release.V0_3_1)) {
+      open.setStandingTables(group.standingClasses().stream().mapToLong(Session::bit).sum());
+    }
     return commit
         .apply(SessionCommand.newBuilder().setOpen(open).build())
         .map(
@@ -164,19 +167,22 @@ public final class ClusterSessions implements Sessions {
     if (foreign(session)) {
       return Async.refused(expired(session));
     }
-    return controller
-        .catchUp(Ids.positionOf(session))
-        .then(
-            caughtUp -> {
-              if (live(session) == null) {
-                return Async.DONE;
-              }
-              requirePrincipal(session, principal);
-              var end = SessionCommand.End.newBuilder().addSessions(session);
-              return commit
-                  .apply(SessionCommand.newBuilder().setEnd(end).build())
-                  .map(result -> Done.DONE);
-            });
+    // The log may never reach an id from an earlier founding. Ending nothing finds the log's end.
+    Async<Done> upToDate =
+        Ids.positionOf(session) <= controller.position() ? Async.DONE : end(List.of());
+    return upToDate.then(
+        caughtUp -> {
+          if (live(session) == null) {
+            return Async.DONE;
+          }
+          requirePrincipal(session, principal);
+          return end(List.of(session));
+        });
+  }
+
+  private Async<Done> end(List<Long> sessions) {
+    var end = SessionCommand.End.newBuilder().addAllSessions(sessions);
+    return commit.apply(SessionCommand.newBuilder().setEnd(end).build()).map(result -> Done.DONE);
   }
 
   @Override
@@ -315,13 +321,13 @@ public final class ClusterSessions implements Sessions {
   private Lease.Builder lease(long session) {
     long ttlNanos = Math.min(settings.sessionTtl().toNanos(), group.savingLeftNanos());
     long standingNanos = group.standingLeftNanos(Ids.seatOf(session));
+    List<ObjectClass> classes = group.standingClasses();
+    Session known = live(session);
     return Lease.newBuilder()
         .setSession(session)
-        .addAllStandingClasses(
-            group.configuration().getClassesList().stream()
-                .filter(ObjectClass::getSurvivesCluster)
-                .map(ObjectClass::getName)
-                .toList())
+        .addAllStandingClasses(classes.stream().map(ObjectClass::getName).toList())
+        .setGrantsMayLackStanding(
+            known == null || !classes.stream().allMatch(known::alwaysNeedsStanding))
         .setTtlMs(Math.toIntExact(TimeUnit.NANOSECONDS.toMillis(ttlNanos)))
         .setStandingMs(Math.toIntExact(TimeUnit.NANOSECONDS.toMillis(standingNanos)));
   }

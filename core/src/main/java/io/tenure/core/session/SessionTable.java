@@ -82,7 +82,8 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
           SessionSnapshot.Entry.newBuilder()
               .setId(session.id())
               .setLabel(session.label())
-              .setPrincipal(session.principal()));
+              .setPrincipal(session.principal())
+              .setStandingTables(session.standingTables()));
     }
     for (Map<Tenancy, Long> ofSession : revocations.values()) {
       ofSession.forEach(
@@ -101,7 +102,9 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     revocations.clear();
     for (SessionSnapshot.Entry entry : snapshot.getSessionsList()) {
       sessions.put(
-          entry.getId(), new Session(entry.getId(), entry.getLabel(), entry.getPrincipal()));
+          entry.getId(),
+          new Session(
+              entry.getId(), entry.getLabel(), entry.getPrincipal(), entry.getStandingTables()));
     }
     snapshot.getRevocationsList().forEach(entry -> revoke(entry.getPosition(), entry.getTenancy()));
     recoveredAt = snapshot.getRecoveredAt();
@@ -124,7 +127,8 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
       return FULL;
     }
     long id = Ids.session(open.getSeat(), position);
-    sessions.put(id, new Session(id, open.getLabel(), open.getPrincipal()));
+    sessions.put(
+        id, new Session(id, open.getLabel(), open.getPrincipal(), open.getStandingTables()));
     return SessionResult.newBuilder().setSession(id).build();
   }
 

@@ -2,6 +2,7 @@ package io.tenure.core.session;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,19 @@ public interface Sessions {
    * A live session.
    *
    * @param principal who opened it, by certificate; empty without TLS
+   * @param standingTables a {@link #bit} for each class that had {@code survive: cluster} when it
+   *     was opened; none if a release before 0.3.1 had a hand in that
    */
-  record Session(long id, String label, String principal) {}
+  record Session(long id, String label, String principal, long standingTables) {
+    static long bit(ObjectClass type) {
+      return 1L << (type.getTable() - 1);
+    }
+
+    /** Whether every grant to this session in the class says that it needs standing. */
+    public boolean alwaysNeedsStanding(ObjectClass type) {
+      return (standingTables & bit(type)) != 0;
+    }
+  }
 
   Async<Lease> open(String label, String principal);
 

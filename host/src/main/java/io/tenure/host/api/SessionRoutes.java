@@ -2,6 +2,7 @@ package io.tenure.host.api;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tenure.core.gateway.Gateway;
+import io.tenure.core.gateway.HttpLease;
 import io.tenure.core.rpc.Done;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
@@ -19,10 +20,23 @@ import org.jspecify.annotations.Nullable;
 public final class SessionRoutes {
   record Open(@Nullable String label) {}
 
-  record Opened(String session, int ttlMs, int standingMs) {}
+  record Opened(
+      String session,
+      int ttlMs,
+      int standingMs,
+      List<String> standingClasses,
+      String mintPrefix,
+      int apiLevel) {}
 
   record Renewed(
-      int ttlMs, int standingMs, List<Notice> wanted, List<Notice> revoked, List<Notice> doubted) {}
+      int ttlMs,
+      int standingMs,
+      List<String> standingClasses,
+      String mintPrefix,
+      int apiLevel,
+      List<Notice> wanted,
+      List<Notice> revoked,
+      List<Notice> doubted) {}
 
   record Notice(@JsonProperty("class") String className, String id, String epoch) {}
 
@@ -61,13 +75,21 @@ public final class SessionRoutes {
 
   private static Opened opened(Lease lease) {
     return new Opened(
-        Long.toUnsignedString(lease.getSession()), lease.getTtlMs(), lease.getStandingMs());
+        Long.toUnsignedString(lease.getSession()),
+        HttpLease.ttlMs(lease),
+        lease.getStandingMs(),
+        lease.getStandingClassesList(),
+        lease.getMintPrefix(),
+        lease.getApiLevel());
   }
 
   private static Renewed renewed(Lease lease) {
     return new Renewed(
-        lease.getTtlMs(),
+        HttpLease.ttlMs(lease),
         lease.getStandingMs(),
+        lease.getStandingClassesList(),
+        lease.getMintPrefix(),
+        lease.getApiLevel(),
         notices(lease.getWantedList()),
         notices(lease.getRevokedList()),
         notices(lease.getDoubtedList()));

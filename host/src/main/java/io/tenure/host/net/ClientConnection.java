@@ -31,7 +31,10 @@ final class ClientConnection extends Framed implements Caller {
   private static final int SMALL_ANSWER_BYTES = 1 << 10;
   private static final int IDLE_SECONDS = 3600;
 
-  /** Of all connections' requests, on their way to a core that is busy. Renewals always pass. */
+  /**
+   * Of all connections' requests, on their way to a core that is busy. Renewals always pass, and so
+   * do the pings that go before them.
+   */
   private static final int MAX_UNTAKEN_BYTES = 16 << 20;
 
   /** Unknown fields are kept with a request, so their bytes must be bounded too. */
@@ -154,7 +157,8 @@ final class ClientConnection extends Framed implements Caller {
       return new Refusal(
           ErrorCode.OVERLOADED, "too many requests or unread answers on one connection", 200);
     }
-    if (!request.hasRenew() && requests.untakenBytes() > MAX_UNTAKEN_BYTES) {
+    boolean ping = request.getCallCase() == Request.CallCase.CALL_NOT_SET;
+    if (!ping && !request.hasRenew() && requests.untakenBytes() > MAX_UNTAKEN_BYTES) {
       return new Refusal(ErrorCode.OVERLOADED, "this host is far behind with its requests", 200);
     }
     if (bytes - Requests.stateBytes(request) > MAX_BYTES_BESIDE_STATE) {
@@ -163,8 +167,7 @@ final class ClientConnection extends Framed implements Caller {
           "beside its state a request has at most 4 KiB, and an id or a label 256 bytes");
     }
     // A later release's call must not be taken for a ping, and so be answered as done.
-    if (request.getCallCase() == Request.CallCase.CALL_NOT_SET
-        && !request.getUnknownFields().isEmpty()) {
+    if (ping && !request.getUnknownFields().isEmpty()) {
       return new Refusal(
           ErrorCode.INVALID,
           "this host does not know the call in field "

@@ -3,7 +3,9 @@ package io.tenure.sim.group;
 import io.tenure.client.port.Connection;
 import io.tenure.core.Node;
 import io.tenure.core.gateway.Caller;
+import io.tenure.core.gateway.HttpLease;
 import io.tenure.core.port.Address;
+import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Routes;
@@ -12,6 +14,7 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,7 @@ final class ClientSocket implements Connection, Caller {
   private final Machine<?> client;
   private final Machine<Node> host;
   private final Listener listener;
+  private final BooleanSupplier likeHttp;
   private final Pipe up;
   private final Pipe down;
 
@@ -34,7 +38,13 @@ final class ClientSocket implements Connection, Caller {
   private boolean broken;
   private boolean closed;
 
-  ClientSocket(World world, Machine<?> client, Machine<Node> host, Listener listener) {
+  ClientSocket(
+      World world,
+      Machine<?> client,
+      Machine<Node> host,
+      BooleanSupplier likeHttp,
+      Listener listener) {
+    this.likeHttp = likeHttp;
     this.world = world;
     this.client = client;
     this.host = host;
@@ -67,6 +77,9 @@ final class ClientSocket implements Connection, Caller {
 
   @Override
   public boolean tellWanted(Tenancy tenancy) {
+    if (likeHttp.getAsBoolean()) {
+      return false;
+    }
     answer(Response.newBuilder().setWanted(tenancy).build());
     return !closed;
   }
@@ -120,8 +133,19 @@ final class ClientSocket implements Connection, Caller {
     toClient(
         () -> {
           world.trace().message(host, response);
-          listener.received(response);
+          listener.received(likeHttp.getAsBoolean() ? asOverHttp(response) : response);
         });
+  }
+
+  /** Leaves the client each grant's flag to go by, as the least that HTTP asks of it. */
+  private static Response asOverHttp(Response response) {
+    if (!response.hasLease()) {
+      return response;
+    }
+    Lease lease = response.getLease();
+    return response.toBuilder()
+        .setLease(lease.toBuilder().setTtlMs(HttpLease.ttlMs(lease)).clearStandingClasses())
+        .build();
   }
 
   private void toClient(Runnable event) {

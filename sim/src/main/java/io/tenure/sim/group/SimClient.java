@@ -31,6 +31,7 @@ public final class SimClient {
   private final SimGroup group;
   private final Options options;
   private final Machine<Library> machine;
+  private boolean likeHttp;
 
   SimClient(SimGroup group, String cluster, String name, Options options) {
     this.group = group;
@@ -47,8 +48,17 @@ public final class SimClient {
             reading -> machine.trueNanos(reading) / 1000,
             object -> true,
             group.history()::add);
-    var clientPorts = new SimClientPorts(group, machine, ports);
+    var clientPorts = new SimClientPorts(group, machine, ports, () -> likeHttp);
     return new Library(new ClientCore(clientPorts, options.withObserver(recorder)), recorder);
+  }
+
+  /**
+   * From now on it knows only what a game server on HTTP must heed: it hears of claimants only as
+   * it renews, and of standing only from each grant.
+   */
+  public SimClient likeHttp() {
+    likeHttp = true;
+    return this;
   }
 
   /** To kill, pause or cut off. */
@@ -140,7 +150,7 @@ public final class SimClient {
             verdict.accept(Response.newBuilder().setFailure(failure).build());
           }
         };
-    new ClientSocket(group.world(), machine, host, listener).send(request);
+    new ClientSocket(group.world(), machine, host, () -> false, listener).send(request);
   }
 
   private <T> Async<T> ask(Consumer<Callback<T>> call) {

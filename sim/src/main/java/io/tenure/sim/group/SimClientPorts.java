@@ -12,6 +12,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,11 @@ final class SimClientPorts implements ClientPorts, Network.Receiver {
   private final SimGroup group;
   private final Machine<?> machine;
   private final Ports ports;
+  private final BooleanSupplier likeHttp;
   private final List<ClientSocket> sockets = new ArrayList<>();
 
-  SimClientPorts(SimGroup group, Machine<?> machine, Ports ports) {
+  SimClientPorts(SimGroup group, Machine<?> machine, Ports ports, BooleanSupplier likeHttp) {
+    this.likeHttp = likeHttp;
     this.group = group;
     this.machine = machine;
     this.ports = ports;
@@ -46,7 +49,9 @@ final class SimClientPorts implements ClientPorts, Network.Receiver {
 
   @Override
   public Connection connect(String address, Connection.Listener listener) {
-    var socket = new ClientSocket(group.world(), machine, group.at(new Address(address)), listener);
+    var socket =
+        new ClientSocket(
+            group.world(), machine, group.at(new Address(address)), likeHttp, listener);
     sockets.removeIf(earlier -> !earlier.open());
     sockets.add(socket);
     return socket;

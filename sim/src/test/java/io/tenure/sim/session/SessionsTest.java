@@ -79,6 +79,13 @@ class SessionsTest {
     assertThat(world.await(sessions.close(session, "alice"))).isEqualTo(Done.DONE);
   }
 
+  /** A client goes on closing its last session until it is answered. */
+  @Test
+  void aSessionBeyondTheLogsEndCanBeClosed() {
+    assertThat(world.await(sessions.close(session + 1_000_000, "alice"))).isEqualTo(Done.DONE);
+    assertThat(sessions.live(session)).isNotNull();
+  }
+
   @Test
   void aNewLeaderStartsEveryLeaseAgain() {
     world.runFor(ofSeconds(8));

@@ -1,0 +1,37 @@
+package io.tenure.core.gateway;
+
+import io.tenure.core.config.Group;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.wire.Configuration;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.Origin;
+
+/** Helps a client that has come to the wrong cluster, as when an address has changed hands. */
+record Origins(Group group) {
+  /** What a client checks before it sends anything else. */
+  Origin own() {
+    long id = group.configuration().getGroup();
+    return Origin.newBuilder()
+        .setGroup(id == 0 ? "" : Ids.groupTag(id))
+        .setCluster(group.cluster())
+        .build();
+  }
+
+  /**
+   * For clients that check nothing. Only its own cluster knows whether a session lives, so no other
+   * may call it expired. One of an earlier cluster with this name has ended with that cluster.
+   */
+  void requireOwn(long session) {
+    Configuration configuration = group.configuration();
+    int seat = Ids.seatOf(session);
+    if (seat < 1 || seat > configuration.getSeatsCount()) {
+      return;
+    }
+    String owner = configuration.getSeats(seat - 1).getCluster();
+    if (!owner.equals(group.cluster())) {
+      throw Refusals.unavailable(
+          "session %d belongs to cluster %s, and this host to %s; ask a host of %s"
+              .formatted(session, owner, group.cluster(), owner));
+    }
+  }
+}

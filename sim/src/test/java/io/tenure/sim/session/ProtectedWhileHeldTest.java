@@ -1,0 +1,139 @@
+package io.tenure.sim.session;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A class gains {@code survive: cluster} while an object is held, whose cluster then retires. */
+class ProtectedWhileHeldTest {
+  private static final Change PROTECT =
+      new Change.ApplyClasses(
+          List.of(new ClassSpec("inventory", 3, true, SimGroup.INVENTORY.rules())));
+  private static final Change RETIRE = new Change.Retire(List.of("a"), true, "b");
+
+  private final World world = new World(1);
+  private SimGroup group;
+
+  @Test
+  void anOwnerOnHttpStopsBeforeTheHeirGrants() {
+    start(ofSeconds(10), Release.CURRENT);
+    Holding old = hold(group.client("a").likeHttp());
+    group.change("b", PROTECT);
+    world.runFor(ofSeconds(20));
+    group.isolate(group.site("a"));
+    world.runFor(ofSeconds(8));
+    group.change("b", RETIRE);
+
+    world.await(claimInB());
+    assertThat(old.isOwned()).isFalse();
+  }
+
+  @Test
+  void aSessionOnHttpThatIsNewerThanTheProtectionKeepsItsOtherObjectsWhenCutOff() {
+    start(ofSeconds(10), Release.CURRENT);
+    Holding held = hold(group.client("a").likeHttp());
+    group.isolate(group.site("a"));
+    world.runFor(ofSeconds(60));
+    assertThat(held.isOwned()).isTrue();
+  }
+
+  @Test
+  void aLeaseFromBeforeTheChangeThatOutlastsStandingIsNotGrantedOver() {
+    start(Duration.ofMinutes(2), Release.CURRENT);
+    SimClient owner = group.client("a");
+    Holding old = hold(owner);
+    group.isolate(List.of(owner.machine()));
+    group.change("b", PROTECT);
+    world.runFor(ofSeconds(8));
+    group.hosts("a").forEach(Machine::kill);
+    world.runFor(ofSeconds(8));
+    group.change("b", RETIRE);
+
+    world.runFor(ofSeconds(30));
+    assertThat(old.isOwned()).isTrue();
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> world.await(claimInB()))
+        .withMessageContaining("stranded");
+  }
+
+  /** The heir has long outwaited the standing when the owner's cluster first hears of it all. */
+  @Test
+  void aWriteAfterALateReturnDoesNotLetTheHeirPassItsOwner() {
+    start(Duration.ofMinutes(2), Release.CURRENT);
+    SimClient owner = group.client("a");
+    Holding old = hold(owner);
+    var cut = group.isolate(group.site("a"));
+    world.runFor(ofSeconds(8));
+    group.change("b", PROTECT);
+    group.change("b", RETIRE);
+    world.runFor(ofSeconds(25));
+    cut.heal();
+    long retired = group.configurations().latest().getVersion();
+    world.runUntil(
+        () ->
+            group.hosts("a").stream()
+                .allMatch(host -> host.get().group().configuration().getVersion() == retired));
+    world.await(owner.write(old, "last"));
+    group.isolate(List.of(owner.machine()));
+
+    Async<Holding> next = claimInB();
+    world.runUntil(next::isDone);
+    assertThat(old.isOwned()).isTrue();
+    assertThatExceptionOfType(Refusal.class).isThrownBy(next::now);
+    group.check();
+  }
+
+  @Test
+  void noClassIsProtectedWhileAHostWouldNotTellItsOwners() {
+    start(ofSeconds(10), Release.V0_3);
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> world.await(group.inject(group.host("b/h1"), PROTECT)))
+        .withMessageContaining("finish upgrading a");
+  }
+
+  private void start(Duration sessionTtl, Release oneHost) {
+    Settings usual = Settings.DEFAULTS;
+    group =
+        new SimGroup(
+            world,
+            new Settings(
+                usual.gossipInterval(),
+                sessionTtl,
+                usual.hostLease(),
+                usual.standing(),
+                usual.isolationLimit(),
+                true));
+    List<String> clusters = List.of("a", "b", "c");
+    clusters.forEach(name -> group.addCluster(name, 3, 3));
+    group.host("a/h3").install(oneHost);
+    group.init(2);
+    group.found(clusters, List.of(SimGroup.INVENTORY, SimGroup.ESCROW));
+    world.runFor(ofSeconds(8));
+  }
+
+  private Holding hold(SimClient owner) {
+    Holding held = world.await(owner.activate("inventory", "p", Claim.FAIL.orCreate()));
+    world.await(owner.write(held, "sword"));
+    return held;
+  }
+
+  private Async<Holding> claimInB() {
+    return group.client("b", ofSeconds(40)).activate("inventory", "p", Claim.FAIL);
+  }
+}
