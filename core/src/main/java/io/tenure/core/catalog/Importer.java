@@ -5,6 +5,7 @@ import io.tenure.core.directory.Directory;
 import io.tenure.core.directory.FastBallots;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Custody;
 import io.tenure.core.record.EraFence;
 import io.tenure.core.record.RecordBatch;
 import io.tenure.core.record.Refusals;
@@ -131,7 +132,7 @@ public final class Importer {
   /** Creates an item that has a head, and compares the state of any other. */
   private static boolean take(RecordBatch batch, SeatRecord record, Parcel.Item item) {
     if (!item.hasHead()) {
-      return Restorer.hasState(record, item.getBody()) && !record.head().getUnconfirmed();
+      return Restorer.hasState(record, item.getBody()) && Custody.isSecure(record);
     }
     // An heir would have to look in the earlier lists for a record that it lacks.
     if (!Restorer.isUnused(record) || record.list().getHolderSince() > 0) {

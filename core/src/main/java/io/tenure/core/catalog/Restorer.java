@@ -6,6 +6,7 @@ import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Custody;
 import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
@@ -143,10 +144,8 @@ public final class Restorer {
           .change(fresh(contents.getVersion()), contents.getState())
           .map(done -> RestoreOutcome.RESTORE_CREATED);
     }
-    boolean same = hasState(record, contents.getState());
-    return record
-        .served()
-        .confirm()
-        .map(confirmed -> same ? RestoreOutcome.RESTORE_IDENTICAL : RestoreOutcome.RESTORE_KEPT);
+    return hasState(record, contents.getState())
+        ? Custody.secure(record).map(secure -> RestoreOutcome.RESTORE_IDENTICAL)
+        : record.served().confirm().map(confirmed -> RestoreOutcome.RESTORE_KEPT);
   }
 }

@@ -4,6 +4,7 @@ import io.tenure.core.Settings;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Custody;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Parcels;
 import io.tenure.core.record.RecordBatch;
@@ -148,7 +149,10 @@ public final class Bequests {
 
   private Async<ClusterAnswer> adopt(ServedShard served, ClusterRequest request) {
     return records.inBackground(
-        served, request.getSubject(), request.getId(), inherited -> Async.of(ClusterRpc.DONE));
+        served,
+        request.getSubject(),
+        request.getId(),
+        inherited -> Custody.secure(inherited).map(secure -> ClusterRpc.DONE));
   }
 
   private Async<Set<String>> adoptAll(ServedShard served, ClusterRequest request) {
@@ -163,7 +167,7 @@ public final class Bequests {
         (batch, record, item) ->
             record.head().getKind() == Head.Kind.NONE
                 ? item.hasHead() && heir.accept(batch, record, from, item)
-                : !record.head().getUnconfirmed());
+                : Custody.isSecure(record));
   }
 
   private KeeperList current(int table, int seat) {

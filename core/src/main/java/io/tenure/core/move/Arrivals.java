@@ -4,6 +4,7 @@ import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Custody;
 import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
@@ -146,10 +147,10 @@ public final class Arrivals {
     if (Salvage.mayBeLost(record)) {
       throw Refusals.unavailable("an abandoned cluster may have had a later state");
     }
-    Async<Done> installed = Async.DONE;
-    if (transfer.isNewerThan(record.head())) {
-      installed = record.change(transfer.head().toBuilder(), transfer.state());
-    }
+    Async<Done> installed =
+        transfer.isNewerThan(record.head())
+            ? record.change(transfer.head().toBuilder(), transfer.state())
+            : Custody.secure(record);
     installed.whenDone(done -> announce(record, transfer.from()), refused -> {});
     return installed;
   }

@@ -1,0 +1,115 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Claim;
+import io.tenure.core.Node;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.RestoreOutcome;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.protocol.Ids;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A rack of b goes silent just as a record arrives, so that it commits on the other two alone. */
+class ShortArrivalTest {
+  private static final String ID = Imports.ids(1).getFirst();
+  private static final String STATE = Imports.state(ID);
+
+  /** Tables are numbered by their classes' names. */
+  private static final int INVENTORY_TABLE = 2;
+
+  private final Stage stage = Stage.of("a", "b", "c");
+  private final Machine<Node> silent = backupOnly();
+  private int receipts;
+
+  @Test
+  void theSenderOfAMoveKeepsTheState() {
+    stage.put("a", "inventory", ID, STATE);
+
+    stage.client("b").activate("inventory", ID, Claim.FAIL);
+    stage.run(70);
+
+    assertCommittedShort();
+    assertThat(receipts).isZero();
+    silent.resume();
+    assertThat(stage.world.pollWithin(Duration.ofMinutes(2), () -> receipts > 0)).isTrue();
+  }
+
+  @Test
+  void aHandoverDoesNotFinish() {
+    stage.put("a", "inventory", ID, STATE);
+
+    stage.retire("c", "a", "b");
+    stage.run(90);
+
+    assertCommittedShort();
+    assertThat(stage.records("a")).anyMatch(key -> key.id().equals(ID));
+    silent.resume();
+    stage.awaitHandover("c");
+  }
+
+  @Test
+  void anImportIsNotToldThatItsObjectIsThere() {
+    importIntoB();
+    stage.run(10);
+
+    assertCommittedShort();
+    stage.refusal(importIntoB());
+    silent.resume();
+    stage.run(30);
+    assertThat(stage.await(importIntoB())).containsExactly(RestoreOutcome.RESTORE_IDENTICAL);
+  }
+
+  private Async<List<RestoreOutcome>> importIntoB() {
+    return Imports.load(stage.group.node("b"), "inventory", List.of(ID));
+  }
+
+  private Machine<Node> backupOnly() {
+    return stage.group.hosts("b").stream()
+        .filter(host -> host.get().shards().primaries().stream().noneMatch(ShortArrivalTest::hasId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean hasId(PrimaryHandle primary) {
+    return primary.shard().equals(new ShardId(INVENTORY_TABLE, Ids.shard(Ids.hash(ID), 2)));
+  }
+
+  /** Pauses the host at the moment when the record is sent to it. */
+  @BeforeEach
+  void silenceOnArrival() {
+    var once = new AtomicBoolean();
+    stage
+        .world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof ClusterRequest request && request.hasReceived()) {
+                receipts++;
+              }
+              if (flight.to() == silent && bringsRecord(flight) && !once.getAndSet(true)) {
+                silent.pause();
+              }
+            });
+  }
+
+  private static boolean bringsRecord(SimNetwork.Flight flight) {
+    return flight.body() instanceof ShardBatch batch
+        && batch.getRunsList().stream()
+            .flatMap(run -> run.getEntriesList().stream())
+            .anyMatch(entry -> entry.getBody().toStringUtf8().equals(STATE));
+  }
+
+  private void assertCommittedShort() {
+    assertThat(stage.world.probe("shard_save_misplaced")).isPositive();
+  }
+}
