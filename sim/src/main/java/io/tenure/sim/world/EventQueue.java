@@ -2,6 +2,7 @@ package io.tenure.sim.world;
 
 import io.tenure.core.port.Scheduler;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,12 @@ final class EventQueue {
     Event first = heap[0];
     removeAt(0);
     return first;
+  }
+
+  Stream<Runnable> tasksOf(SimProcess process) {
+    return Arrays.stream(heap, 0, size)
+        .filter(event -> process.equals(event.process))
+        .map(event -> event.task);
   }
 
   private void removeAt(int index) {

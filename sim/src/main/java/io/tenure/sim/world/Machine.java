@@ -60,7 +60,12 @@ public final class Machine<T> {
     heapBytes = bytes;
   }
 
-  long heapBytes() {
+  /** What the process has in its heap between two tasks; zero if there is none. It is slow. */
+  public long reachableBytes() {
+    return process == null ? 0 : Reachable.bytes(process.roots());
+  }
+
+  public long heapBytes() {
     return heapBytes;
   }
 

@@ -72,6 +72,16 @@ final class SimProcess implements Scheduler, Network {
     return receiver;
   }
 
+  /** What would keep objects in a real process's heap: its listener, timers and queued tasks. */
+  List<Object> roots() {
+    var roots = new ArrayList<Object>(soon);
+    world.timersOf(this).forEach(roots::add);
+    if (receiver != null) {
+      roots.add(receiver);
+    }
+    return roots;
+  }
+
   boolean alive() {
     return alive;
   }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated run. The same seed and the same calls give the same events in the same order. */
@@ -160,6 +161,10 @@ public final class World {
 
   EventQueue.Event schedule(long delayNanos, @Nullable SimProcess process, Runnable task) {
     return queue.add(now + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2), process, task);
+  }
+
+  Stream<Runnable> timersOf(SimProcess process) {
+    return queue.tasksOf(process);
   }
 
   SplittableRandom splitRandom() {
