@@ -15,6 +15,8 @@ import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.CutPageRequest;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.work.Memory;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,6 +122,7 @@ public final class Backups {
     int table = configView.objectClass(reading.className()).getTable();
     var sieve = new Sieve(configView, rpc, reading, table);
     var pages = new ArrayList<Async<CutPage>>();
+    var permits = new ArrayList<Permit>();
     for (Cursor cursor : cursors) {
       var request =
           ClusterRequest.newBuilder()
@@ -130,11 +133,25 @@ public final class Backups {
                       .setCut(reading.cut())
                       .setToken(cursor.token())
                       .setBytes(PAGES_BYTES / cursors.size()));
+      Permit permit = rpc.memory().permit(Memory.Use.PAGING);
+      permits.add(permit);
       pages.add(
           rpc.ask(reading.source().seat(), request)
-              .then(answer -> sieve.sift(answer.getCutPage())));
+              .then(answer -> sieve.sift(ifRoom(answer.getCutPage(), cursor, permit))));
     }
-    return Async.all(pages);
+    Async<List<CutPage>> all = Async.all(pages);
+    all.always(() -> permits.forEach(Permit::close));
+    return all;
+  }
+
+  /** In place of a page that there is no room for, an empty one that has it asked for again. */
+  private static CutPage ifRoom(CutPage page, Cursor cursor, Permit permit) {
+    try {
+      return permit.keep(page);
+    } catch (Refusal noRoom) {
+      // Zero would end the shard. Any token that its primary does not know begins it as well.
+      return CutPage.newBuilder().setNext(Math.max(1, cursor.token())).build();
+    }
   }
 
   /** A cut that hosts have not heard of for half a minute gives way to another. */

@@ -15,6 +15,7 @@ import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
@@ -239,9 +240,14 @@ final class Search {
       return follow(orHint(new Lead(next.seat(), next.generation(), carrier)));
     }
     furthest = Math.max(furthest, next.generation());
-    return visitHome(false, transfer)
+    boolean takenOver = answer.getTakenOver();
+    // If there is no room for it, the sender still has it for the next try.
+    return parts
+        .rpc()
+        .memory()
+        .hold(Memory.Use.ARRIVING, transfer.state().size(), () -> visitHome(false, transfer))
         .then(visit -> goOn(visit, next))
-        .map(grant -> grant.setRoamed(true).setTakenOver(answer.getTakenOver()));
+        .map(grant -> grant.setRoamed(true).setTakenOver(takenOver));
   }
 
   private Async<Grant.Builder> goOn(Visit visit, Lead lead) {

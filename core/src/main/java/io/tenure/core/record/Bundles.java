@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -65,13 +66,17 @@ final class Bundles {
   }
 
   Async<ClusterAnswer> send(ClusterRequest request) {
+    var rider = new Rider(request, new Async<>());
+    if (request.getSerializedSize() >= FULL_BYTES) {
+      scheduler.soon(() -> dispatch(List.of(rider)));
+      return rider.result();
+    }
     if (gathered.isEmpty()) {
       scheduler.soon(this::flush);
     }
     int shards = shardsOf(request.getToSeat());
     int shard = Ids.shard(Ids.hash(request.getId()), shards);
     var to = new Destination(request.getToSeat(), request.getTable(), shard, request.getPriority());
-    var rider = new Rider(request, new Async<>());
     gathered.computeIfAbsent(to, _ -> new ArrayList<>()).add(rider);
     return rider.result();
   }
@@ -84,6 +89,8 @@ final class Bundles {
     List<ClusterRequest> requests =
         new ArrayList<>(List.of(bundle.toBuilder().clearRiders().build()));
     requests.addAll(bundle.getRidersList());
+    var gatheredBytes = new AtomicLong();
+    ClusterRequest first = requests.getFirst();
     var slices =
         new Slices<ClusterRequest, ClusterOutcome>(
             work,
@@ -92,11 +99,21 @@ final class Bundles {
             request ->
                 isFor(served, request)
                     ? Refusals.outcome(() -> handler.apply(request))
+                        .map(
+                            outcome ->
+                                request.equals(first) ? outcome : ifRoom(outcome, gatheredBytes))
                     : Async.of(ClusterOutcome.getDefaultInstance()));
     return slices
         .run(requests, TimeUnit.MILLISECONDS.toNanos(bundle.getTimeoutMs() / 2))
         .then(Async::all)
         .map(this::answer);
+  }
+
+  /** An outcome that the answer has no room for is dropped at once, and asked for again alone. */
+  private static ClusterOutcome ifRoom(ClusterOutcome outcome, AtomicLong gatheredBytes) {
+    return gatheredBytes.getAndAdd(outcome.getSerializedSize()) < FULL_BYTES
+        ? outcome
+        : ClusterOutcome.getDefaultInstance();
   }
 
   /** Whether the request waits until its receiver has time. */
@@ -157,29 +174,45 @@ final class Bundles {
       bundle.addRiders(rider.request());
       bundle.setVersion(Math.max(bundle.getVersion(), rider.request().getVersion()));
     }
+    // The first request is always answered, so it is not kept: it may be a large one.
+    Async<ClusterAnswer> first = riders.getFirst().result();
+    List<Rider> others = List.copyOf(riders.subList(1, riders.size()));
+    int seat = bundle.getToSeat();
+    Work kind = isPatient(bundle) ? kindOf(bundle) : Work.HANDOVER;
     Async.attempt(() -> carrier.apply(bundle.build()))
         .whenDone(
             answer -> {
               long began = scheduler.nowNanos();
-              handOut(riders, answer);
-              work.charge(
-                  isPatient(bundle) ? kindOf(bundle) : Work.HANDOVER, scheduler.nowNanos() - began);
+              shardsBySeat.put(seat, answer.getShards());
+              handOut(first, others, answer.getOutcomesList());
+              work.charge(kind, scheduler.nowNanos() - began);
             },
-            refusal -> riders.forEach(rider -> rider.result().refuse(refusal)));
+            refusal -> {
+              first.refuse(refusal);
+              others.forEach(rider -> rider.result().refuse(refusal));
+            });
   }
 
-  /** The first cluster request is always answered; any other may have to go alone. */
-  private void handOut(List<Rider> riders, ClusterAnswer answer) {
-    List<ClusterOutcome> outcomes = answer.getOutcomesList();
-    shardsBySeat.put(riders.getFirst().request().getToSeat(), answer.getShards());
-    for (int i = 0; i < riders.size(); i++) {
-      Rider rider = riders.get(i);
-      var outcome = i < outcomes.size() ? outcomes.get(i) : ClusterOutcome.getDefaultInstance();
-      switch (outcome.getKindCase()) {
-        case ANSWER -> rider.result().complete(outcome.getAnswer());
-        case FAILURE -> rider.result().refuse(new Refusal(outcome.getFailure()));
-        case KIND_NOT_SET -> dispatch(List.of(rider));
+  /** Any request but the first may have to go alone. */
+  private void handOut(
+      Async<ClusterAnswer> first, List<Rider> others, List<ClusterOutcome> outcomes) {
+    if (outcomes.isEmpty() || !settle(first, outcomes.getFirst())) {
+      first.refuse(Refusals.unavailable("the request was not reached in time"));
+    }
+    for (int i = 0; i < others.size(); i++) {
+      if (i + 1 >= outcomes.size() || !settle(others.get(i).result(), outcomes.get(i + 1))) {
+        dispatch(List.of(others.get(i)));
       }
     }
+  }
+
+  /** False if the request was not done. */
+  private static boolean settle(Async<ClusterAnswer> result, ClusterOutcome outcome) {
+    if (outcome.hasAnswer()) {
+      result.complete(outcome.getAnswer());
+    } else if (outcome.hasFailure()) {
+      result.refuse(new Refusal(outcome.getFailure()));
+    }
+    return result.isDone();
   }
 }

@@ -14,6 +14,7 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.work.Memory;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
@@ -40,6 +41,7 @@ public final class ClusterRpc {
   private final ConfigView configView;
   private final Group group;
   private final ServedShards servedShards;
+  private final Memory memory;
   private final Bundles bundles;
   private final Parcels parcels;
   private final ContactWatch contactWatch;
@@ -70,8 +72,9 @@ public final class ClusterRpc {
     this.configView = configView;
     this.group = configView.group();
     this.servedShards = servedShards;
+    memory = work.memory();
     bundles = new Bundles(scheduler, work, servedShards, this::carry);
-    parcels = new Parcels(ports.probe(), servedShards, bundles);
+    parcels = new Parcels(ports.probe(), memory, servedShards, bundles);
     contactWatch = new ContactWatch(scheduler, messenger, group, servedShards::isSetAside);
     messenger.serve(
         ClusterRequest.class,
@@ -97,6 +100,11 @@ public final class ClusterRpc {
   /** The same, for requests of that kind that bring a parcel. */
   public void serveParcels(ClusterRequest.KindCase kind, Parcels.Handler handler) {
     parcelHandlers.put(kind, (served, request) -> parcels.open(served, request, handler));
+  }
+
+  /** The account for the states that requests and their answers carry. */
+  public Memory memory() {
+    return memory;
   }
 
   /** A host of release 0.2 would overlook a parcel, and act on its request alone. */
@@ -156,10 +164,23 @@ public final class ClusterRpc {
 
   private Async<ClusterAnswer> carry(ClusterRequest request) {
     int seat = request.getToSeat();
-    return configView.isOurs(seat) ? receive(request) : send(configView.seat(seat), request, null);
+    if (configView.isOurs(seat)) {
+      return receive(request);
+    }
+    // A scout that came late could only fetch an object that nobody is waiting for.
+    return request.hasScout()
+        ? send(configView.seat(seat), request, null, null)
+        : memory.keepIfRoom(request, kept -> send(configView.seat(seat), request, kept, null));
   }
 
-  private Async<ClusterAnswer> send(Seat seat, ClusterRequest request, @Nullable Address failed) {
+  /**
+   * @param repeat what to send to another contact if this one is silent. The request is not kept
+   */
+  private Async<ClusterAnswer> send(
+      Seat seat,
+      ClusterRequest request,
+      @Nullable ClusterRequest repeat,
+      @Nullable Address failed) {
     Address contact = group.contact(seat);
     if (contact == null || contact.equals(failed) || group.seemsDark(seat)) {
       throw Refusals.unavailable("cluster " + seat.getCluster() + " cannot be reached");
@@ -167,7 +188,7 @@ public final class ClusterRpc {
     // The contact's own call gives up first, so that silence here means the contact is silent.
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.getTimeoutMs() + WORK_MS / 4L);
     Async<ClusterAnswer> call = messenger.call(contact, request, ClusterAnswer.class, timeoutNanos);
-    if (failed == null && !isBackground(request) && !request.hasScout()) {
+    if (repeat != null && !isBackground(request)) {
       contactWatch.watch(call, seat, contact);
     }
     return (request.getFetch().getClaim().getWaitMs() > 0
@@ -181,9 +202,8 @@ public final class ClusterRpc {
             refusal -> {
               boolean silent = refusal.code() == ErrorCode.UNKNOWN;
               group.contacted(seat, contact, !silent);
-              // A scout that came so late could only fetch an object that nobody is waiting for.
-              return silent && failed == null && !request.hasScout()
-                  ? send(seat, request, contact)
+              return silent && repeat != null
+                  ? send(seat, repeat, null, contact)
                   : Refusals.harmless(Async.refused(refusal));
             });
   }

@@ -6,12 +6,14 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.ParcelReceipt;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A parcel makes one cluster request stand for many names of one shard, which its receiver handles
@@ -27,11 +29,13 @@ public final class Parcels {
   }
 
   private final Probe probe;
+  private final Memory memory;
   private final ServedShards servedShards;
   private final Bundles bundles;
 
-  Parcels(Probe probe, ServedShards servedShards, Bundles bundles) {
+  Parcels(Probe probe, Memory memory, ServedShards servedShards, Bundles bundles) {
     this.probe = probe;
+    this.memory = memory;
     this.servedShards = servedShards;
     this.bundles = bundles;
   }
@@ -77,19 +81,22 @@ public final class Parcels {
 
   private Async<Set<String>> carry(ClusterRequest request, int splitFor) {
     probe.count("parcel_sent");
-    return bundles
-        .send(request)
-        .then(
-            answer -> {
-              if (answer.hasReceipt()) {
-                return Async.of(Set.copyOf(answer.getReceipt().getLeftList()));
-              }
-              if (bundles.shardsOf(request.getToSeat()) == splitFor) {
-                throw Refusals.unavailable("the parcel was not opened");
-              }
-              probe.count("parcel_split_again");
-              return send(request);
-            });
+    int seat = request.getToSeat();
+    return memory.keepIfRoom(
+        request,
+        kept -> bundles.send(request).then(answer -> receipt(answer, seat, splitFor, kept)));
+  }
+
+  private Async<Set<String>> receipt(
+      ClusterAnswer answer, int seat, int splitFor, @Nullable ClusterRequest kept) {
+    if (answer.hasReceipt()) {
+      return Async.of(Set.copyOf(answer.getReceipt().getLeftList()));
+    }
+    if (kept == null || bundles.shardsOf(seat) == splitFor) {
+      throw Refusals.unavailable("the parcel was not opened");
+    }
+    probe.count("parcel_split_again");
+    return send(kept);
   }
 
   private static int shardOf(Parcel.Item item, int shards) {

@@ -1,5 +1,6 @@
 package io.tenure.core.work;
 
+import com.google.protobuf.MessageLite;
 import io.tenure.core.port.Probe;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
@@ -8,8 +9,10 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one account of a host's heap. It is dealt into three parts, so that none can crowd another
@@ -67,7 +70,11 @@ public final class Memory {
     GRANTING(16, "states being granted"),
     READING(32, "states being read"),
     REQUESTS(48, "requests from other hosts"),
-    MOVING(64, "records on their way in or out"),
+    MOVING(64, "import batches"),
+    LEAVING(32, "states on their way to other clusters"),
+    ARRIVING(32, "states that have come from other clusters"),
+    PAGING(32, "pages of listings and backups"),
+    REPEATING(16, "states that may have to be sent again"),
     UNREAD(128, "answers that are not yet read");
 
     private final long mostBytes;
@@ -163,18 +170,55 @@ public final class Memory {
     if (!isLarge(bytes)) {
       return work.get();
     }
-    long held = statesByUse.getOrDefault(use, 0L);
-    if (held > 0 && (held + bytes > use.mostBytes || statesBytes + bytes > statesLimit)) {
-      throw refusal("this host already holds as much as it can of " + use.what);
-    }
+    require(use, bytes, 0);
     Async<T> result = work.get();
     count(use, bytes);
     result.always(() -> count(use, -bytes));
     return result;
   }
 
-  private void count(Use use, int bytes) {
-    statesByUse.merge(use, (long) bytes, Long::sum);
+  /** For work that learns only as it goes how much it must hold. It lasts until the work ends. */
+  public <T> Async<T> withPermit(Use use, Function<Permit, Async<T>> work) {
+    Permit permit = permit(use);
+    Async<T> result = Async.attempt(() -> work.apply(permit));
+    result.always(permit::close);
+    return result;
+  }
+
+  /** One that its taker must close. */
+  public Permit permit(Use use) {
+    return new Permit(this, use);
+  }
+
+  /**
+   * Has the work keep a message for a second try, or gives it null if there is no room for that.
+   * Such a message outlives the call that it was counted with, if its receiver is silent.
+   */
+  public <M extends MessageLite, T> Async<T> keepIfRoom(
+      M message, Function<@Nullable M, Async<T>> work) {
+    int bytes = message.getSerializedSize();
+    return !isLarge(bytes) || fits(Use.REPEATING, bytes, 0)
+        ? hold(Use.REPEATING, bytes, () -> work.apply(message))
+        : work.apply(null);
+  }
+
+  /**
+   * @param ownBytes what the asker holds already, which does not stand in its way
+   */
+  void require(Use use, int bytes, long ownBytes) {
+    if (!fits(use, bytes, ownBytes)) {
+      throw refusal("this host already holds as much as it can of " + use.what);
+    }
+  }
+
+  private boolean fits(Use use, int bytes, long ownBytes) {
+    long held = statesByUse.getOrDefault(use, 0L);
+    return held == ownBytes
+        || (held + bytes <= use.mostBytes && statesBytes + bytes <= statesLimit);
+  }
+
+  void count(Use use, long bytes) {
+    statesByUse.merge(use, bytes, Long::sum);
     statesBytes += bytes;
   }
 

@@ -4,7 +4,6 @@ import static io.tenure.sim.world.HeapGauge.STATES;
 import static io.tenure.sim.world.HeapGauge.largestState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import com.google.protobuf.ByteString;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
@@ -13,6 +12,7 @@ import io.tenure.sim.world.HeapGauge;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeStatesTest {
   private final Rig rig = new Rig(1, 64L << 30);
@@ -57,7 +57,9 @@ class LargeStatesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "log-passes-its-bound: a compaction falls behind the largest states", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "log-passes-its-bound: a compaction falls behind the largest states",
+      withExceptions = AssertionError.class)
   void theLogKeepsItsBoundWhileSixOwnersSaveAtOnce() {
     int shards = 24;
     rig.machine.disk().bandwidth(200 << 20);
@@ -74,7 +76,7 @@ class LargeStatesTest {
         most = Math.max(most, rig.machine.disk().usedBytes());
       }
     }
-    assertThat(most >> 20).isLessThan((shards * Limits.STATE_BYTES >> 20) + 576);
+    assertThat(most >> 20).isLessThan((((long) shards * Limits.STATE_BYTES) >> 20) + 576);
   }
 
   private void append(long id, int key, ByteString body) {

@@ -38,7 +38,7 @@ public final class HeapGauge {
   public static void assertFits(Machine<?> host) {
     assertThat(host.reachableBytes() >> 20)
         .as("MiB in the heap of %s", host)
-        .isLessThan(host.heapBytes() * 3 / 4 >> 20);
+        .isLessThan((host.heapBytes() >> 20) * 3 / 4);
   }
 
   private void measure() {
