@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Need;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.ShardEntry;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ public final class KeyBatch {
   private final List<ByteString> locked = new ArrayList<>();
   private List<ShardEntry.Builder> changes = new ArrayList<>();
   private final List<Async<Done>> pauses = new ArrayList<>(0);
-  private boolean savesState;
+  private Need need = Need.MEMBERS;
 
   KeyBatch(ServedShard served) {
     this.served = served;
@@ -52,7 +53,7 @@ public final class KeyBatch {
 
   void put(ByteString key, Head head, ByteString body) {
     tellWitness(key, null);
-    savesState |= ServedShard.holdsState(head, body);
+    need = need == Need.RULES || ServedShard.holdsState(head, body) ? Need.RULES : Need.REPLICAS;
     add(ShardEntry.Kind.PUT, key).setHead(head.toByteString()).setBody(body);
   }
 
@@ -69,9 +70,9 @@ public final class KeyBatch {
     Async<Done> committed =
         ServedShard.toldAfter(
             Async.all(List.copyOf(pauses)).map(_ -> Done.DONE),
-            served.primary().changeAll(changes, savesState));
+            served.primary().changeAll(changes, need));
     changes = new ArrayList<>();
-    savesState = false;
+    need = Need.MEMBERS;
     return committed;
   }
 

@@ -155,14 +155,18 @@ public final class ServedShard {
     return result;
   }
 
-  /** Commits an object's record. Only one that holds a state needs the class's rules to be met. */
+  /**
+   * Commits an object's record, on the full number of replicas. So any one of them that outlives
+   * the rest has forgotten only {@linkplain #amend amendments}: grants, releases and departures.
+   * Only a record that holds a state needs the class's rules to be met too.
+   */
   Async<Done> commit(ByteString key, Head head, ByteString body) {
     Async<Done> pause = beforeChange(key, null);
     return toldAfter(
         pause,
         holdsState(head, body)
             ? primary().save(key, head.toByteString(), body)
-            : primary().note(key, head.toByteString()));
+            : primary().saveHead(key, head.toByteString()));
   }
 
   static boolean holdsState(Head head, ByteString body) {

@@ -45,6 +45,12 @@ public interface PrimaryHandle {
   Async<Done> save(ByteString key, ByteString head, ByteString body);
 
   /**
+   * Commits a record with an empty body on the full number of replicas, or is refused. Goes on when
+   * their disks break the rules, so that room can be made.
+   */
+  Async<Done> saveHead(ByteString key, ByteString head);
+
+  /**
    * Throws the {@code RULES_UNMET} refusal that {@link #save} would give a new record now or soon.
    */
   void requireRules();
@@ -74,9 +80,8 @@ public interface PrimaryHandle {
    * the first few may turn out to have committed.
    *
    * @param changes without their positions; at least one
-   * @param save whether they need the class's rules to be met, as {@link #save} does
    */
-  Async<Done> changeAll(List<ShardEntry.Builder> changes, boolean save);
+  Async<Done> changeAll(List<ShardEntry.Builder> changes, Need need);
 
   /** Completes if the members, asked after this call, still follow this primary. Batched. */
   Async<Done> confirm();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Need;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
@@ -88,8 +89,12 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public Async<Done> save(ByteString key, ByteString head, ByteString body) {
-    Refusal refusal = serving ? primary.whyCannotSave() : null;
-    return refusal != null ? Async.refused(refusal) : put(key, head, body, true);
+    return put(key, head, body, Need.RULES);
+  }
+
+  @Override
+  public Async<Done> saveHead(ByteString key, ByteString head) {
+    return put(key, head, ByteString.EMPTY, Need.REPLICAS);
   }
 
   @Override
@@ -105,17 +110,17 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public Async<Done> amend(ByteString key, ByteString head) {
-    return change(ShardEntry.Kind.HEAD, key, head, ByteString.EMPTY, false);
+    return change(ShardEntry.Kind.HEAD, key, head, ByteString.EMPTY, Need.MEMBERS);
   }
 
   @Override
   public Async<Done> note(ByteString key, ByteString head) {
-    return put(key, head, ByteString.EMPTY, false);
+    return put(key, head, ByteString.EMPTY, Need.MEMBERS);
   }
 
   @Override
   public Async<Done> mark(ByteString key, ByteString head) {
-    return change(ShardEntry.Kind.PUT, key, head, ByteString.EMPTY, false);
+    return change(ShardEntry.Kind.PUT, key, head, ByteString.EMPTY, Need.MEMBERS);
   }
 
   @Override
@@ -129,31 +134,31 @@ final class LiveHandle implements PrimaryHandle {
       return Async.refused(shortage);
     }
     preservedInShortage = shortage == null ? 0 : preservedInShortage + RECORD_BYTES + body.size();
-    return change(ShardEntry.Kind.PUT, key, head, body, false);
+    return change(ShardEntry.Kind.PUT, key, head, body, Need.MEMBERS);
   }
 
   @Override
   public Async<Done> remove(ByteString key) {
-    return change(ShardEntry.Kind.TOMBSTONE, key, ByteString.EMPTY, ByteString.EMPTY, false);
+    return change(ShardEntry.Kind.TOMBSTONE, key, ByteString.EMPTY, ByteString.EMPTY, Need.MEMBERS);
   }
 
   @Override
-  public Async<Done> changeAll(List<ShardEntry.Builder> changes, boolean save) {
+  public Async<Done> changeAll(List<ShardEntry.Builder> changes, Need need) {
     return Async.attempt(
         () -> {
-          requireRoomFor(changes, save);
+          requireRoomFor(changes, need);
           var proposals = new ArrayList<Tail.Proposal>(changes.size());
           for (ShardEntry.Builder change : changes) {
             long position = primary.tail().last() + 1 + proposals.size();
             proposals.add(propose(change.setPosition(position).build()));
           }
-          return primary.append(proposals, save);
+          return primary.append(proposals, need);
         });
   }
 
-  private void requireRoomFor(List<ShardEntry.Builder> changes, boolean save) {
+  private void requireRoomFor(List<ShardEntry.Builder> changes, Need need) {
     Store.Replica disk = disk();
-    Refusal unmet = save ? primary.whyCannotSave() : null;
+    Refusal unmet = primary.whyCannotMeet(need);
     if (unmet != null) {
       throw unmet;
     }
@@ -216,15 +221,19 @@ final class LiveHandle implements PrimaryHandle {
     };
   }
 
-  private Async<Done> put(ByteString key, ByteString head, ByteString body, boolean save) {
+  private Async<Done> put(ByteString key, ByteString head, ByteString body, Need need) {
+    Refusal unmet = serving ? primary.whyCannotMeet(need) : null;
+    if (unmet != null) {
+      return Async.refused(unmet);
+    }
     Refusal full = serving ? primary.whyCannotGrow(MemoryState.MEMORY_FULL) : null;
     return full != null && disk().position(key) == 0
         ? Async.refused(full)
-        : change(ShardEntry.Kind.PUT, key, head, body, save);
+        : change(ShardEntry.Kind.PUT, key, head, body, need);
   }
 
   private Async<Done> change(
-      ShardEntry.Kind kind, ByteString key, ByteString head, ByteString body, boolean save) {
+      ShardEntry.Kind kind, ByteString key, ByteString head, ByteString body, Need need) {
     if (!serving) {
       return Async.refused(ended());
     }
@@ -239,7 +248,7 @@ final class LiveHandle implements PrimaryHandle {
             .setHead(head)
             .setBody(body)
             .build();
-    return Async.attempt(() -> primary.append(List.of(propose(entry)), save));
+    return Async.attempt(() -> primary.append(List.of(propose(entry)), need));
   }
 
   /**

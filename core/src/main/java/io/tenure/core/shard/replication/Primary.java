@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Need;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
@@ -184,6 +185,13 @@ final class Primary {
     return true;
   }
 
+  /** Why a change that committed now would not count; null if it would. */
+  @Nullable Refusal whyCannotMeet(Need need) {
+    boolean mayFallShort =
+        need == Need.RULES || (need == Need.REPLICAS && counted < term.getReplicas());
+    return mayFallShort ? whyCannotSave() : null;
+  }
+
   /** Why a write would not have its full number of copies within the rules; null if it would. */
   @Nullable Refusal whyCannotSave() {
     if (!term.getUnmet().isEmpty()) {
@@ -237,14 +245,14 @@ final class Primary {
   }
 
   /** Entries that one caller waits for count as one change, of their joint size. */
-  Async<Done> append(List<Tail.Proposal> proposals, boolean save) {
+  Async<Done> append(List<Tail.Proposal> proposals, Need need) {
     long bytes = 0;
     for (Tail.Proposal proposal : proposals) {
       replica.disk().append(proposal.entry());
       bytes += proposal.bytes();
     }
     int size = Math.clamp(bytes, 0, Integer.MAX_VALUE);
-    Async<Done> result = tail.add(proposals, size, save);
+    Async<Done> result = tail.add(proposals, size, need);
     send(Arrears.workOf(size));
     return result;
   }
@@ -389,7 +397,7 @@ final class Primary {
   }
 
   private void commitFirst() {
-    Refusal misplaced = tail.at(tail.committed() + 1).awaitedSave() ? whyCannotSave() : null;
+    Refusal misplaced = whyCannotMeet(tail.at(tail.committed() + 1).awaited());
     if (misplaced != null) {
       host.probe().count("shard_save_misplaced");
       endHandle(misplaced.reason());

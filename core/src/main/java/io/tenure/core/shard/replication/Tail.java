@@ -2,6 +2,7 @@ package io.tenure.core.shard.replication;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.Need;
 import io.tenure.core.wire.ShardEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,16 +58,16 @@ final class Tail {
     final boolean needsBody;
 
     private final int size;
-    private final boolean save;
+    private final Need need;
     private @Nullable Async<Done> result;
 
     /** Null once no budget counts it. The disk has it. */
     private @Nullable ShardEntry entry;
 
-    private Change(@Nullable ShardEntry entry, boolean needsBody, int size, boolean save) {
+    private Change(@Nullable ShardEntry entry, boolean needsBody, int size, Need need) {
       this.entry = entry;
       this.needsBody = needsBody;
-      this.save = save;
+      this.need = need;
       this.size = size;
     }
 
@@ -74,9 +75,9 @@ final class Tail {
       return entry;
     }
 
-    /** Whether a caller waits to hear that it has its full number of copies, within the rules. */
-    boolean awaitedSave() {
-      return save && result != null;
+    /** What a caller waits to hear that it has committed on. */
+    Need awaited() {
+      return result == null ? Need.MEMBERS : need;
     }
   }
 
@@ -107,12 +108,12 @@ final class Tail {
   }
 
   /** The caller waits for the last entry, which is charged for all. */
-  Async<Done> add(List<Proposal> proposals, int bytes, boolean save) {
+  Async<Done> add(List<Proposal> proposals, int bytes, Need need) {
     for (Proposal each : proposals.subList(0, proposals.size() - 1)) {
-      changes.add(new Change(each.entry(), each.needsBody(), 0, false));
+      changes.add(new Change(each.entry(), each.needsBody(), 0, Need.MEMBERS));
     }
     Proposal last = proposals.getLast();
-    return await(new Change(last.entry(), last.needsBody(), bytes, save));
+    return await(new Change(last.entry(), last.needsBody(), bytes, need));
   }
 
   private Async<Done> await(Change change) {
@@ -127,7 +128,7 @@ final class Tail {
   /** Makes room for entries that are only on the disk. */
   void extendTo(long position) {
     while (last() < position) {
-      changes.add(new Change(null, true, 0, false));
+      changes.add(new Change(null, true, 0, Need.MEMBERS));
     }
   }
 
