@@ -1,6 +1,8 @@
 package io.tenure.host.net;
 
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -37,7 +39,12 @@ final class ClientConnection extends Framed implements Caller {
    */
   private static final int MAX_UNTAKEN_BYTES = 16 << 20;
 
-  /** Unknown fields are kept with a request, so their bytes must be bounded too. */
+  /**
+   * Unknown fields could nest just as deep as a parser allows, and no other host could then read a
+   * message that had the request inside it.
+   */
+  private static final Parser<Request> KNOWN_FIELDS = DiscardUnknownFieldsParser.wrap(Request.parser());
+
   private static final int MAX_BYTES_BESIDE_STATE = 4 << 10;
 
   /** A client that leaves this much unread is not read from until it catches up. */
@@ -111,15 +118,23 @@ final class ClientConnection extends Framed implements Caller {
   @Override
   void read(ByteBuf frame) throws InvalidProtocolBufferException {
     limiter.completed();
-    Request request = outbox.scratch().parse(Request.parser(), frame);
-    Refusal refusal = objection(request, frame.readableBytes());
+    Request request = outbox.scratch().parse(KNOWN_FIELDS, frame);
+    if (request.getCallCase() == Request.CallCase.CALL_NOT_SET) {
+      // Only its unknown fields tell a later release's call from a ping.
+      request = outbox.scratch().parse(Request.parser(), frame);
+    }
+    serve(request, frame.readableBytes());
+  }
+
+  private void serve(Request request, int bytes) {
+    Refusal refusal = objection(request, bytes);
     if (refusal != null) {
       outbox.add(failure(request.getId(), refusal));
       return;
     }
     openRequests++;
     requests.pass(
-        frame.readableBytes(),
+        bytes,
         () -> {
           Async<Response> response = gateway.handle(this, request);
           response.always(() -> answer(response.now()));

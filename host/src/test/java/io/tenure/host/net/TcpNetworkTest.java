@@ -395,7 +395,6 @@ class TcpNetworkTest {
   }
 
   @Test
-  @org.junitpioneer.jupiter.ExpectedToFail("nested-unknown-fields")
   void aClientsUnknownFieldsGoNoFurther() throws Exception {
     try (Socket client = connect(new End(), "TNC1")) {
       var write = Write.newBuilder().setUnknownFields(nested(99));
