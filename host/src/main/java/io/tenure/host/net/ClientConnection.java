@@ -43,7 +43,8 @@ final class ClientConnection extends Framed implements Caller {
    * Unknown fields could nest just as deep as a parser allows, and no other host could then read a
    * message that had the request inside it.
    */
-  private static final Parser<Request> KNOWN_FIELDS = DiscardUnknownFieldsParser.wrap(Request.parser());
+  private static final Parser<Request> KNOWN_FIELDS =
+      DiscardUnknownFieldsParser.wrap(Request.parser());
 
   private static final int MAX_BYTES_BESIDE_STATE = 4 << 10;
 

@@ -73,7 +73,7 @@ final class Classes {
     if (old.getSurvivesCluster() && !type.getSurvivesCluster()) {
       throw invalid(
           "class %s cannot go back from 'survive: cluster' to 'survive: rack'; export its objects"
-              + " and import them into a new class",
+              + " and import them into a new class, with a name in place of each minted id",
           old.getName());
     }
   }
