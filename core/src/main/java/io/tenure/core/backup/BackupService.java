@@ -1,5 +1,6 @@
 package io.tenure.core.backup;
 
+import java.util.function.IntSupplier;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.move.Activations;
@@ -34,7 +35,7 @@ public final class BackupService {
       Consumer<PrimaryHandle> tidy) {
     ConfigView configView = parts.configView();
     ClusterRpc rpc = parts.rpc();
-    var cuts = new Cuts(ports, work, configView, servedShards, rpc, sessions::count, tidy);
+    IntSupplier leases = () -> Math.max(sessions.count(), sessions.mayHaveOwners(_ -> true) ? 1 : 0); var cuts = new Cuts(ports, work, configView, servedShards, rpc, leases, tidy);
     var musters = new Musters(ports, messenger, controller, configView, shards, servedShards, cuts);
     var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);
     new Clearer(configView, rpc, parts.records(), rewriter);

@@ -1,5 +1,6 @@
 package io.tenure.core.backup;
 
+import java.util.function.IntPredicate;
 import io.tenure.core.config.Group;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
@@ -47,7 +48,9 @@ public record ClosableSessions(Sessions sessions, Group group) implements Sessio
   }
 
   @Override
-  public void onDeath(Runnable listener) {
+  public boolean mayHaveOwners(IntPredicate seat) { return sessions.mayHaveOwners(seat); }
+
+  @Override public void onDeath(Runnable listener) {
     sessions.onDeath(listener);
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.core.session;
 
+import java.util.function.IntPredicate;
 import com.google.protobuf.Message;
 import io.tenure.core.Settings;
 import io.tenure.core.config.Group;
@@ -109,11 +110,11 @@ public final class ClusterSessions implements Sessions {
     return confirmedLeases()
         .map(
             term -> {
-              if (live(dismissal.getSession()) == null) {
-                return SessionResult.getDefaultInstance();
-              }
-              term.stopRenewing(dismissal.getSession());
-              return SessionResult.newBuilder().setSession(dismissal.getSession()).build();
+              long session = dismissal.getSession();
+if (live(session) != null) { term.stopRenewing(session); }
+// One that a recovery made the cluster forget may still have its lease.
+boolean lasts = live(session) != null || Ids.positionOf(session) < table.recoveredAt();
+return SessionResult.newBuilder().setSession(lasts ? session : 0).build();
             });
   }
 
@@ -210,7 +211,11 @@ public final class ClusterSessions implements Sessions {
   }
 
   @Override
-  public void onDeath(Runnable listener) {
+  public boolean mayHaveOwners(IntPredicate seat) {
+    return table.recoveredAt() != 0 || table.all().stream().anyMatch(each -> seat.test(Ids.seatOf(each.id())));
+  }
+
+  @Override public void onDeath(Runnable listener) {
     // Not from inside the table: a listener must find the controller's position up to date.
     table.onDeath(() -> ports.scheduler().soon(listener));
   }

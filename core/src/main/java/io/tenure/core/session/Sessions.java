@@ -1,5 +1,6 @@
 package io.tenure.core.session;
 
+import java.util.function.IntPredicate;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ObjectClass;
@@ -38,6 +39,12 @@ public interface Sessions {
 
   /** Completes, at once as a rule, when {@link #live} being null means dead for good. */
   Async<Done> catchUp(long session);
+
+  /**
+   * Whether a game server may still believe that it owns an object under one of those seats. A
+   * recovered cluster has forgotten its sessions, so it says yes until they have been outwaited.
+   */
+  boolean mayHaveOwners(IntPredicate seat);
 
   /** Called after sessions have died. */
   void onDeath(Runnable listener);

@@ -2,6 +2,12 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
@@ -15,6 +21,7 @@ import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,7 +112,29 @@ class AcrossARestoreTest {
   }
 
   @Test
-  void aClosedGroupTakesNoImport() {
+  void theLeasesThatARecoveredClusterForgotAreWaitedFor() {
+    var group = new SimGroup(new World(1), withSessionsOf(Duration.ofSeconds(60)));
+    World world = group.world();
+    group.addCluster("a", 3, 3);
+    group.init(2);
+    group.found(List.of("a"), List.of(new ClassSpec("inventory", 1, false, List.of("rack = r1"))));
+    Machine<Node> survivor = group.host("a/h1");
+    var operator = new Keeper(group, () -> survivor, Keeper.PATIENCE);
+    Keeper.Backup backup = operator.backup();
+    SimClient game = group.client("a");
+    Holding owner = world.await(game.activate("inventory", "p", Claim.FAIL.orCreate()));
+    group.isolate(List.of(game.machine()));
+    List.of("a/h2", "a/h3").forEach(name -> group.host(name).powerOff());
+    world.runFor(Duration.ofSeconds(5));
+    var controller = survivor.get().controller();
+    world.await(group.persist(() -> controller.planRecovery().then(plan -> controller.recover(plan.lost(), plan.rebuild()))));
+
+    operator.close(backup);
+
+    assertThat(owner.isOwned()).isFalse();
+  }
+
+  @Test void aClosedGroupTakesNoImport() {
     keeper.close(keeper.backup());
     assertThat(stage.refusal(importInA())).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(stage.records("a")).isEmpty();
@@ -143,6 +172,11 @@ class AcrossARestoreTest {
 
     assertThat(Duration.ofNanos(stage.world.nowNanos() - began)).isLessThan(Duration.ofMinutes(1));
     assertThat(stage.records("b")).isEmpty();
+  }
+
+  private static Settings withSessionsOf(Duration ttl) {
+    Settings usual = Settings.DEFAULTS;
+    return new Settings(usual.gossipInterval(), ttl, usual.hostLease(), usual.standing(), usual.isolationLimit(), true);
   }
 
   private String mint(String className, String state) {
