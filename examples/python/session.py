@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import random
 import time
-from collections import defaultdict, deque
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 
@@ -14,7 +13,6 @@ from hosts import PING_SECONDS, Hosts, Name
 
 PASSING = (wire.UNKNOWN, wire.UNAVAILABLE, wire.OVERLOADED)
 ATTEMPT_SECONDS = 2.0
-MAX_RESERVED = 256
 
 
 class TenureError(Exception):
@@ -83,6 +81,7 @@ class Slot:
     revoked_epoch: int = 0
     letting_go: bool = False
     unattended: bool = False  # The game has made no call since a write ended UNKNOWN.
+    unclaimed: bool = False  # A mint whose id the game has not learned, and so cannot delete.
     wanted: asyncio.Event = field(default_factory=asyncio.Event)
     vacated: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -98,7 +97,6 @@ class Session:
         self._standing_end = sent_at
         self._renewal_gap = 0.0
         self.api_level = 0
-        self._reserved: defaultdict[str, deque[int]] = defaultdict(deque)
         self._extend(lease, sent_at)
 
     def valid(self) -> bool:
@@ -120,22 +118,6 @@ class Session:
     async def hint(self, request: wire.Request, name: Name) -> wire.Response:
         """A call that only makes a later one faster, and so is not repeated."""
         return await self.hosts.call(request, name, ATTEMPT_SECONDS)
-
-    def next_mint(self, class_name: str) -> int:
-        """A reserved request number, if there is one. Each is replaced, and a miss adds a few."""
-        ready = self._reserved[class_name]
-        number, more = (ready.popleft(), 1) if ready else (next(self.requests), 3)
-        useful = self.api_level >= 1 and class_name in self._standing_classes
-        if useful and len(ready) + len(self._chores) < MAX_RESERVED:
-            for _ in range(more):
-                self._start(self._reserve(class_name, next(self.requests)))
-        return number
-
-    async def _reserve(self, class_name: str, number: int) -> None:
-        mint = wire.Mint(class_name=class_name, session=self.id, request=number)
-        name = class_name, f"{self.mint_prefix}{number}"
-        if (await self.hint(wire.Request(reserve=mint), name)).HasField("done"):
-            self._reserved[class_name].append(number)
 
     async def keep_alive(self) -> None:
         """Returns when the session has ended. A slow renewal is joined by another."""
@@ -191,7 +173,9 @@ class Session:
             found = await self._try(wire.Request(activate=undo), name)
             slot.grant = found.grant if found else None
         if slot.grant:
-            await self._try(wire.Request(release=self.hold(name, slot.grant.epoch)), name)
+            hold = self.hold(name, slot.grant.epoch)
+            end = wire.Request(delete=hold) if slot.unclaimed else wire.Request(release=hold)
+            await self._try(end, name)
         del self.slots[name]
         slot.vacated.set()
 

@@ -198,7 +198,7 @@ class Tenure:
     async def mint(self, class_name: str, state: bytes | None = None) -> Owned:
         """A state is saved as version 1."""
         session = await self._live_session()
-        number = session.next_mint(class_name) if state is None else next(session.requests)
+        number = next(session.requests)
         mint = wire.Mint(class_name=class_name, session=session.id, request=number)
         if state is not None and session.api_level >= 1:
             mint.state = state
@@ -229,7 +229,7 @@ class Tenure:
     async def _claim(
         self, session: Session, name: Name, number: int, request: wire.Request
     ) -> Owned:
-        slot = session.slots[name] = Slot()
+        slot = session.slots[name] = Slot(unclaimed=request.HasField("mint"))
         try:
             grant = slot.grant = (await session.call(request, name)).grant
         except BaseException as error:
@@ -241,6 +241,7 @@ class Tenure:
         if not session.owns(name, slot):
             session.let_go(name, slot)
             raise TenureError(wire.UNKNOWN, "the grant was revoked or had lapsed when it arrived")
+        slot.unclaimed = False
         if slot.wanted_epoch == grant.epoch:
             slot.wanted.set()
         return Owned(session, name, slot, grant)

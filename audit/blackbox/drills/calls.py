@@ -32,20 +32,25 @@ class Calls(Stage):
         minter = self._session(self._here)
         first = minter.mint("escrow", states.fresh())
         reserved = [minter.reserve("escrow") for _ in range(10)]
-        for reservation in reserved:
-            key = f"{first.key.rpartition('-')[0]}-{reservation.request}"
-            for cluster in (self._here, self._there):
-                for claim in stock.touch(self, cluster, [key]):
-                    self.expect("RESERVED_IS_NOT_THERE", claim.outcome == "NOT_FOUND", claim)
-        self.lab.command("cut", self._here, f"{self._there},{third}")
-        # No standby hears of these.
-        for reservation in reserved:
+        prefix = first.key.rpartition("-")[0]
+        keys = [f"{prefix}-{reservation.request}" for reservation in reserved]
+        for cluster in (self._here, self._there):
+            self._expect_absent(cluster, keys)
+        for reservation in reserved[:5]:
             grant = minter.activate("escrow", reservation.request)
             self.expect("FULL_SERVICE", grant.ok, grant)
+        self.lab.command("cut", self._here, f"{self._there},{third}")
+        # No standby hears of this one. If granted all the same, it too must outlive its cluster.
+        minter.activate("escrow", reserved[5].request)
         self.lab.switch_off(self.lab.of(self._here))
         self.change(partial(self.operators.retire, self._there, self._here))
         minted = {c.key for c in self.record.calls if c.session == minter.label and c.epoch}
         together(self._outlives, minted)
+        self._expect_absent(self._there, keys[6:])
+
+    def _expect_absent(self, cluster: str, keys: list[str]) -> None:
+        for claim in stock.touch(self, cluster, keys):
+            self.expect("RESERVED_IS_NOT_THERE", claim.outcome == "NOT_FOUND", claim)
 
     def _outlives(self, key: str) -> None:
         cycle = partial(self.service.cycle, key, self._there)

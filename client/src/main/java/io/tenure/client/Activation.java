@@ -108,7 +108,7 @@ final class Activation extends Call {
       claimant.noteUnknown();
     }
     if (!session.valid()) {
-      claimant.submit();
+      claimant.sessionEnded(slot.name(), unknown);
       return;
     }
     if (unknown) {

@@ -21,6 +21,7 @@ final class Claimant implements Callback<Session> {
   private final long waitEnd;
   private long timedFrom;
   private boolean unsure;
+  private boolean mayHaveCreated;
   private boolean queued;
   private int renumberings;
 
@@ -96,6 +97,29 @@ final class Claimant implements Callback<Session> {
     return renumberings++ < MAX_RENUMBERINGS;
   }
 
+  /**
+   * Goes on in the next session, which knows nothing of what this one did.
+   *
+   * @param unknown whether the attempt for that name may have been granted
+   */
+  void sessionEnded(ObjectName name, boolean unknown) {
+    if (unknown && mints()) {
+      // Another try would have another id, and so make a second object.
+      deleteOrphan(name);
+      failed(Failures.of(ErrorCode.UNKNOWN, "the session ended while the object was being minted"));
+    } else {
+      mayHaveCreated |= unknown && (claim.create() || claim.acceptLoss());
+      submit();
+    }
+  }
+
+  private void deleteOrphan(ObjectName name) {
+    Callback<Holding> delete =
+        Callback.of(
+            orphan -> orphan.delete(Callback.of(deleted -> {}, leftBehind -> {})), absent -> {});
+    new Claimant(context, keeper, name.className(), name.id(), null, Claim.WAIT, delete).submit();
+  }
+
   void submit() {
     if (deadline() - context.now() > 0) {
       keeper.withSession(deadline(), this);
@@ -109,13 +133,20 @@ final class Claimant implements Callback<Session> {
     if (id != null) {
       session.slot(new ObjectName(className, id)).admit(this);
     } else {
-      // A state must reach a standby in any case, so a reservation would save it nothing.
-      long request = firstState == null ? session.nextMint(className) : session.nextRequest();
+      long request = session.nextRequest();
       session.slot(session.mintedName(className, request)).begin(this, request);
     }
   }
 
   void granted(Holding holding) {
+    if (mayHaveCreated && !holding.grant().getCreated() && holding.contents().getVersion() == 0) {
+      holding.release(Callback.of(released -> {}, keepsTrying -> {}));
+      failed(
+          Failures.of(
+              ErrorCode.UNKNOWN,
+              "the session ended during the call, which may have created the object; it is still empty"));
+      return;
+    }
     if (firstState == null || holding.contents().getVersion() > 0) {
       callback.done(holding);
       return;

@@ -5,7 +5,6 @@ import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,7 @@ final class Session {
   private final long id;
   private final String mintPrefix;
   private final Map<ObjectName, Slot> slots = new LinkedHashMap<>();
-  private final Map<String, Reservations> reservations = new HashMap<>();
+
   private long lastRequest;
   private int apiLevel;
   private long extendedFrom;
@@ -54,14 +53,6 @@ final class Session {
 
   ObjectName mintedName(String className, long request) {
     return new ObjectName(className, Ids.mint(mintPrefix, request));
-  }
-
-  /** The request number for a mint with no state. Only a class with standbys gains by reserving. */
-  long nextMint(String className) {
-    if (!clusterIsUpgraded() || !standingClasses.contains(className)) {
-      return nextRequest();
-    }
-    return reservations.computeIfAbsent(className, name -> new Reservations(this, name)).take();
   }
 
   /** Whether every host knows the calls of level 1. Until then the older ones do their work. */

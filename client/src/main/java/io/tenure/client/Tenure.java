@@ -77,7 +77,7 @@ public final class Tenure implements AutoCloseable {
 
   public CompletableFuture<Owned> mintAsync(String className) {
     Objects.requireNonNull(className, "className");
-    return claim(done -> core.mint(className, done));
+    return minted(done -> core.mint(className, done));
   }
 
   /** Mints an object whose first state is saved, as version 1, in the same commit. */
@@ -88,7 +88,7 @@ public final class Tenure implements AutoCloseable {
   public CompletableFuture<Owned> mintAsync(String className, byte[] state) {
     Objects.requireNonNull(className, "className");
     ByteString copy = ByteString.copyFrom(state);
-    return claim(done -> core.mint(className, copy, done));
+    return minted(done -> core.mint(className, copy, done));
   }
 
   /**
@@ -140,6 +140,16 @@ public final class Tenure implements AutoCloseable {
         call,
         holding -> new Owned(bridge, holding),
         unclaimed -> unclaimed.release(Callback.of(done -> {}, keepsTrying -> {})));
+  }
+
+  /**
+   * If the future is given up, nobody has learned the id, so nobody else could delete the object.
+   */
+  private CompletableFuture<Owned> minted(Consumer<Callback<Holding>> call) {
+    return bridge.call(
+        call,
+        holding -> new Owned(bridge, holding),
+        unclaimed -> unclaimed.delete(Callback.of(done -> {}, leftBehind -> {})));
   }
 
   private Tenure awaitSession() {

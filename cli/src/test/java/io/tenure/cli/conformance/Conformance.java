@@ -151,28 +151,21 @@ abstract class Conformance {
   }
 
   @Test
-  void mintsUnderANumberThatItHasReserved() throws IOException {
-    Set<Long> reserved = ConcurrentHashMap.newKeySet();
-    var minted = new CopyOnWriteArrayList<Long>();
-    client.close();
+  void deletesWhatAnUnknownMintHasMade() {
+    var minted = new AtomicReference<String>();
     tap.filter(
         call -> {
-          var answer = call.response().toBuilder();
-          if (answer.hasLease()) {
-            answer.getLeaseBuilder().addStandingClasses("inventory");
-          } else if (call.request().hasReserve() && answer.hasDone()) {
-            reserved.add(call.request().getReserve().getRequest());
-          } else if (answer.hasGrant()) {
-            minted.add(call.request().getMint().getRequest());
+          if (!call.request().hasMint() || !call.response().hasGrant()) {
+            return call.response();
           }
-          return answer.build();
+          minted.set(call.response().getGrant().getId());
+          return refuse(call, ErrorCode.UNKNOWN);
         });
-    client = new Candidate(command, tap.addresses());
+    assertThat(client.ask("mint inventory coins")).isEqualTo("error UNKNOWN");
     until(
-        () -> {
-          assertThat(client.ask("mint inventory")).startsWith("ok ~");
-          assertThat(minted.getLast()).isIn(reserved);
-        });
+        () ->
+            assertThat(client.ask("activate inventory", minted.get(), "fail"))
+                .isEqualTo("error NOT_FOUND"));
   }
 
   @Test

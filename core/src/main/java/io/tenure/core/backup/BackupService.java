@@ -1,6 +1,5 @@
 package io.tenure.core.backup;
 
-import java.util.function.IntSupplier;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.move.Activations;
@@ -15,6 +14,7 @@ import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.work.WorkScheduler;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** The parts of this package, wired together. */
 public final class BackupService {
@@ -35,7 +35,9 @@ public final class BackupService {
       Consumer<PrimaryHandle> tidy) {
     ConfigView configView = parts.configView();
     ClusterRpc rpc = parts.rpc();
-    IntSupplier leases = () -> Math.max(sessions.count(), sessions.mayHaveOwners(_ -> true) ? 1 : 0); var cuts = new Cuts(ports, work, configView, servedShards, rpc, leases, tidy);
+    IntSupplier leases =
+        () -> Math.max(sessions.count(), sessions.mayHaveOwners(_ -> true) ? 1 : 0);
+    var cuts = new Cuts(ports, work, configView, servedShards, rpc, leases, tidy);
     var musters = new Musters(ports, messenger, controller, configView, shards, servedShards, cuts);
     var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);
     new Clearer(configView, rpc, parts.records(), rewriter);

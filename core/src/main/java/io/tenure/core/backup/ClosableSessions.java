@@ -1,6 +1,5 @@
 package io.tenure.core.backup;
 
-import java.util.function.IntPredicate;
 import io.tenure.core.config.Group;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
@@ -10,6 +9,7 @@ import io.tenure.core.session.Sessions;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,9 +48,12 @@ public record ClosableSessions(Sessions sessions, Group group) implements Sessio
   }
 
   @Override
-  public boolean mayHaveOwners(IntPredicate seat) { return sessions.mayHaveOwners(seat); }
+  public boolean mayHaveOwners(IntPredicate seat) {
+    return sessions.mayHaveOwners(seat);
+  }
 
-  @Override public void onDeath(Runnable listener) {
+  @Override
+  public void onDeath(Runnable listener) {
     sessions.onDeath(listener);
   }
 

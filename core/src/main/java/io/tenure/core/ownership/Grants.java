@@ -144,18 +144,6 @@ public final class Grants {
         : record.refuse(bar);
   }
 
-  /**
-   * Brings a reserved id to life. The standbys have the object already, so this is like a grant.
-   */
-  Async<Grant.Builder> grantReserved(SeatRecord record, Activate claim) {
-    requireOpen(record.served(), claim);
-    record.served().primary().requireRules();
-    Head.Builder held = record.head().toBuilder().setKind(Head.Kind.HELD).clearReserved();
-    return record
-        .changeAtHome(ownedBy(held, claim).setCreated(true).build())
-        .map(done -> describe(record.head(), ByteString.EMPTY));
-  }
-
   /** The head of a new object, where there was this tombstone or blank. */
   static Head.Builder fresh(Head before) {
     return Head.newBuilder()

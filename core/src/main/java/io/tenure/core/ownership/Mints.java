@@ -19,10 +19,8 @@ import java.util.function.Function;
 /**
  * Creates the objects whose ids derive from a session and a request number.
  *
- * <p>An object that is to outlive its cluster must be at a standby before it is granted, or an heir
- * would call it absent. A session can have that done ahead, by <b>reserving</b> the id: the standby
- * then has an empty object, while the holder has a tombstone that the mint brings to life by
- * itself.
+ * <p>A session's mints use rising numbers, unless it has <b>reserved</b> one. A tombstone then
+ * shows that the id is unused, however many later ones have been forgotten.
  */
 public record Mints(SeatRecords records, Grants grants) {
   public Async<Grant.Builder> mint(ServedShard served, String id, Mint call) {
@@ -41,23 +39,21 @@ public record Mints(SeatRecords records, Grants grants) {
           if (head.getKind() != Head.Kind.NONE && !head.getReserved()) {
             return repeat(record, call, claim);
           }
-          if (head.getReserved() && !call.hasState()) {
-            return grants.grantReserved(record, claim);
-          }
+
           requireNotForgotten(record, call);
           Head fresh = Grants.fresh(head).setVersion(call.hasState() ? 1 : 0).build();
           return grants.install(record, fresh, call.getState(), claim);
         });
   }
 
-  /** Does nothing if the id has a record, or its class has no standby. */
+  /** Does nothing if the id has a record. */
   public Async<Done> reserve(ServedShard served, String id, Mint call) {
     return atHome(
         served,
         id,
         call,
         record -> {
-          if (record.head().getKind() != Head.Kind.NONE || record.list().getMembersCount() == 1) {
+          if (record.head().getKind() != Head.Kind.NONE) {
             return Async.DONE;
           }
           requireNotForgotten(record, call);

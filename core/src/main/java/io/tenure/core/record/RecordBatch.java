@@ -119,7 +119,7 @@ public final class RecordBatch {
       parcel.addItems(
           Parcel.Item.newBuilder()
               .setId(change.record().id())
-              .setHead(SeatRecord.forStandbys(change.next()))
+              .setHead(change.record().forStandbys(change.next()))
               .setBody(change.body()));
     }
     ClusterRequest.Builder request =

@@ -1,6 +1,7 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -173,7 +174,14 @@ public final class SeatRecord {
     // The end of the turn must not amend a record that is gone.
     confirmationUnsaved = false;
     return Async.all(askStandbys(copy(head, ByteString.EMPTY), index))
-        .then(told -> Async.all(askStandbys(request().setPurge(served.nextStamp()), index)))
+        .then(
+            told ->
+                Async.all(
+                    askStandbys(
+                        request()
+                            .setPurge(served.nextStamp())
+                            .setPurgeGeneration(head.getGeneration()),
+                        index)))
         .then(
             dropped ->
                 served.raise(
@@ -207,14 +215,11 @@ public final class SeatRecord {
   /** The draft as the record's next change. */
   Head number(Head.Builder draft) {
     KeeperList list = listFor(draft);
-    boolean hasStandbys = list.getMembersCount() > 1;
-    if (hasStandbys && ConfigView.standbys(list).stream().allMatch(rpc::seemsDark)) {
-      throw Refusals.unavailable("no standby cluster of this object can be reached");
-    }
+    rpc.requireStandby(list);
     return draft
         .setList(list.getIndex())
         .setSequence(head.getSequence() + 1)
-        .setUnconfirmed(hasStandbys)
+        .setUnconfirmed(list.getMembersCount() > 1)
         .clearReadBy()
         .build();
   }
@@ -274,11 +279,14 @@ public final class SeatRecord {
     return Done.DONE;
   }
 
-  /** A reserved id is minted without a word to the standbys, so they must take it to exist. */
-  static Head forStandbys(Head head) {
-    return head.getReserved()
-        ? head.toBuilder().setKind(Head.Kind.HELD).clearReserved().build()
-        : head;
+  /**
+   * An older host mints a reserved id without a word to the standbys, so they must take it to
+   * exist.
+   */
+  Head forStandbys(Head original) {
+    return original.getReserved() && !configView.clusterRuns(Release.V0_3_1)
+        ? original.toBuilder().setKind(Head.Kind.HELD).clearReserved().build()
+        : original;
   }
 
   private ClusterRequest.Builder copy(Head original, ByteString body) {

@@ -1,6 +1,5 @@
 package io.tenure.core.session;
 
-import java.util.function.IntPredicate;
 import com.google.protobuf.Message;
 import io.tenure.core.Settings;
 import io.tenure.core.config.Group;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sessions as every host serves them: a table that all apply, and leases that the leader keeps. */
@@ -111,10 +111,13 @@ public final class ClusterSessions implements Sessions {
         .map(
             term -> {
               long session = dismissal.getSession();
-if (live(session) != null) { term.stopRenewing(session); }
-// One that a recovery made the cluster forget may still have its lease.
-boolean lasts = live(session) != null || Ids.positionOf(session) < table.recoveredAt();
-return SessionResult.newBuilder().setSession(lasts ? session : 0).build();
+              if (live(session) != null) {
+                term.stopRenewing(session);
+              }
+              // One that a recovery made the cluster forget may still have its lease.
+              boolean lasts =
+                  live(session) != null || Ids.positionOf(session) < table.recoveredAt();
+              return SessionResult.newBuilder().setSession(lasts ? session : 0).build();
             });
   }
 
@@ -212,10 +215,12 @@ return SessionResult.newBuilder().setSession(lasts ? session : 0).build();
 
   @Override
   public boolean mayHaveOwners(IntPredicate seat) {
-    return table.recoveredAt() != 0 || table.all().stream().anyMatch(each -> seat.test(Ids.seatOf(each.id())));
+    return table.recoveredAt() != 0
+        || table.all().stream().anyMatch(each -> seat.test(Ids.seatOf(each.id())));
   }
 
-  @Override public void onDeath(Runnable listener) {
+  @Override
+  public void onDeath(Runnable listener) {
     // Not from inside the table: a listener must find the controller's position up to date.
     table.onDeath(() -> ports.scheduler().soon(listener));
   }

@@ -1,11 +1,11 @@
 package io.tenure.core.session;
 
-import java.util.function.IntPredicate;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The game servers' sessions in this cluster, from any of its hosts. */

@@ -2,15 +2,12 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.sim.world.Machine;
-import io.tenure.sim.world.World;
-import io.tenure.sim.group.SimGroup;
-import io.tenure.core.config.change.ClassSpec;
-import io.tenure.core.Node;
-import io.tenure.core.Settings;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
@@ -18,7 +15,10 @@ import io.tenure.core.wire.Head;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,14 +127,20 @@ class AcrossARestoreTest {
     List.of("a/h2", "a/h3").forEach(name -> group.host(name).powerOff());
     world.runFor(Duration.ofSeconds(5));
     var controller = survivor.get().controller();
-    world.await(group.persist(() -> controller.planRecovery().then(plan -> controller.recover(plan.lost(), plan.rebuild()))));
+    world.await(
+        group.persist(
+            () ->
+                controller
+                    .planRecovery()
+                    .then(plan -> controller.recover(plan.lost(), plan.rebuild()))));
 
     operator.close(backup);
 
     assertThat(owner.isOwned()).isFalse();
   }
 
-  @Test void aClosedGroupTakesNoImport() {
+  @Test
+  void aClosedGroupTakesNoImport() {
     keeper.close(keeper.backup());
     assertThat(stage.refusal(importInA())).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(stage.records("a")).isEmpty();
@@ -176,7 +182,13 @@ class AcrossARestoreTest {
 
   private static Settings withSessionsOf(Duration ttl) {
     Settings usual = Settings.DEFAULTS;
-    return new Settings(usual.gossipInterval(), ttl, usual.hostLease(), usual.standing(), usual.isolationLimit(), true);
+    return new Settings(
+        usual.gossipInterval(),
+        ttl,
+        usual.hostLease(),
+        usual.standing(),
+        usual.isolationLimit(),
+        true);
   }
 
   private String mint(String className, String state) {

@@ -43,12 +43,17 @@ class MintTest {
   }
 
   @Test
-  void onlyASessionsFirstMintWaitsForAStandby() {
-    assertThat(trips(() -> stage.client("a").mint("escrow"))).isEqualTo(1);
+  void aReservedNumberCanBeMintedAfterLaterOnesAreForgotten() {
+    var alone = Stage.of("a");
+    long session = alone.await(alone.client("a").session());
+    var call = Mint.newBuilder().setClassName("escrow").setSession(session).setRequest(0);
+    assertThat(alone.raw("a", Request.newBuilder().setReserve(call)).hasDone()).isTrue();
     for (int more = 0; more < 10; more++) {
-      stage.run(1);
-      assertThat(trips(() -> stage.client("a").mint("escrow"))).isZero();
+      alone.await(alone.client("a").mint("escrow").then(alone.client("a")::delete));
     }
+    alone.run(40);
+
+    assertThat(alone.raw("a", Request.newBuilder().setMint(call)).hasGrant()).isTrue();
   }
 
   @Test
@@ -82,25 +87,30 @@ class MintTest {
 
   @Test
   void anObjectMintedFromAReservationOutlivesItsCluster() {
-    stage.await(stage.client("a").mint("escrow"));
-    stage.run(1);
-    stage.group.isolate(stage.group.site("a"));
-    Holding minted = stage.await(stage.client("a").mint("escrow"));
-    assertThat(minted.grant().getCreated()).isTrue();
+    reserve(500);
+    Grant minted = stage.raw("a", Request.newBuilder().setMint(mint(500))).getGrant();
+    assertThat(minted.getCreated()).isTrue();
 
-    stage.run(8);
+    stage.darken("a");
     stage.retire("b", "a", "b");
-    Holding heirs = stage.await(stage.client("b").activate("escrow", minted.id(), Claim.FAIL));
-    assertThat(heirs.epoch()).isGreaterThan(minted.epoch());
+    Holding heirs = stage.await(stage.client("b").activate("escrow", minted.getId(), Claim.FAIL));
+    assertThat(heirs.epoch()).isGreaterThan(minted.getEpoch());
+  }
+
+  @Test
+  void aReservedIdDoesNotComeToExistWhenItsStandbysHandItOver() {
+    String id = reserve(500);
+
+    stage.darken("a");
+    stage.retire("b", "a", "b");
+    stage.run(60);
+    assertThat(stage.refusal(stage.client("b").activate("escrow", id, Claim.FAIL)))
+        .isEqualTo(ErrorCode.NOT_FOUND);
   }
 
   @Test
   void aReservedIdDoesNotExistAndLeavesNothingOnceItsSessionHasEnded() {
-    Mint.Builder call = mint(500);
-    assertThat(stage.raw("a", Request.newBuilder().setReserve(call)).hasDone()).isTrue();
-    var renew =
-        Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(call.getSession()));
-    String id = Ids.mint(stage.raw("a", renew).getLease().getMintPrefix(), 500);
+    String id = reserve(500);
     assertThat(stage.refusal(stage.client("b").activate("escrow", id, Claim.FAIL.orCreate())))
         .isEqualTo(ErrorCode.NOT_FOUND);
     assertThat(stage.records("b")).hasSize(1);
@@ -131,6 +141,15 @@ class MintTest {
     assertThat(stage.raw("a", request).hasGrant()).isTrue();
     stage.darken("b", "c");
     assertThat(stage.raw("a", request).hasGrant()).isFalse();
+  }
+
+  /** Gives the id. */
+  private String reserve(long request) {
+    Mint.Builder call = mint(request);
+    assertThat(stage.raw("a", Request.newBuilder().setReserve(call)).hasDone()).isTrue();
+    var renew =
+        Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(call.getSession()));
+    return Ids.mint(stage.raw("a", renew).getLease().getMintPrefix(), request);
   }
 
   private Mint.Builder mint(long request) {

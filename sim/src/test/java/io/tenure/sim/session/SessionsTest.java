@@ -150,7 +150,7 @@ class SessionsTest {
     world.runUntil(() -> sessions.live(session) == null);
     world.runFor(ofSeconds(10));
     assertRefused(() -> sessions.catchUp(session), ErrorCode.UNAVAILABLE);
-assertThat(world.await(follower.get().sessions().dismiss(session))).as("ended").isFalse();
+    assertThat(world.await(follower.get().sessions().dismiss(session))).as("ended").isFalse();
     assertRefused(() -> sessions.renew(session, "alice"), ErrorCode.SESSION_EXPIRED);
     world.runFor(ofSeconds(5));
     assertThat(sessions.catchUp(session).now()).isEqualTo(Done.DONE);
