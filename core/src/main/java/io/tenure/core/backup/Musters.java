@@ -1,5 +1,6 @@
 package io.tenure.core.backup;
 
+import io.tenure.core.config.change.Chains;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
@@ -98,10 +99,10 @@ final class Musters {
       for (ListChain chain : configView.chains(type.getTable())) {
         // Whether a record may be outdated by one that was lost. Only an heir can tell.
         boolean doubtful = false;
-        for (KeeperList list : configView.unfinished(chain)) {
+        for (KeeperList list : Chains.superseded(chain).reversed()) {
           Seat holder = configView.seat(ConfigView.holder(list));
-          doubtful |= list.getAbandoned() || configView.losses().hasAny(holder.getId());
-          if (list.getAbandoned()) {
+          doubtful |= configView.losses().gone().isGoneForAny(holder.getId(), type.getTable());
+          if (list.getAbandoned() || !configView.unfinished(chain).contains(list)) {
             continue;
           }
           if (isDark(holder) && list.getMembersCount() == 1) {

@@ -1,6 +1,7 @@
 package io.tenure.core.catalog;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.Gone;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.port.Ports;
@@ -87,13 +88,15 @@ public final class Pages {
     int table = configView.objectClass(className).getTable();
     List<ListChain> chains = configView.chains(table);
     var objects = new LinkedHashMap<Integer, Source>();
+    Gone gone = configView.losses().gone();
     int unfinished = 0;
     for (ListChain chain : chains) {
       objects.computeIfAbsent(ConfigView.holder(ConfigView.current(chain)), this::source);
       for (KeeperList list : configView.unfinished(chain)) {
         unfinished++;
         int holder = ConfigView.holder(list);
-        boolean byStandbys = list.getMembersCount() > 1 && rpc.seemsDark(holder);
+        boolean byStandbys =
+            list.getMembersCount() > 1 && (rpc.seemsDark(holder) || gone.isAbandoned(holder));
         if (!list.getAbandoned()) {
           (byStandbys ? ConfigView.standbys(list) : List.of(holder))
               .forEach(member -> objects.computeIfAbsent(member, this::source));
@@ -108,6 +111,7 @@ public final class Pages {
                         Stream.of(ConfigView.current(c)), configView.unfinished(c).stream()))
             .flatMap(list -> list.getMembersList().stream())
             .distinct()
+            .filter(member -> !gone.isAbandoned(member))
             .map(this::source)
             .toList();
     return new Sources(

@@ -52,6 +52,17 @@ public final class Acceptor {
         : entry;
   }
 
+  /** The entry as it counts under this configuration: only its hint outlives a write-off. */
+  public static DirectoryEntry inForce(ConfigView configView, String name, DirectoryEntry entry) {
+    return countedSince(configView.losses().entrySince(name), entry);
+  }
+
+  private static DirectoryEntry countedSince(long since, DirectoryEntry entry) {
+    return entry.getSince() >= since
+        ? entry
+        : raiseHint(DirectoryEntry.newBuilder().setSince(since), entry).build();
+  }
+
   private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest request) {
     DirectoryCall call = request.getDirectory();
     ListChain chain = configView.chain(served.table(), request.getSubject());
@@ -92,12 +103,13 @@ public final class Acceptor {
                     }));
   }
 
-  private static Async<Set<String>> voteAll(KeyBatch batch, ClusterRequest request, int list) {
+  private Async<Set<String>> voteAll(KeyBatch batch, ClusterRequest request, int list) {
     var left = new HashSet<String>();
     for (Parcel.Item item : request.getParcel().getItemsList()) {
       ByteString key = key(request, list, item.getId());
-      DirectoryEntry before = batch.takeAndRead(key, DirectoryEntry.getDefaultInstance());
-      if (before == null) {
+      DirectoryEntry stored = batch.takeAndRead(key, DirectoryEntry.getDefaultInstance());
+      DirectoryEntry before = stored == null ? null : inForce(configView, item.getId(), stored);
+      if (before == null || item.getEntry().getSince() != before.getSince()) {
         left.add(item.getId());
         continue;
       }
@@ -138,12 +150,17 @@ public final class Acceptor {
   private Async<ClusterAnswer> vote(ServedShard served, ByteString key, ClusterRequest request) {
     requireUpToDate(served, request);
     DirectoryCall call = request.getDirectory();
-    DirectoryEntry before = served.read(key, DirectoryEntry.getDefaultInstance());
+    DirectoryEntry before = read(served, key, request);
+    DirectoryEntry offered = countedSince(before.getSince(), call.getEntry());
+    if (call.getStep() != DirectoryCall.Step.LEARN
+        && call.getEntry().getSince() != before.getSince()) {
+      throw Refusals.superseded();
+    }
     if (call.getStep() == DirectoryCall.Step.PREPARE && !mayPromise(before, call)) {
       Keeping.recall(configView, request.getSubject(), before.getOldestList());
       throw outbid();
     }
-    DirectoryEntry after = next(before, call, call.getEntry());
+    DirectoryEntry after = next(before, call, offered);
     var answer = ClusterAnswer.newBuilder().setEntry(after).build();
     if (!after.equals(before)) {
       return served.primary().note(key, after.toByteString()).map(done -> answer);
@@ -176,13 +193,17 @@ public final class Acceptor {
   private @Nullable DirectoryEntry chosenEarlier(ServedShard served, ClusterRequest request) {
     for (KeeperList list :
         configView.unfinished(configView.chain(served.table(), request.getSubject()))) {
-      DirectoryEntry entry =
-          served.read(key(request, Places.keyIndex(list)), DirectoryEntry.getDefaultInstance());
+      DirectoryEntry entry = read(served, key(request, Places.keyIndex(list)), request);
       if (Carrier.isChosen(entry)) {
         return entry;
       }
     }
     return null;
+  }
+
+  private DirectoryEntry read(ServedShard served, ByteString key, ClusterRequest request) {
+    return inForce(
+        configView, request.getId(), served.read(key, DirectoryEntry.getDefaultInstance()));
   }
 
   private static ByteString key(ClusterRequest request, int list) {

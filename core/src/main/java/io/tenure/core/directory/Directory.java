@@ -7,10 +7,8 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
-import io.tenure.core.wire.ShardLoss;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
@@ -26,7 +24,7 @@ public final class Directory {
   private final ClusterRpc rpc;
   private Finder finder = (_, _, _) -> Async.of(0);
 
-  /** Stands in for an entry that was lost with its only copy. */
+  /** Stands in for an entry that may have been lost. */
   public interface Finder {
     /** A seat from before that version at which a search for the object can start; 0 if none. */
     Async<Integer> find(int table, String id, long lostInVersion);
@@ -71,17 +69,20 @@ public final class Directory {
    * @param proposal the seat to make the first home of a new name, or 0 to create nothing
    */
   public Async<DirectoryEntry> resolve(String name, int proposal) {
-    ShardLoss loss =
-        configView.losses().ofOnlyCopy(ShardId.DIRECTORY, configView.slot(Ids.hash(name)), name);
-    if (loss == null) {
-      return resolve(name, proposal, Proposer::resolve, 1, 0);
-    }
-    return finder
-        .find(tableOf(name), idOf(name), loss.getVersion())
+    long lostIn = configView.losses().entryLostIn(name);
+    Function<Proposer, Async<DirectoryEntry>> way =
+        proposer -> {
+          // A later loss needs the seats to be asked again.
+          if (configView.losses().entryLostIn(name) != lostIn) {
+            throw Refusals.superseded();
+          }
+          return proposer.resolve();
+        };
+    return (lostIn == 0 ? Async.of(0) : finder.find(tableOf(name), idOf(name), lostIn))
         .then(
             seat ->
                 seat == 0
-                    ? resolve(name, proposal, Proposer::resolve, 1, 0)
+                    ? resolve(name, proposal, way, 1, 0)
                     : Async.of(
                         DirectoryEntry.newBuilder().setFirstHome(seat).setDecided(true).build()));
   }

@@ -30,10 +30,15 @@ public final class FastBallots {
   /** Gives the names that are not known to have that first home now. It is never refused. */
   public Async<Set<String>> propose(List<String> names, int home) {
     var bySlot = new LinkedHashMap<Integer, List<String>>();
-    for (String name : names) {
-      bySlot.computeIfAbsent(configView.slot(Ids.hash(name)), _ -> new ArrayList<>()).add(name);
-    }
     var undecided = new ArrayList<Async<Set<String>>>();
+    for (String name : names) {
+      if (configView.losses().entryLostIn(name) == 0) {
+        bySlot.computeIfAbsent(configView.slot(Ids.hash(name)), _ -> new ArrayList<>()).add(name);
+      } else {
+        // It may exist without an entry, which only Directory.resolve finds out.
+        undecided.add(Async.of(Set.of(name)));
+      }
+    }
     for (List<String> some : bySlot.values()) {
       undecided.add(
           Async.attempt(() -> proposeInOneSlot(some, home))
@@ -45,10 +50,8 @@ public final class FastBallots {
   private Async<Set<String>> proposeInOneSlot(List<String> names, int home) {
     var slot = new Slot(configView, rpc, names.getFirst());
     List<Integer> members = slot.current.getMembersList();
-    // Several lists' quorums, and keepers that have lost shards, are the proposer's business.
-    if (slot.voting.size() > 1
-        || !slot.earlier.isEmpty()
-        || members.stream().anyMatch(configView.losses()::hasAny)) {
+    // Several lists' quorums are the proposer's business.
+    if (slot.isChangingHands()) {
       return Async.of(Set.copyOf(names));
     }
     var vote = DirectoryEntry.newBuilder().setBallot(Acceptor.FAST_BALLOT).setFirstHome(home);

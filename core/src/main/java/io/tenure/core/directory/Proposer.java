@@ -63,7 +63,7 @@ final class Proposer {
     Async<Votes> firstRound =
         fast
             ? round(Step.ACCEPT, offer(Acceptor.FAST_BALLOT, proposal), Proposer::fastQuorum)
-            : round(Step.LOOK, DirectoryEntry.newBuilder(), Places::majority);
+            : round(Step.LOOK, slot.blank(), slot::quorum);
     firstRound
         .handle(
             votes -> {
@@ -90,7 +90,7 @@ final class Proposer {
     }
     ports.probe().count("directory_classic_ballot");
     long ballot = ((heard.getPromised() >>> 32) + 1) << 32 | ports.random().nextInt(1 << 30);
-    return round(Step.PREPARE, offer(ballot, 0), Places::majority)
+    return round(Step.PREPARE, offer(ballot, 0), slot::quorum)
         .then(promises -> orFromEarlier(promises.mustPropose(), 0))
         .then(
             bound -> {
@@ -103,7 +103,7 @@ final class Proposer {
   }
 
   private Async<DirectoryEntry> accept(long ballot, int home) {
-    return round(Step.ACCEPT, offer(ballot, home), Places::majority)
+    return round(Step.ACCEPT, offer(ballot, home), slot::quorum)
         .map(
             votes -> {
               if (!votes.allAre(ballot, home)) {
@@ -120,7 +120,7 @@ final class Proposer {
     }
     ports.probe().count("directory_earlier_list_read");
     KeeperList list = slot.earlier.get(next);
-    return Async.first(Places.majority(list), slot.readEarlier(list))
+    return Async.first(slot.quorum(list), slot.readEarlier(list))
         .then(
             entries -> {
               entries.forEach(entry -> Acceptor.raiseHint(heard, entry));
@@ -158,9 +158,7 @@ final class Proposer {
   }
 
   private DirectoryEntry.Builder offer(long ballot, int home) {
-    return Acceptor.raiseHint(DirectoryEntry.newBuilder(), heard.build())
-        .setBallot(ballot)
-        .setFirstHome(home);
+    return Acceptor.raiseHint(slot.blank(), heard.build()).setBallot(ballot).setFirstHome(home);
   }
 
   /** The least size at which any two fast quorums and a majority share a member: 4 of 5. */

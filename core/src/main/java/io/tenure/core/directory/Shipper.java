@@ -1,5 +1,6 @@
 package io.tenure.core.directory;
 
+import io.tenure.core.config.change.Gone;
 import io.tenure.core.gossip.Places;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
@@ -78,7 +79,8 @@ public final class Shipper {
     }
     var slot = new Slot(configView, rpc, first.id());
     Parcel parcel = decisions.build();
-    return tellEnough(places, members -> slot.sendAll(members, Step.LEARN, parcel, Priority.SWEEP))
+    return tellEnough(
+            slot, places, members -> slot.sendAll(members, Step.LEARN, parcel, Priority.SWEEP))
         .map(receipts -> Parcels.union(List.of(undecided, Parcels.union(receipts))));
   }
 
@@ -97,17 +99,23 @@ public final class Shipper {
   private Async<Done> deliver(String name, DirectoryEntry chosen, Places places) {
     probe.count("directory_entry_shipped");
     var slot = new Slot(configView, rpc, name);
-    return tellEnough(places, members -> slot.tellInBackground(members, decision(chosen)))
+    return tellEnough(slot, places, members -> slot.tellInBackground(members, decision(chosen)))
         .map(told -> Done.DONE);
   }
 
-  /** The answers of all the newcomers, or else of a majority of the later list. */
+  /**
+   * The answers of all the newcomers, or else of a majority of the current list. That votes in
+   * every ballot, and unlike a list in between it has no member that is gone.
+   */
   private <T> Async<List<T>> tellEnough(
-      Places places, Function<List<Integer>, List<Async<T>>> tell) {
+      Slot slot, Places places, Function<List<Integer>, List<Async<T>>> tell) {
     Supplier<Async<List<T>>> majority =
-        () -> Async.first(Places.majority(places.to()), tell.apply(places.to().getMembersList()));
+        () -> Async.first(Places.majority(slot.current), tell.apply(slot.current.getMembersList()));
     List<Integer> newcomers = places.newcomers();
-    if (!places.newcomersSuffice() || newcomers.stream().anyMatch(rpc::seemsDark)) {
+    Gone gone = configView.losses().gone();
+    if (!places.newcomersSuffice()
+        || newcomers.stream()
+            .anyMatch(each -> rpc.seemsDark(each) || gone.isGoneForAny(each, ShardId.DIRECTORY))) {
       return majority.get();
     }
     return Async.all(tell.apply(newcomers))

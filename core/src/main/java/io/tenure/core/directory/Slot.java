@@ -31,6 +31,12 @@ final class Slot {
   private final ListChain chain;
   final KeeperList current;
 
+  /** The oldest list that still votes on any name of the slot. */
+  private final int oldestList;
+
+  /** See {@link Losses#entrySince}. */
+  final long since;
+
   /** The lists whose quorums a ballot needs, oldest first. The last is the current one. */
   final List<KeeperList> voting;
 
@@ -43,8 +49,22 @@ final class Slot {
     this.name = name;
     chain = configView.chain(ShardId.DIRECTORY, configView.slot(Ids.hash(name)));
     current = ConfigView.current(chain);
-    voting = Keeping.voting(configView, chain);
-    earlier = Places.isInPlace(current) ? List.of() : configView.unfinished(chain);
+    List<KeeperList> ofSlot = Keeping.voting(configView, chain);
+    oldestList = ofSlot.getFirst().getIndex();
+    since = configView.losses().entrySince(name);
+    voting = sinceWriteOff(ofSlot.reversed()).reversed();
+    earlier = Places.isInPlace(current) ? List.of() : sinceWriteOff(configView.unfinished(chain));
+  }
+
+  /** How many answers speak for the list in a look or a classic ballot. */
+  int quorum(KeeperList list) {
+    return list.getIndex() == current.getIndex()
+        ? Places.majority(list)
+        : Places.quorumOnceSuperseded(list.getMembersCount());
+  }
+
+  boolean isChangingHands() {
+    return !configView.unfinished(chain).isEmpty();
   }
 
   /** Asks each cluster once, and gives the answers that count for each of the voting lists. */
@@ -56,7 +76,7 @@ final class Slot {
       var ofList = new ArrayList<Async<DirectoryEntry>>();
       for (int member : list.getMembersList()) {
         ofList.add(
-            configView.losses().abstains(member, list, name)
+            abstains(member, list)
                 ? Async.refused(Losses.forgotten())
                 : byCluster.computeIfAbsent(
                     configView.seat(member).getClusterId(), _ -> ask(member, call)));
@@ -67,8 +87,23 @@ final class Slot {
   }
 
   List<Async<DirectoryEntry>> readEarlier(KeeperList list) {
-    return askAll(
-        list, DirectoryCall.newBuilder().setStep(Step.READ_EARLIER).setEarlier(list.getIndex()));
+    var call =
+        DirectoryCall.newBuilder()
+            .setStep(Step.READ_EARLIER)
+            .setEarlier(list.getIndex())
+            .setEntry(blank());
+    return list.getMembersList().stream()
+        .map(
+            member ->
+                abstains(member, list)
+                    ? Async.<DirectoryEntry>refused(Losses.forgotten())
+                    : ask(member, call))
+        .toList();
+  }
+
+  /** What every offer starts from. */
+  DirectoryEntry.Builder blank() {
+    return DirectoryEntry.newBuilder().setSince(since);
   }
 
   /**
@@ -128,7 +163,7 @@ final class Slot {
             .filter(member -> !rpc.seemsDark(member))
             .min(Comparator.comparing(this::isBeingFilled).thenComparingLong(this::distanceNanos))
             .orElseThrow(() -> Refusals.unavailable("no copy of the directory can be reached"));
-    return ask(nearest, DirectoryCall.newBuilder().setStep(Step.LOOK));
+    return ask(nearest, DirectoryCall.newBuilder().setStep(Step.LOOK).setEntry(blank()));
   }
 
   private boolean isBeingFilled(int member) {
@@ -141,8 +176,17 @@ final class Slot {
         : configView.group().roundTripNanos(configView.seat(member));
   }
 
-  private List<Async<DirectoryEntry>> askAll(KeeperList list, DirectoryCall.Builder call) {
-    return list.getMembersList().stream().map(member -> ask(member, call)).toList();
+  private boolean abstains(int member, KeeperList list) {
+    return configView.losses().abstains(member, ShardId.DIRECTORY, list, name);
+  }
+
+  /** No vote that counts was cast in a list that is written off, or in one before it. */
+  private List<KeeperList> sinceWriteOff(List<KeeperList> newestFirst) {
+    return since == 0
+        ? newestFirst
+        : newestFirst.stream()
+            .takeWhile(list -> !configView.losses().isWrittenOff(ShardId.DIRECTORY, list, name))
+            .toList();
   }
 
   private Async<DirectoryEntry> ask(int member, DirectoryCall.Builder call) {
@@ -151,7 +195,7 @@ final class Slot {
 
   private ClusterRequest.Builder request(DirectoryCall.Builder call) {
     if (Places.isInPlace(current)) {
-      call.setOldestList(voting.getFirst().getIndex());
+      call.setOldestList(oldestList);
     }
     return ClusterRpc.request(ShardId.DIRECTORY, chain.getSubject(), name)
         .setList(current.getIndex())

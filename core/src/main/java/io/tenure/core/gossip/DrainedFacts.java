@@ -26,22 +26,22 @@ public final class DrainedFacts {
         || any(key, fact -> fact.getCoversEarlier() && fact.getIndex() > index)) {
       return true;
     }
-    if (list.getAbandoned() || !facts.containsKey(key)) {
+    if (list.getAbandoned()) {
       return false;
     }
-    List<Integer> members = list.getMembersList();
-    List<Integer> drained =
-        members.stream()
-            .filter(seat -> any(key, fact -> fact.getIndex() == index && fact.getMember() == seat))
-            .toList();
-    Places places = Places.after(chain, index);
-    if (places != null && places.leaversSuffice() && drained.containsAll(places.leavers())) {
-      return true;
+    var sweeps = new Sweeps(drained(key, list, true), drained(key, list, false));
+    if (sweeps.members().isEmpty()) {
+      // With every member abandoned nobody sweeps, and a slot's lists still finish in turn.
+      return sweeps.finish(configuration, chain, list)
+          && chain.getListsList().stream()
+              .filter(earlier -> earlier.getIndex() < index)
+              .allMatch(earlier -> finished(chain, earlier));
     }
-    return ChainId.isDirectory(chain)
-        ? drained.size() > members.size() / 2
-        : drained.contains(members.getFirst())
-            || (members.size() > 1 && drained.size() == members.size() - 1);
+    Places places = Places.after(chain, index);
+    return (places != null
+            && places.leaversSuffice()
+            && sweeps.whole().containsAll(places.leavers()))
+        || sweeps.finish(configuration, chain, list);
   }
 
   /** Returns whether it was news. */
@@ -79,6 +79,19 @@ public final class DrainedFacts {
   long hash() {
 
     return hash;
+  }
+
+  private List<Integer> drained(ChainId key, KeeperList list, boolean evenInPart) {
+    return list.getMembersList().stream()
+        .filter(
+            member ->
+                any(
+                    key,
+                    fact ->
+                        fact.getIndex() == list.getIndex()
+                            && fact.getMember() == member
+                            && (evenInPart || !fact.getPartial())))
+        .toList();
   }
 
   private boolean any(ChainId key, Predicate<Drained> test) {

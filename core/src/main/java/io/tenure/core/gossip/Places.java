@@ -40,6 +40,14 @@ public record Places(KeeperList from, KeeperList to) {
     return list.getMembersCount() / 2 + 1;
   }
 
+  /**
+   * How many keepers speak for a list of so many once a later list votes with it. In a list of two
+   * every earlier quorum was both, so either has every vote.
+   */
+  public static int quorumOnceSuperseded(int keepers) {
+    return keepers == 2 ? 1 : keepers / 2 + 1;
+  }
+
   public List<Integer> leavers() {
     return onlyIn(from, to);
   }

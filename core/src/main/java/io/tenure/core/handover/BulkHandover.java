@@ -254,6 +254,8 @@ public final class BulkHandover {
     private Async<Pass> begin(ServedShard served) {
       List<Cohort> open = open();
       passCohorts = open;
+      List<Cohort> passing =
+          open.stream().filter(c -> c.passesOn(configView, primary.shard())).toList();
       var closing = new ArrayList<Async<Done>>(List.of(served.pin(configView.version())));
       for (Cohort cohort : open) {
         for (Duty duty : cohort.duties()) {
@@ -266,7 +268,7 @@ public final class BulkHandover {
           .then(closed -> served.confirm())
           .map(
               confirmed ->
-                  new Pass(pace, served, chores.passOn(served, open), () -> anyStands(open)));
+                  new Pass(pace, served, chores.passOn(served, passing), () -> anyStands(open)));
     }
 
     private static boolean anyStands(List<Cohort> some) {

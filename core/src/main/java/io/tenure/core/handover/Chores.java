@@ -1,5 +1,6 @@
 package io.tenure.core.handover;
 
+import io.tenure.core.directory.Acceptor;
 import io.tenure.core.directory.Carrier;
 import io.tenure.core.directory.Keeping;
 import io.tenure.core.directory.Shipper;
@@ -88,7 +89,8 @@ public final class Chores {
         }
         return switch (duty.role()) {
           case RECOMMIT -> recommit(served, key, duty);
-          case BEQUEATH, STAND_IN -> bequests.invite(served, key, duty, bytes);
+          case BEQUEATH, STAND_IN ->
+              isWrittenOff(key, duty) ? Async.DONE : bequests.invite(served, key, duty, bytes);
           case SHIP -> shipper.ship(key, entry(served, key), duty.index());
           case CARRY -> carrier.carry(key.id(), entry(served, key));
         };
@@ -126,6 +128,14 @@ public final class Chores {
     };
   }
 
+  /** The copy that one standby has left may be older than the one that is gone. */
+  private boolean isWrittenOff(Key key, Duty duty) {
+    KeeperList list = ConfigView.list(configView.chain(duty.table(), duty.subject()), duty.index());
+    return duty.role() == Duty.Role.STAND_IN
+        && list != null
+        && configView.losses().isWrittenOff(duty.table(), list, key.id());
+  }
+
   /** Must be done before any record of the key's list is removed. */
   private Async<Done> letGo(ServedShard served, Key key) {
     if (!isGarbage(served, key)) {
@@ -155,8 +165,9 @@ public final class Chores {
     return batch.commit().map(removed -> left);
   }
 
-  private static DirectoryEntry entry(ServedShard served, Key key) {
-    return served.read(key.bytes(), DirectoryEntry.getDefaultInstance());
+  private DirectoryEntry entry(ServedShard served, Key key) {
+    return Acceptor.inForce(
+        configView, key.id(), served.read(key.bytes(), DirectoryEntry.getDefaultInstance()));
   }
 
   /** A directory slot may have come back to this cluster meanwhile. */

@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * seat.
  */
 final class Cohort {
-  /** What a cohort's duties share. It also decides which shards must {@link #awaits abstain}. */
-  record Kind(int table, int member, int members) {
+  /** What a cohort's duties share. */
+  record Kind(int table, int member, boolean partial) {
     static Kind of(Duty duty) {
-      return new Kind(duty.table(), duty.member(), duty.members());
+      return new Kind(duty.table(), duty.member(), duty.partial());
     }
   }
 
@@ -85,13 +85,17 @@ final class Cohort {
   }
 
   /**
-   * Whether the shard has yet to be swept. One that lost these lists' records never is, since it
-   * must not say that it has passed them all on.
+   * Whether the shard has yet to be swept. One that was given up counts only in a partial sweep.
    */
   boolean awaits(ConfigView configView, ShardId shard) {
     return !isEmpty()
         && !swept.get(shard.index())
-        && !configView.losses().abstains(kind.member(), kind.members(), shard);
+        && (kind.partial() || passesOn(configView, shard));
+  }
+
+  /** False of a shard that was given up, whatever it may have. */
+  boolean passesOn(ConfigView configView, ShardId shard) {
+    return !configView.losses().gone().forgotShard(kind.member(), kind.table(), shard.index());
   }
 
   void noteSwept(ServedShard served) {
@@ -118,6 +122,7 @@ final class Cohort {
                     .setSubject(duty.subject())
                     .setIndex(duty.index())
                     .setMember(duty.member())
+                    .setPartial(duty.partial())
                     .setCoversEarlier(duty.role() == Duty.Role.SHIP || coverEarlier.contains(duty))
                     .setVersion(version)
                     .build())

@@ -3,6 +3,8 @@ package io.tenure.core.handover;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Gate;
+import io.tenure.core.config.change.Gone;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.Places;
 import io.tenure.core.record.ConfigView;
@@ -19,10 +21,10 @@ import java.util.List;
  *
  * @param holderSince in the directory, the list's part of its entries' keys
  * @param member the seat as which this cluster is on the list
- * @param members how many the list has
+ * @param partial whether it ends without the shards that the member has given up
  */
 record Duty(
-    Role role, int table, int subject, int index, int holderSince, int member, int members) {
+    Role role, int table, int subject, int index, int holderSince, int member, boolean partial) {
   enum Role {
     /** The holder stays, and commits its records again with the new standbys. */
     RECOMMIT,
@@ -44,13 +46,18 @@ record Duty(
 
   static List<Duty> all(ConfigView configView, Settings settings) {
     var duties = new ArrayList<Duty>();
+    Gone gone = configView.losses().gone();
+    boolean gateIsOpen = Gate.isOpen(configView.group().configuration());
     for (ConfigView.Superseded superseded : configView.unfinishedOfOurs()) {
       ListChain chain = superseded.chain();
       KeeperList list = superseded.list();
       for (int member : list.getMembersList()) {
-        if (!configView.isOurs(member)) {
+        if (!configView.isOurs(member) || gone.isAbandoned(member)) {
           continue;
         }
+        // An older host would take its word for the whole list, which only a lone member's is.
+        boolean partial =
+            gone.forgotAny(member, chain.getTable()) && (gateIsOpen || list.getMembersCount() == 1);
         Role role = role(chain, list, member);
         boolean due =
             switch (role) {
@@ -67,7 +74,7 @@ record Duty(
                   list.getIndex(),
                   ChainId.isDirectory(chain) ? Places.keyIndex(list) : list.getHolderSince(),
                   member,
-                  list.getMembersCount()));
+                  partial));
         }
       }
     }
@@ -125,7 +132,7 @@ record Duty(
   }
 
   private static boolean cannotShip(ConfigView configView, int leaver) {
-    return configView.losses().hasAny(leaver)
+    return configView.losses().gone().isGoneForAny(leaver, ShardId.DIRECTORY)
         || (!configView.isOurs(leaver) && configView.group().seemsDark(configView.seat(leaver)));
   }
 

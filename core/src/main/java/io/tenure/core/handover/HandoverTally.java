@@ -42,7 +42,10 @@ public final class HandoverTally {
    */
   public record Progress(String keeps, int shardsDone, int shards) {}
 
-  private record Membership(int table, int subject, int index, int member) {}
+  /**
+   * Sweeps from before a give-up are counted apart, so that an emptied shard cannot fill them up.
+   */
+  private record Membership(int table, int subject, int index, int member, boolean partial) {}
 
   private static final class Count {
     final BitSet shards = new BitSet();
@@ -115,7 +118,12 @@ public final class HandoverTally {
 
   private void count(Drained fact, BitSet shards, List<Drained> complete) {
     var list =
-        new Membership(fact.getTable(), fact.getSubject(), fact.getIndex(), fact.getMember());
+        new Membership(
+            fact.getTable(),
+            fact.getSubject(),
+            fact.getIndex(),
+            fact.getMember(),
+            fact.getPartial());
     if (fact.getVersion() > configView.version() || !isUnfinished(list)) {
       return;
     }

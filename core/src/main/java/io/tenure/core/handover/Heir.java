@@ -1,6 +1,7 @@
 package io.tenure.core.handover;
 
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Chains;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -19,6 +20,7 @@ import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.Recall;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.ShardLoss;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.Collections;
@@ -67,7 +69,7 @@ public final class Heir implements SeatRecords.Inheritance {
   boolean accept(RecordBatch batch, SeatRecord missing, int holderSince, Parcel.Item sent) {
     var reading = new Reading(missing, SeatRecords.Terms.of(IfOwned.FAIL));
     KeeperList first = reading.nextList();
-    if (first == null || first.getHolderSince() != holderSince || reading.skippedAbandoned) {
+    if (first == null || first.getHolderSince() != holderSince || reading.followsLoss(first)) {
       return false;
     }
     batch.change(missing, inherited(sent.getHead()), sent.getBody());
@@ -89,25 +91,27 @@ public final class Heir implements SeatRecords.Inheritance {
     private final SeatRecords.Terms terms;
     private final KeeperList current;
     private final Iterator<KeeperList> earlier;
+    private final List<KeeperList> unfinished;
 
     /** Holders, by their first lists, that have said that they have no record. */
     private final Set<Integer> without = new HashSet<>();
 
     private int finishedBelow;
-    private boolean skippedAbandoned;
+    private boolean skippedLost;
 
     Reading(SeatRecord record, SeatRecords.Terms terms) {
       this.record = record;
       this.terms = terms;
       current = record.list();
-      earlier = configView.unfinished(record.chain()).iterator();
+      earlier = Chains.superseded(record.chain()).reversed().iterator();
+      unfinished = configView.unfinished(record.chain());
       without.add(current.getHolderSince());
       finishedBelow = record.served().mark(ServedShard.seatMark(record.seat())).getFinishedBelow();
     }
 
     Async<Done> next() {
       KeeperList list = nextList();
-      return list == null ? Async.DONE : read(list).then(this::take);
+      return list == null ? Async.DONE : read(list).then(answer -> take(list, answer));
     }
 
     @Nullable KeeperList nextList() {
@@ -116,24 +120,27 @@ public final class Heir implements SeatRecords.Inheritance {
         if (list.getIndex() < finishedBelow) {
           break;
         }
-        if (isGivenUp(list)) {
-          skippedAbandoned = true;
-        } else if (skippedAbandoned && list.getMembersCount() > 1) {
+        if (configView.losses().isWrittenOff(record.served().table(), list, record.id())) {
+          skippedLost = true;
+        } else if (skippedLost && list.getMembersCount() > 1 && unfinished.contains(list)) {
           // Standbys keep no note of who read them, so what they have may be outdated.
           break;
-        } else if (!without.contains(list.getHolderSince())) {
+        } else if (unfinished.contains(list) && !without.contains(list.getHolderSince())) {
           return list;
         }
       }
       return null;
     }
 
-    private boolean isGivenUp(KeeperList list) {
-      return list.getAbandoned()
-          || (list.getMembersCount() == 1
-              && configView
-                  .losses()
-                  .forgot(ConfigView.holder(list), record.served().table(), record.id()));
+    /**
+     * Whether a later holder may have changed the record and lost it. Release 0.3.0 left no list in
+     * the chain to show that of a holder that gave shards up.
+     */
+    boolean followsLoss(KeeperList list) {
+      ShardLoss loss =
+          configView.losses().ofOnlyCopy(record.served().table(), record.seat(), record.id());
+      long retiredIn = configView.seat(ConfigView.holder(list)).getRemovedVersion();
+      return skippedLost || (loss != null && loss.getVersion() > retiredIn);
     }
 
     private Async<ClusterAnswer> read(KeeperList list) {
@@ -189,13 +196,16 @@ public final class Heir implements SeatRecords.Inheritance {
               });
     }
 
-    private Async<Done> take(ClusterAnswer answer) {
+    private Async<Done> take(KeeperList list, ClusterAnswer answer) {
       finishedBelow = Math.max(finishedBelow, answer.getFinishedBelow());
       Head found = answer.getHead();
       if (found.getKind() == Head.Kind.NONE) {
         return next();
       }
-      if (skippedAbandoned && !without.containsAll(found.getReadByList())) {
+      // What was copied to the standbys of a later list may have been read there, without a note.
+      boolean mayHaveBeenRead =
+          !without.containsAll(found.getReadByList()) || found.getList() > list.getIndex();
+      if (mayHaveBeenRead && followsLoss(list)) {
         probe.count("handover_outdated_by_abandoned_list");
         return Async.DONE;
       }

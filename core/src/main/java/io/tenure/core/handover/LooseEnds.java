@@ -124,6 +124,7 @@ public final class LooseEnds {
   }
 
   private Async<Done> tie(End end) {
+    long version = configView.version();
     return records
         .current(end.served, end.seat, end.id, IfOwned.FAIL, record -> Async.of(record.head()))
         .then(
@@ -137,7 +138,7 @@ public final class LooseEnds {
               if (!isForgettable(end.id, head)) {
                 return Async.DONE;
               }
-              return forgetAlong(head.getTrailList(), end, head.getGeneration())
+              return forgetAlong(head.getTrailList(), end, head.getGeneration(), version)
                   .then(
                       done ->
                           records.current(end.served, end.seat, end.id, IfOwned.FAIL, this::purge));
@@ -147,11 +148,12 @@ public final class LooseEnds {
   /**
    * In the order of the trail, so that no seat forgets while another could still send it the state.
    */
-  private Async<Done> forgetAlong(List<Integer> trail, End end, long generation) {
+  private Async<Done> forgetAlong(List<Integer> trail, End end, long generation, long version) {
+    requireVersion(version);
     return trail.isEmpty()
         ? Async.DONE
         : ask(request(end, trail.getFirst()).setForget(generation))
-            .then(done -> forgetAlong(trail.subList(1, trail.size()), end, generation));
+            .then(done -> forgetAlong(trail.subList(1, trail.size()), end, generation, version));
   }
 
   private Async<ClusterAnswer> forget(ServedShard served, ClusterRequest remote) {
@@ -159,14 +161,25 @@ public final class LooseEnds {
         served,
         remote,
         record -> {
+          requireVersion(remote.getVersion());
           Head head = record.head();
           var tombstone =
               Head.newBuilder().setKind(Head.Kind.DELETED).setGeneration(remote.getForget());
           boolean pointer =
               head.getKind() == Head.Kind.MOVED && head.getGeneration() <= remote.getForget();
-          return (pointer ? record.change(tombstone, ByteString.EMPTY) : served.confirm())
+          boolean lostPointer = head.getKind() == Head.Kind.NONE && record.afterLoss();
+          return (pointer || lostPointer
+                  ? record.change(tombstone, ByteString.EMPTY)
+                  : served.confirm())
               .map(done -> ClusterRpc.DONE);
         });
+  }
+
+  /** The tombstone may have been written off since, and the object started again. */
+  private void requireVersion(long version) {
+    if (version != configView.version()) {
+      throw Refusals.superseded();
+    }
   }
 
   private Async<Done> purge(SeatRecord record) {

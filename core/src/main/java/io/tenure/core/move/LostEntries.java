@@ -2,14 +2,16 @@ package io.tenure.core.move;
 
 import io.tenure.core.directory.Directory;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Peek;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 
 /**
- * Finds an object whose directory entry may have been lost with its only copy. Were the name taken
- * for a new one, the object would live twice. So the seats from before the loss are asked first:
- * each keeps a record of every name that has been there.
+ * Finds an object whose directory entry may have been lost. Were the name taken for a new one, the
+ * object would live twice. So the seats from before the loss are asked first: each keeps a record
+ * of every name that has been there.
  */
 public final class LostEntries implements Directory.Finder {
   private final ConfigView configView;
@@ -38,14 +40,20 @@ public final class LostEntries implements Directory.Finder {
             });
   }
 
-  /** If the name's own shard went too, nothing can tell a new name from a lost one. */
+  /** If a seat's record may have gone too, nothing can tell a new name from a lost one. */
   private int whereItMayHaveBeen(int table, String id, List<Survey.Sighting> blanks) {
     int seat = 0;
     for (Survey.Sighting blank : blanks) {
       if (blank.refusal() != null) {
-        throw blank.refusal();
+        // Nothing says that the name was ever in use, let alone stranded there.
+        throw blank.refusal().code() != ErrorCode.STRANDED
+            ? blank.refusal()
+            : Refusals.unavailable(
+                ("the name's directory entry may have been lost, and cluster %s, which may have the"
+                        + " object, is retired and dark; bring it back, or abandon it")
+                    .formatted(configView.seat(blank.seat()).getCluster()));
       }
-      if (configView.losses().ofOnlyCopy(table, blank.seat(), id) != null) {
+      if (configView.losses().mayHaveTaken(table, blank.seat(), id)) {
         seat = Math.max(seat, blank.seat());
       }
     }

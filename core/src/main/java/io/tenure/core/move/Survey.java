@@ -1,5 +1,6 @@
 package io.tenure.core.move;
 
+import io.tenure.core.directory.Directory;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
@@ -196,8 +197,17 @@ public final class Survey {
   }
 
   private Async<ClusterAnswer> look(ServedShard served, ClusterRequest request, int seat) {
-    return records.current(
-        served, seat, request.getId(), IfOwned.FAIL, record -> answer(record, request.getPeek()));
+    // A blank may get the name a new first home, so no later primary may act on a lost decision.
+    return served
+        .pin(configView.losses().entryLostIn(Directory.name(served.table(), request.getId())))
+        .then(
+            pinned ->
+                records.current(
+                    served,
+                    seat,
+                    request.getId(),
+                    IfOwned.FAIL,
+                    record -> answer(record, request.getPeek())));
   }
 
   private Async<ClusterAnswer> answer(SeatRecord record, Peek peek) {

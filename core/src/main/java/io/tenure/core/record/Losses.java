@@ -1,13 +1,15 @@
 package io.tenure.core.record;
 
+import io.tenure.core.config.change.Gate;
+import io.tenure.core.config.change.Gone;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.LostShards;
-import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
+import io.tenure.core.wire.WriteOff;
 import io.tenure.protocol.Ids;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,28 @@ public final class Losses {
   /** Whether the seat may have had a record of the name that is gone for good. */
   public boolean mayHaveTaken(int table, int seat, String id) {
     return ConfigView.current(configView.chain(table, seat)).getAfterLoss()
-        || ofOnlyCopy(table, seat, id) != null;
+        || ofOnlyCopy(table, seat, id) != null
+        || writtenOffIn(table, seat, id) != 0;
+  }
+
+  /** The latest version that may have lost the name's directory entry; 0 if none did. */
+  public long entryLostIn(String name) {
+    if (configuration().getLossesCount() + configuration().getWriteOffsCount() == 0) {
+      return 0;
+    }
+    ShardLoss loss = ofOnlyCopy(ShardId.DIRECTORY, configView.slot(Ids.hash(name)), name);
+    return Math.max(loss == null ? 0 : loss.getVersion(), entrySince(name));
+  }
+
+  /**
+   * The version from which votes on the name count. A write-off voids those that survive it too:
+   * too few keepers have them for every ballot to meet one, so they could contradict a later
+   * choice.
+   */
+  public long entrySince(String name) {
+    return configuration().getWriteOffsCount() == 0
+        ? 0
+        : writtenOffIn(ShardId.DIRECTORY, configView.slot(Ids.hash(name)), name);
   }
 
   /**
@@ -33,75 +56,71 @@ public final class Losses {
    * @param subject a seat; in the directory, a slot
    */
   public @Nullable ShardLoss ofOnlyCopy(int table, int subject, String id) {
-    for (ShardLoss loss : configView.group().configuration().getLossesList().reversed()) {
-      if (has(loss, table, index(loss, id), lost -> lost.getKeptAloneList().contains(subject))) {
-        return loss;
+    for (ShardLoss loss : configuration().getLossesList().reversed()) {
+      for (LostShards lost : loss.getTablesList()) {
+        if (lost.getTable() == table
+            && lost.getKeptAloneList().contains(subject)
+            && Gone.covers(loss, lost, Ids.hash(id))) {
+          return loss;
+        }
       }
     }
     return null;
   }
 
+  /** Whether a superseded list is passed over for the name, having too few members left. */
+  public boolean isWrittenOff(int table, KeeperList list, String id) {
+    // With the gate shut, only the loss of an only copy is on record. Other lists wait for it.
+    boolean recorded =
+        Gate.isOpen(configuration()) || (table != ShardId.DIRECTORY && list.getMembersCount() == 1);
+    return list.getAbandoned()
+        || (recorded && gone().writesOff(table, list.getMembersList(), Ids.hash(id)));
+  }
+
   /** Whether the cluster of a list's member has lost what it kept of the name as that member. */
   public boolean forgot(int member, int table, String id) {
-    return anyOf(member, loss -> has(loss, table, index(loss, id), _ -> true));
+    return configuration().getLossesCount() > 0
+        && gone().forgot(configView.seat(member).getId(), table, Ids.hash(id));
   }
 
   /**
-   * Whether this cluster, as a member of a list of so many, must keep silent about the served
-   * shard's shard, so that the other members are asked instead. If the list cannot do without it,
-   * it says that it has nothing: a lone keeper's records are known to be {@linkplain #ofOnlyCopy
-   * lost}, and the other of two directory members has every entry.
+   * Whether a member must keep silent about the name, so that the others are asked instead. A lone
+   * member says that it has nothing, which is known to prove nothing.
    */
-  public boolean abstains(int member, int members, ShardId shard) {
-    return canSpareOne(members, shard.table())
-        && anyOf(member, loss -> has(loss, shard.table(), shard.index(), _ -> true));
+  public boolean abstains(int member, int table, KeeperList list, String id) {
+    return list.getMembersCount() > 1 && (gone().isAbandoned(member) || forgot(member, table, id));
   }
 
-  /** Whether the cluster of a list's member has lost any shard that it had as that member. */
-  public boolean hasAny(int member) {
-    return anyOf(member, _ -> true);
-  }
-
-  /** Whether a member of a directory list {@link #abstains} on the name. */
-  public boolean abstains(int member, KeeperList list, String name) {
-    return canSpareOne(list.getMembersCount(), ShardId.DIRECTORY)
-        && forgot(member, ShardId.DIRECTORY, name);
-  }
-
-  public static Refusal forgotten() {
-    return Refusals.unavailable("the shard that kept this record was lost and given up");
-  }
-
-  /** Refuses if this cluster {@link #abstains}. */
+  /** Refuses if this cluster {@link #abstains} on the names of the shard. */
   public void requireMemory(int member, KeeperList list, ServedShard served) {
-    if (abstains(member, list.getMembersCount(), served.primary().shard())) {
+    if (list.getMembersCount() > 1
+        && (gone().isAbandoned(member)
+            || gone().forgotShard(member, served.table(), served.index()))) {
       throw forgotten();
     }
   }
 
-  private static boolean canSpareOne(int members, int table) {
-    return members > (table == ShardId.DIRECTORY ? 2 : 1);
+  public static Refusal forgotten() {
+    return Refusals.unavailable("a keeper of this record was abandoned, or gave its shard up");
   }
 
-  private boolean anyOf(int member, Predicate<ShardLoss> test) {
-    for (ShardLoss loss : configView.group().configuration().getLossesList()) {
-      Seat seat = configView.seat(member);
-      if (seat.getClusterId() == loss.getClusterId()
-          && seat.getJoinedVersion() < loss.getVersion()
-          && test.test(loss)) {
-        return true;
+  public Gone gone() {
+    return Gone.in(configuration());
+  }
+
+  private long writtenOffIn(int table, int subject, String id) {
+    for (WriteOff each : configuration().getWriteOffsList().reversed()) {
+      if (each.getTable() == table
+          && each.getSubjectsList().contains(subject)
+          && new Gone(configuration(), each.getVersion())
+              .writesOff(table, each.getMembersList(), Ids.hash(id))) {
+        return each.getVersion();
       }
     }
-    return false;
+    return 0;
   }
 
-  private static boolean has(ShardLoss loss, int table, int index, Predicate<LostShards> test) {
-    return loss.getTablesList().stream()
-        .filter(lost -> lost.getTable() == table && lost.getIndexesList().contains(index))
-        .anyMatch(test);
-  }
-
-  private static int index(ShardLoss loss, String id) {
-    return Ids.shard(Ids.hash(id), loss.getShardCount());
+  private Configuration configuration() {
+    return configView.group().configuration();
   }
 }

@@ -176,10 +176,12 @@ class DecidingTest {
     rig.hosts("b").forEach(Machine::powerOff);
     rig.change("c", retire("b"));
     rig.converge();
+    // What a still has can be taken over only once b has said whether it has anything later.
     assertThat(rig.status("d").stranded())
         .filteredOn(list -> list.className() != null)
-        .extracting(list -> list.subject() + " waits for " + list.waitsFor())
-        .containsExactly("1 waits for [b]", "2 waits for [b]");
+        .extracting(list -> list.subject() + " at " + list.from() + " waits for " + list.waitsFor())
+        .containsExactly(
+            "1 at [a] waits for [b]", "1 at [b] waits for [b]", "2 at [b] waits for [b]");
     assertThat(rig.allActive("cde")).isTrue();
   }
 

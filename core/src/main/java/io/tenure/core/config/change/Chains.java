@@ -67,14 +67,22 @@ public final class Chains {
     return chains;
   }
 
-  /** The chain without its finished lists, nor the abandoned ones that have none before them. */
-  static ListChain pruned(ListChain chain, Surroundings world) {
+  /**
+   * The chain without the lists that are finished or abandoned. One that lost records stays for as
+   * long as an earlier one does, since it may have read that one's records and changed them.
+   */
+  static ListChain pruned(ListChain chain, Gone gone, Surroundings world) {
     if (chain.getListsCount() == 1) {
       return chain;
     }
     ListChain.Builder kept = chain.toBuilder().clearLists();
     for (KeeperList list : superseded(chain)) {
-      if (!world.finished(chain, list) && !(list.getAbandoned() && kept.getListsCount() == 0)) {
+      boolean warns =
+          kept.getListsCount() > 0
+              && !ChainId.isDirectory(chain)
+              && (list.getAbandoned()
+                  || gone.writesOffAny(chain.getTable(), list.getMembersList()));
+      if (warns || !(list.getAbandoned() || world.finished(chain, list))) {
         kept.addLists(list);
       }
     }

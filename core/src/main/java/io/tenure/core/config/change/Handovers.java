@@ -1,6 +1,9 @@
 package io.tenure.core.config.change;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tenure.core.gossip.ChainId;
+import io.tenure.core.gossip.Sweeps;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -9,15 +12,18 @@ import io.tenure.core.wire.Seat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The lists of a configuration that still have records to pass on, and what follows from them. */
 public final class Handovers {
   /**
    * A superseded list that is neither finished nor abandoned.
    *
-   * @param waitsFor its dark members, if they leave it without a majority
+   * @param waitsFor the dark clusters without which it cannot finish
    */
   public record Unfinished(
       ListChain chain, KeeperList list, List<Seat> members, List<Seat> waitsFor) {}
@@ -31,19 +37,11 @@ public final class Handovers {
   public Handovers(Configuration configuration, Surroundings world) {
     this.configuration = configuration;
     Seats.joined(configuration).forEach(seat -> needed.add(seat.getClusterId()));
-    for (ListChain chain : configuration.getChainsList()) {
-      for (KeeperList list : Chains.superseded(chain)) {
-        if (!list.getAbandoned() && !world.finished(chain, list)) {
-          List<Seat> members =
-              list.getMembersList().stream().map(id -> Seats.byId(configuration, id)).toList();
-          List<Seat> dark =
-              members.stream().filter(seat -> !world.answers(seat.getClusterId())).toList();
-          members.forEach(member -> needed.add(member.getClusterId()));
-          boolean stuck = dark.size() * 2 >= members.size();
-          unfinished.add(new Unfinished(chain, list, members, stuck ? dark : List.of()));
-        }
-      }
-    }
+    configuration.getChainsList().forEach(chain -> unfinished.addAll(unfinished(chain, world)));
+    unfinished.stream()
+        .flatMap(each -> each.members().stream())
+        .filter(member -> member.getAbandonedVersion() == 0)
+        .forEach(member -> needed.add(member.getClusterId()));
   }
 
   public List<Unfinished> unfinished() {
@@ -69,6 +67,42 @@ public final class Handovers {
     return ChainId.isDirectory(chain)
         ? ""
         : configuration.getClasses(chain.getTable() - 1).getName();
+  }
+
+  /** An heir reads the newest list first, and a slot ships its oldest: the others wait for that. */
+  private List<Unfinished> unfinished(ListChain chain, Surroundings world) {
+    boolean oldestFirst = ChainId.isDirectory(chain);
+    List<KeeperList> lists = Chains.superseded(chain);
+    var found = new ArrayList<Unfinished>();
+    var waitsFor = new LinkedHashSet<Seat>();
+    for (KeeperList list : oldestFirst ? lists : lists.reversed()) {
+      if (!list.getAbandoned() && !world.finished(chain, list)) {
+        waitsFor.addAll(seats(awaited(chain, list, world)));
+        found.add(new Unfinished(chain, list, seats(list.getMembersList()), List.copyOf(waitsFor)));
+      }
+    }
+    return oldestFirst ? found : found.reversed();
+  }
+
+  /** The dark members, unless those that answer can finish the list. */
+  private List<Integer> awaited(ListChain chain, KeeperList list, Surroundings world) {
+    Gone gone = Gone.in(configuration);
+    Map<Boolean, List<Integer>> byAnswer =
+        list.getMembersList().stream()
+            .filter(member -> !gone.isAbandoned(member))
+            .collect(
+                Collectors.partitioningBy(
+                    member -> world.answers(Seats.byId(configuration, member).getClusterId())));
+    List<Integer> able = requireNonNull(byAnswer.get(true));
+    var sweeps =
+        new Sweeps(able, able.stream().filter(m -> !gone.forgotAny(m, chain.getTable())).toList());
+    return sweeps.finish(configuration, chain, list)
+        ? List.of()
+        : requireNonNull(byAnswer.get(false));
+  }
+
+  private List<Seat> seats(List<Integer> ids) {
+    return ids.stream().map(id -> Seats.byId(configuration, id)).toList();
   }
 
   private BitSet tablesWithShortLists() {

@@ -35,7 +35,9 @@ public final class NextConfiguration {
     this.current = current;
     this.world = world;
     next = current.toBuilder().setVersion(current.getVersion() + 1).clearChains().clearFolded();
-    new ChainIndex(current).all().forEach(chain -> next.addChains(Chains.pruned(chain, world)));
+    new ChainIndex(current)
+        .all()
+        .forEach(chain -> next.addChains(Chains.pruned(chain, Gone.in(current), world)));
     if (current.getUpgradedVersion() != 0 || world.isUpgraded()) {
       next.setUpgradedVersion(next.getVersion());
     }
@@ -70,6 +72,8 @@ public final class NextConfiguration {
         .filter(
             handover -> !ChainId.isDirectory(handover.chain()) && !handover.waitsFor().isEmpty())
         .filter(handover -> handover.members().getFirst().getRemovedVersion() == next.getVersion())
+        // A cluster that gives shards up changes its seat, and puts nothing more out of reach.
+        .filter(handover -> Seats.of(next, handover.members().getFirst().getClusterId()) == null)
         .map(
             handover ->
                 "the %s objects held by %s, until %s returns"
@@ -219,6 +223,7 @@ public final class NextConfiguration {
         .setComment(entry.getComment())
         .addHistory(entry.setVersion(next.getVersion()).setTimestampMs(timestamp));
     Gate.openIfDue(next, world);
+    WriteOffs.record(current, next);
     return Folding.fold(next.build());
   }
 

@@ -306,7 +306,9 @@ class NextConfigurationTest {
     globe.retire("a");
     globe.drainEverything();
     List<ListChain> pruned =
-        globe.now.getChainsList().stream().map(chain -> Chains.pruned(chain, globe)).toList();
+        globe.now.getChainsList().stream()
+            .map(chain -> Chains.pruned(chain, Gone.in(globe.now), globe))
+            .toList();
 
     globe.touch();
 

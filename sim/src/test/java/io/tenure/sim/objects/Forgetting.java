@@ -1,0 +1,79 @@
+package io.tenure.sim.objects;
+
+import io.tenure.core.Node;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.directory.Directory;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.protocol.Ids;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Steps for stories in which clusters give shards up. A {@link Stage} has two shards to a table,
+ * and the ones given up here are just emptied: {@link LostShardsTest} has disks that really fail.
+ */
+record Forgetting(Stage stage) {
+  static final int DIRECTORY = ShardId.DIRECTORY;
+  static final int ESCROW = 1;
+  static final int INVENTORY = 2;
+  private static final int SHARDS = 2;
+
+  /** Longer than the sessions of a cluster that gave shards up are outwaited. */
+  static final int OWNERS_STOP_SECONDS = 90;
+
+  void giveUp(String cluster, int table, int shard) {
+    stage.run(1);
+    erase(cluster, new ShardId(table, shard));
+    var shards = new TreeMap<>(Map.of(table, List.of(shard)));
+    stage.group.change(cluster, new Change.GiveUp(cluster, SHARDS, shards));
+    stage.run(2);
+  }
+
+  /** An id whose record and directory entry are both in their table's shard of that index. */
+  static String idIn(int table, int shard, String prefix) {
+    return IntStream.range(0, 1_000)
+        .mapToObj(n -> prefix + n)
+        .filter(id -> shardOf(id) == shard && shardOf(Directory.name(table, id)) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Keeps every handover from getting on, but for what claims ask for. */
+  SimNetwork.Fault stallSweeps() {
+    return drop(request -> request.getPriority() == ClusterRequest.Priority.SWEEP);
+  }
+
+  SimNetwork.Fault drop(Predicate<ClusterRequest> which) {
+    return stage
+        .world
+        .network()
+        .drop(flight -> flight.body() instanceof ClusterRequest request && which.test(request));
+  }
+
+  /** Retires a cluster that has gone dark for good, and abandons it. */
+  void lose(String cluster, String heir) {
+    stage.darken(cluster);
+    stage.retire(heir, cluster, heir);
+    stage.abandon(heir, cluster);
+  }
+
+  private void erase(String cluster, ShardId shard) {
+    for (Machine<Node> host : stage.group.hosts(cluster)) {
+      PrimaryHandle primary = host.get().shards().primary(shard);
+      if (primary != null) {
+        primary.scan().next(1_000).forEach(key -> stage.await(primary.remove(key)));
+      }
+    }
+  }
+
+  private static int shardOf(String key) {
+    return Ids.shard(Ids.hash(key), SHARDS);
+  }
+}
