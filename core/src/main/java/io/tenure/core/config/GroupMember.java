@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.tenure.core.Settings;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
+import io.tenure.core.gossip.Bypasses;
 import io.tenure.core.gossip.ClusterCalls;
 import io.tenure.core.gossip.Contacts;
 import io.tenure.core.gossip.Envoy;
@@ -56,6 +57,8 @@ public final class GroupMember implements Group {
       List<Address> seedAddresses) {
     knowledge = new Knowledge(ports, messenger);
     release = new GroupRelease(knowledge);
+    messenger.route(
+        new Bypasses(ports, messenger, roster, () -> release.least().atLeast(Release.V0_3_1)));
     headway = new Headway(ports.scheduler(), knowledge);
     contacts = new Contacts(ports.scheduler(), messenger, knowledge.cards());
     var gossip = new Gossip(ports, settings, messenger, controller, roster, knowledge, contacts);
@@ -72,7 +75,7 @@ public final class GroupMember implements Group {
     var proposer = new Proposer(parts, acceptor);
     standing = new Standing(parts, acceptor, new Finisher(parts, acceptor, proposer));
     grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), envoy);
-    lease = new HostLease(parts, acceptor, contacts);
+    lease = new HostLease(parts, roster, acceptor, contacts);
     settlement = new Settlement(parts, acceptor, grantor);
     var surveyor = new Surveyor(parts, roster, contacts, acceptor, grantor, standing.lease());
     var poll = new SeedPoll(messenger, controller, roster, knowledge, gossip, seedAddresses);

@@ -3,6 +3,7 @@ package io.tenure.core.config;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.config.change.Seats;
+import io.tenure.core.controller.Roster;
 import io.tenure.core.gossip.Contacts;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Scheduler;
@@ -31,6 +32,7 @@ final class HostLease {
   private final Contacts contacts;
   private final long leaseNanos;
   private final SeatLease standing = new SeatLease();
+  private final PastStanding pastStanding;
   private Scheduler.@Nullable Timer next;
   private @Nullable Seat seat;
   private long seatedFor;
@@ -38,10 +40,11 @@ final class HostLease {
   private boolean wasActive;
   private long endNanos;
 
-  HostLease(Parts parts, Acceptor acceptor, Contacts contacts) {
+  HostLease(Parts parts, Roster roster, Acceptor acceptor, Contacts contacts) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.contacts = contacts;
+    pastStanding = new PastStanding(parts, roster, standing);
     leaseNanos = parts.settings().hostLease().toNanos();
     endNanos = parts.nowNanos();
     parts.held().onChange(this::start);
@@ -125,6 +128,7 @@ final class HostLease {
     if (reply.getStandingLeftNanos() > 0) {
       standing.extend(reply.getSeat(), sentNanos + reply.getStandingLeftNanos());
     }
+    pastStanding.learn();
     if (sentNanos + leaseNanos - endNanos > 0) {
       endNanos = sentNanos + leaseNanos;
     }

@@ -21,6 +21,11 @@ final class SeatLease {
     return seat != 0 && seat == this.seat ? Math.max(0, endNanos - nowNanos) : 0;
   }
 
+  /** 0 while it lasts. */
+  long overForNanos(long nowNanos) {
+    return Math.max(0, nowNanos - endNanos);
+  }
+
   /** How long until the standing will have been over for that long. */
   long leftWithGraceNanos(long graceNanos, long nowNanos) {
     return seat == 0 ? 0 : Math.max(0, endNanos - nowNanos + graceNanos);

@@ -194,7 +194,10 @@ final class HostWatch {
     Roster.Host host = roster.host(from.name());
     boolean current = roster.has(from);
     if (host != null && current) {
-      silences.heard(host, beat);
+      // A host that can speak but not hear gets no lease and no new map, so it must go down.
+      if (!beat.getDeaf()) {
+        silences.heard(host, beat);
+      }
       seen.gone = false;
       voters.heard(from.name(), beat);
       graces.heard(from.name(), beat.getGraceNanos());

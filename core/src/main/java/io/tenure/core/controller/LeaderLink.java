@@ -230,8 +230,15 @@ final class LeaderLink {
               .setCapacityBytes(disk.capacityBytes())
               .setVoterSerial(consensus.serial())
               .setGraceNanos(sentGraceNanos)
+              .setDeaf(isDeaf())
               .build());
     }
+  }
+
+  /** A new leader's first answer ends it, so an election costs a host one beat at most. */
+  private boolean isDeaf() {
+    return leader == null
+        && ports.scheduler().nowNanos() - heardNanos > Timings.DEAF_NANOS + strain.graceNanos();
   }
 
   private void replied(Peer from, HostBeatReply reply) {

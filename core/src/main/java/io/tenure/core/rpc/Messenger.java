@@ -10,6 +10,7 @@ import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.wire.RelayedPacket;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -43,9 +44,24 @@ public final class Messenger {
     GROUP
   }
 
-  private record Handler(Scope scope, BiConsumer<Peer, Packet> action) {}
+  /** Chooses the way that a call takes. Its answer comes back the same way. */
+  public interface Paths {
+    /** The host to go through; null to go directly. */
+    default @Nullable Address via(Address to, Message request) {
+      return null;
+    }
 
-  private record Call(Address to, Async<Message> reply, Scheduler.Timer deadline) {}
+    default void unanswered(Address to, Class<? extends Message> request) {}
+  }
+
+  /** A packet's sender, and the host that passed it on, if one did. */
+  private record Origin(Peer peer, @Nullable Address via) {}
+
+  private record Handler(Scope scope, BiConsumer<Origin, Packet> action) {}
+
+  /** {@code firstHop} is where its packet went, and so whose broken connection ends it. */
+  private record Call(
+      Address to, Address firstHop, Class<? extends Message> type, Async<Message> reply, Scheduler.Timer deadline) {}
 
   private final Ports ports;
   private final Set<Class<?>> known = new HashSet<>();
@@ -57,6 +73,7 @@ public final class Messenger {
   private final List<Consumer<Address>> disconnectListeners = new ArrayList<>();
   private ObjLongConsumer<Peer> newerVersionListener = (peer, newer) -> {};
   private LongSupplier graceNanos = () -> 0;
+  private Paths paths = new Paths() {};
   private long lastCall;
   private long group;
   private long clusterId;
@@ -67,6 +84,7 @@ public final class Messenger {
     // A reply meant for an earlier process at this address must match no call of this one.
     lastCall = ports.random().nextLong(1L << 62);
     expect(Failure.class);
+    on(RelayedPacket.class, Scope.GROUP, this::relayed);
     ports.network().listen(new Inbox());
   }
 
@@ -97,13 +115,17 @@ public final class Messenger {
     graceNanos = nanos;
   }
 
+  public void route(Paths chooser) {
+    paths = chooser;
+  }
+
   public void onDisconnect(Consumer<Address> listener) {
     disconnectListeners.add(listener);
   }
 
   /** Handles one-way messages of a type. */
   public <M extends Message> void on(Class<M> type, Scope scope, BiConsumer<Peer, M> handler) {
-    register(type, scope, (from, packet) -> handler.accept(from, type.cast(packet.body())));
+    register(type, scope, (from, packet) -> handler.accept(from.peer(), type.cast(packet.body())));
   }
 
   /** Answers requests of a type. A refusal, thrown or returned, reaches the caller. */
@@ -113,7 +135,7 @@ public final class Messenger {
         type,
         scope,
         (from, packet) ->
-            Async.attempt(() -> handler.apply(from, type.cast(packet.body())))
+            Async.attempt(() -> handler.apply(from.peer(), type.cast(packet.body())))
                 .whenDone(
                     reply -> reply(from, packet.call(), reply),
                     refusal -> reply(from, packet.call(), refusal.failure())));
@@ -121,13 +143,19 @@ public final class Messenger {
 
   public void send(Address to, Message body) {
     if (fits(body)) {
-      transmit(to, 0, body);
+      transmit(to, null, 0, body);
     }
   }
 
   /** Asks once. With no reply in time, or a broken connection, the result is {@code UNKNOWN}. */
   public <R extends Message> Async<R> call(
       Address to, Message request, Class<R> replyType, long timeoutNanos) {
+    return call(to, paths.via(to, request), request, replyType, timeoutNanos);
+  }
+
+  /** The same, through another host unless {@code via} is null. */
+  public <R extends Message> Async<R> call(
+      Address to, @Nullable Address via, Message request, Class<R> replyType, long timeoutNanos) {
     if (calls.size() >= MAX_OPEN_CALLS) {
       return Async.refused(new Refusal(ErrorCode.OVERLOADED, "too many calls are open", 200));
     }
@@ -138,8 +166,9 @@ public final class Messenger {
     long id = ++lastCall;
     var reply = new Async<Message>();
     Lane lane = Lane.of(request);
-    calls.put(id, new Call(to, reply, ports.scheduler().after(timeoutNanos, () -> due(id, lane))));
-    transmit(to, id, request);
+    Scheduler.Timer deadline = ports.scheduler().after(timeoutNanos, () -> due(id, lane));
+    calls.put(id, new Call(to, via == null ? to : via, request.getClass(), reply, deadline));
+    transmit(to, via, id, request);
     return reply.map(
         body -> {
           if (replyType.isInstance(body)) {
@@ -151,9 +180,9 @@ public final class Messenger {
         });
   }
 
-  private void reply(Peer to, long call, Message body) {
+  private void reply(Origin to, long call, Message body) {
     if (call > 0) {
-      transmit(to.address(), -call, fits(body) ? body : tooLarge(body).failure());
+      transmit(to.peer().address(), to.via(), -call, fits(body) ? body : tooLarge(body).failure());
     }
   }
 
@@ -187,8 +216,8 @@ public final class Messenger {
       giveUp(id);
     } else {
       ports.probe().count("call_given_grace");
-      calls.put(
-          id, new Call(call.to(), call.reply(), ports.scheduler().after(grace, () -> giveUp(id))));
+      Scheduler.Timer deadline = ports.scheduler().after(grace, () -> giveUp(id));
+      calls.put(id, new Call(call.to(), call.firstHop(), call.type(), call.reply(), deadline));
     }
   }
 
@@ -196,12 +225,13 @@ public final class Messenger {
     Call call = calls.remove(id);
     if (call != null) {
       call.deadline().cancel();
+      paths.unanswered(call.to(), call.type());
       call.reply().refuse(new Refusal(ErrorCode.UNKNOWN, call.to() + " did not answer"));
     }
   }
 
   private void register(
-      Class<? extends Message> type, Scope scope, BiConsumer<Peer, Packet> action) {
+      Class<? extends Message> type, Scope scope, BiConsumer<Origin, Packet> action) {
     expect(type);
     if (handlers.put(type, new Handler(scope, action)) != null) {
       throw new IllegalStateException("two handlers for " + type);
@@ -217,16 +247,30 @@ public final class Messenger {
     }
   }
 
-  private void transmit(Address to, long call, Message body) {
+  private void transmit(Address to, @Nullable Address via, long call, Message body) {
     var packet = new Packet(group, clusterId, version, call, body);
-    if (to.equals(ports.self().address())) {
-      ports.scheduler().soon(() -> dispatch(ports.self(), packet));
+    if (via != null) {
+      send(via, Relays.wrap(ports.self(), to, packet));
+    } else if (to.equals(ports.self().address())) {
+      ports.scheduler().soon(() -> dispatch(new Origin(ports.self(), null), packet));
     } else {
       ports.network().send(to, packet);
     }
   }
 
-  private void dispatch(Peer from, Packet packet) {
+  private void relayed(Peer lastHop, RelayedPacket envelope) {
+    if (!envelope.getPassedOn()) {
+      send(new Address(envelope.getTo()), envelope.toBuilder().setPassedOn(true).build());
+      return;
+    }
+    Packet packet = Relays.unwrap(envelope, parsers.get(envelope.getTypeId()));
+    if (packet != null) {
+      dispatch(new Origin(Relays.sender(envelope), lastHop.address()), packet);
+    }
+  }
+
+  private void dispatch(Origin origin, Packet packet) {
+    Peer from = origin.peer();
     if (differ(group, packet.group())) {
       return;
     }
@@ -246,7 +290,7 @@ public final class Messenger {
     }
     Handler handler = handlers.get(packet.body().getClass());
     if (handler != null && (handler.scope() == Scope.GROUP || inThisCluster(from, packet))) {
-      handler.action().accept(from, packet);
+      handler.action().accept(origin, packet);
     }
   }
 
@@ -272,13 +316,13 @@ public final class Messenger {
 
     @Override
     public void receive(Peer from, Packet packet) {
-      dispatch(from, packet);
+      dispatch(new Origin(from, null), packet);
     }
 
     @Override
     public void disconnected(Address address) {
       calls.entrySet().stream()
-          .filter(open -> open.getValue().to().equals(address))
+          .filter(open -> open.getValue().firstHop().equals(address))
           .map(Map.Entry::getKey)
           .toList()
           .forEach(Messenger.this::giveUp);

@@ -57,6 +57,9 @@ public final class Timings {
   /** After this a host and its leader give each other up. */
   public static final long SILENCE_NANOS = MILLISECONDS.toNanos(1_300);
 
+  /** A host that has heard no leader for so long says so, and is then taken for silent. */
+  public static final long DEAF_NANOS = SECONDS.toNanos(3);
+
   /** After this the voters elect another leader. */
   public static final long LEADER_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
