@@ -149,7 +149,9 @@ public final class Bypasses implements Messenger.Paths {
         up.stream().filter(host -> own == null || !host.rack().equals(own.rack())).toList();
     List<Roster.Host> choice = apart.isEmpty() ? up : apart;
     long turn = ports.self().incarnation() + neighboursTried++;
-    return choice.isEmpty() ? null : choice.get(Math.floorMod(turn, choice.size())).peer().address();
+    return choice.isEmpty()
+        ? null
+        : choice.get(Math.floorMod(turn, choice.size())).peer().address();
   }
 
   private long now() {

@@ -61,7 +61,11 @@ public final class Messenger {
 
   /** {@code firstHop} is where its packet went, and so whose broken connection ends it. */
   private record Call(
-      Address to, Address firstHop, Class<? extends Message> type, Async<Message> reply, Scheduler.Timer deadline) {}
+      Address to,
+      Address firstHop,
+      Class<? extends Message> type,
+      Async<Message> reply,
+      Scheduler.Timer deadline) {}
 
   private final Ports ports;
   private final Set<Class<?>> known = new HashSet<>();
