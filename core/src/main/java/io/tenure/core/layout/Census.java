@@ -20,6 +20,7 @@ final class Census {
   private static final int MAX_LISTED = 100;
 
   private final Terrain terrain;
+  private final Map<Integer, String> withheld;
   private final Map<ShardId, Outage> outages = new HashMap<>();
   private final List<ClassStatus> classes = new ArrayList<>();
   private final List<UnavailableShard> lost = new ArrayList<>();
@@ -28,7 +29,8 @@ final class Census {
   private int waiting;
   private int atOneCopy;
 
-  Census(Terrain terrain, List<Table> tables, List<Outage> outages) {
+  Census(Terrain terrain, List<Table> tables, List<Outage> outages, Map<Integer, String> withheld) {
+    this.withheld = withheld;
     this.terrain = terrain;
     outages.forEach(outage -> this.outages.put(outage.shard(), outage));
     tables.forEach(this::count);
@@ -56,6 +58,9 @@ final class Census {
     int relaxed = 0;
     int unmet = 0;
     var reasons = new LinkedHashSet<String>();
+    if (withheld.containsKey(table.number())) {
+      reasons.add("it is not opened: " + withheld.get(table.number()));
+    }
     var exposure = new Exposure(terrain, table);
     List<ShardState> states = terrain.shards(table.number());
     for (ShardState shard : states) {

@@ -49,6 +49,7 @@ public final class Layout {
   private final Surveyor surveyor;
   private final Gatekeeper gatekeeper;
   private final Previews previews;
+  private final ShardRoom room;
 
   public Layout(
       Ports ports,
@@ -73,8 +74,10 @@ public final class Layout {
     gatekeeper =
         new Gatekeeper(ports, messenger, controller, roster, tables, orders, memory, store);
     map.onChange(gatekeeper::shardsChanged);
-    previews = new Previews(cluster, messenger, controller, group, this::terrain);
-    new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health).watch();
+    room = new ShardRoom(controller, map, ports.self().name(), ports.heapBytes());
+    previews = new Previews(cluster, messenger, controller, group, this::terrain, tables, room);
+    new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health, room)
+        .watch();
     new Drill(ports, controller, roster, map, tables, surveyor, health).watch();
   }
 
@@ -92,7 +95,11 @@ public final class Layout {
     return terrain()
         .map(
             now ->
-                new Census(now, tables.all(), shards.unavailable())
+                new Census(
+                        now,
+                        tables.all(),
+                        shards.unavailable(),
+                        room.withheld(now.survey(), tables.all()))
                     .status(
                         cluster,
                         pace(),
@@ -132,7 +139,7 @@ public final class Layout {
 
   /**
    * Refuses a rule whose tag no host has, in any joined cluster that answers, and remarks on each
-   * value that none has.
+   * value that none has. Also refuses new classes that a cluster's heaps cannot hold.
    */
   public Async<List<String>> checkRules(List<ObjectClass> classes) {
     return Async.attempt(() -> previews.checkRules(classes));

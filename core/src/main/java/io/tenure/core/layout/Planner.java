@@ -68,6 +68,7 @@ final class Planner {
   private final Orders orders;
   private final Surveyor surveyor;
   private final HostHealth health;
+  private final ShardRoom room;
   private final Map<String, Long> lostAtNanos = new HashMap<>();
   // By table: those that need a pass over their shards, and where a sliced pass goes on.
   private final Set<Integer> due = new HashSet<>();
@@ -81,6 +82,7 @@ final class Planner {
   private final Coalesced rampStep;
   private final Coalesced stoppingStep;
   private List<Object> diskVerdicts = List.of();
+  private Map<Integer, String> withheld = Map.of();
   private Scheduler.@Nullable Timer glance;
   // Counts changes of leader. A plan from before one may have been overtaken.
   private long offices;
@@ -101,7 +103,8 @@ final class Planner {
       Tables tables,
       Orders orders,
       Surveyor surveyor,
-      HostHealth health) {
+      HostHealth health,
+      ShardRoom room) {
     this.ports = ports;
     this.controller = controller;
     this.roster = roster;
@@ -111,6 +114,7 @@ final class Planner {
     this.orders = orders;
     this.surveyor = surveyor;
     this.health = health;
+    this.room = room;
     rampStep = new Coalesced(ports.scheduler(), Ramp.STEP_NANOS, this::planSoon);
     stoppingStep = new Coalesced(ports.scheduler(), Ramp.STOPPING_STEP_NANOS, this::planSoon);
   }
@@ -277,12 +281,24 @@ final class Planner {
     HostSurvey survey = surveyor.survey();
     diskVerdicts = diskVerdicts(survey);
     noteLosses(survey);
+    withhold(survey);
     long office = offices;
     Turn turn = nextTurn();
     Async<Done> placed =
         work(turn, survey).then(outcomes -> office == offices ? place(turn, outcomes) : Async.DONE);
     map.planningUntil(placed);
     return placed;
+  }
+
+  private void withhold(HostSurvey survey) {
+    Map<Integer, String> now = room.withheld(survey, tables.all());
+    if (!now.isEmpty() && !now.equals(withheld)) {
+      ports.probe().count("layout_table_withheld");
+      LOG.warn("{} classes are not opened: {}", now.size(), now.values().iterator().next());
+    }
+    withheld = now;
+    turns.removeAll(withheld.keySet());
+    rescues.removeAll(withheld.keySet());
   }
 
   private Ramp.Ages ages() {
@@ -450,6 +466,7 @@ final class Planner {
             .toList();
     for (SurveyedHost host : survey.getHostsList()) {
       verdicts.add(host.hasDisk());
+      verdicts.add(host.getHeapBytes());
       verdicts.add(host.getDisk().getExhausted());
       verdicts.add(host.getDisk().getFullTablesList());
       Site site = Terrain.withDisk(Site.of(host.getName(), Map.of()), host);

@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Asks each cluster to plan for classes that are not yet applied, and to change nothing. */
 final class Previews {
@@ -34,25 +35,32 @@ final class Previews {
   private static final long EFFORT_LIMIT = 32_768;
 
   /** A cluster's previews; none, and why, if it did not answer. */
-  private record Answer(String cluster, List<ClassPreview> classes, String silence) {}
+  private record Answer(
+      String cluster, List<ClassPreview> classes, String noRoom, String silence) {}
 
   private final String cluster;
   private final Messenger messenger;
   private final Controller controller;
   private final Group group;
   private final Supplier<Async<Terrain>> terrain;
+  private final Tables present;
+  private final ShardRoom room;
 
   Previews(
       String cluster,
       Messenger messenger,
       Controller controller,
       Group group,
-      Supplier<Async<Terrain>> terrain) {
+      Supplier<Async<Terrain>> terrain,
+      Tables present,
+      ShardRoom room) {
     this.cluster = cluster;
     this.messenger = messenger;
     this.controller = controller;
     this.group = group;
     this.terrain = terrain;
+    this.present = present;
+    this.room = room;
     messenger.serve(
         ClassPreviewRequest.class, Messenger.Scope.GROUP, (_, request) -> here(request));
   }
@@ -75,12 +83,22 @@ final class Previews {
     return askAll(classes)
         .map(
             answers -> {
+              answers.forEach(Previews::requireRoom);
               var remarks = new ArrayList<String>();
               for (int i = 0; i < classes.size(); i++) {
                 remarks.addAll(checkRules(answers, i, classes.get(i)));
               }
               return remarks;
             });
+  }
+
+  /** No force overrides this, since a class cannot be removed again. */
+  private static void requireRoom(Answer answer) {
+    if (!answer.noRoom().isEmpty()) {
+      throw new Refusal(
+          ErrorCode.TOO_LARGE,
+          "too many classes for %s: %s".formatted(answer.cluster(), answer.noRoom()));
+    }
   }
 
   private static List<String> checkRules(List<Answer> answers, int at, ObjectClass objects) {
@@ -162,8 +180,9 @@ final class Previews {
 
   private static Async<Answer> answer(String cluster, Async<ClassPreviewReply> reply) {
     return reply.handle(
-        previews -> Async.of(new Answer(cluster, previews.getClassesList(), "")),
-        refusal -> Async.of(new Answer(cluster, List.of(), cluster + ": " + refusal.reason())));
+        previews ->
+            Async.of(new Answer(cluster, previews.getClassesList(), previews.getNoRoom(), "")),
+        refusal -> Async.of(new Answer(cluster, List.of(), "", cluster + ": " + refusal.reason())));
   }
 
   private Async<ClassPreviewReply> ask(Seat seat, ClassPreviewRequest request, int tries) {
@@ -191,10 +210,18 @@ final class Previews {
         .get()
         .map(
             now -> {
-              ClassPreviewReply.Builder reply = ClassPreviewReply.newBuilder();
+              var reply = ClassPreviewReply.newBuilder().setNoRoom(whyNoRoom(now, tables));
               tables.forEach(table -> reply.addClasses(preview(now, table)));
               return reply.build();
             });
+  }
+
+  private String whyNoRoom(Terrain now, List<Table> asked) {
+    List<Table> added = asked.stream().filter(each -> present.find(each.number()) == null).toList();
+    List<Table> all = Stream.concat(present.all().stream(), added.stream()).toList();
+    return added.isEmpty()
+        ? ""
+        : room.withheld(now.survey(), all).getOrDefault(added.getLast().number(), "");
   }
 
   private ClassPreview preview(Terrain now, Table table) {

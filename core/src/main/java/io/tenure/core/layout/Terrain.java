@@ -37,6 +37,7 @@ final class Terrain {
 
   private record Host(Site site, SurveyedHost surveyed, boolean draining, boolean up) {}
 
+  private final HostSurvey survey;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final Map<Integer, List<ShardState>> shards = new HashMap<>();
   private final Map<String, Integer> held = new HashMap<>();
@@ -46,6 +47,7 @@ final class Terrain {
       List<Roster.Host> roster,
       List<Target> drained,
       Collection<ShardState> states) {
+    this.survey = survey;
     var byName = new HashMap<String, Roster.Host>();
     roster.forEach(host -> byName.put(host.peer().name(), host));
     for (SurveyedHost surveyed : survey.getHostsList()) {
@@ -83,6 +85,10 @@ final class Terrain {
 
   List<ShardState> shards(int table) {
     return shards.getOrDefault(table, List.of());
+  }
+
+  HostSurvey survey() {
+    return survey;
   }
 
   int hostCount() {

@@ -2,6 +2,7 @@ package io.tenure.core.store;
 
 import io.tenure.core.port.Ports;
 import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.work.Memory;
 import io.tenure.core.work.WorkScheduler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -24,10 +25,8 @@ public final class LogStore implements Store {
   /** Spare files go back to the file system after this long without a new segment. */
   private static final int SPARE_TICKS = 30;
 
-  /** Of the heap, as measured: a row with its table's slack, and a replica with its primary. */
+  /** Of the heap, as measured: a row with its table's slack. */
   private static final long ROW_BYTES = 64;
-
-  private static final long REPLICA_BYTES = 1_300;
 
   private final Ports ports;
   private final Segments segments;
@@ -60,7 +59,7 @@ public final class LogStore implements Store {
           ticksInSegment = 0;
           compactor.consider();
         });
-    work.memory().keep(() -> segments.rows() * ROW_BYTES + replicas.size() * REPLICA_BYTES);
+    work.memory().keep(() -> segments.rows() * ROW_BYTES + replicas.size() * Memory.REPLICA_BYTES);
     recover();
     ports.scheduler().soon(compactor::consider);
     ports.scheduler().every(TICK_NANOS, this::tick);

@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
  * open, and the large states that are passing through. The rest is the collector's.
  */
 public final class Memory {
+  /** Kept for each shard of the cluster, wherever it is. */
+  public static final long MAPPED_SHARD_BYTES = 800;
+
+  /** Kept for each replica on the host, with its primary, as measured. */
+  public static final long REPLICA_BYTES = 1_300;
+
   /** What an open call holds beside a large state: its messages, listeners and timers. */
   private static final int CALL_BYTES = 1 << 10;
 
@@ -98,11 +104,20 @@ public final class Memory {
 
   public Memory(Probe probe, long heapBytes) {
     this.probe = probe;
-    long usable = Math.max(heapBytes - BASE_BYTES, heapBytes / 4);
+    long usable = usable(heapBytes);
     keptLimit = (long) (usable * KEPT_SHARE);
     callsLimit = Math.min((long) (usable * CALLS_SHARE), MOST_CALLS_BYTES);
     statesLimit = (long) (usable * STATES_SHARE);
     unsyncedLimit = Math.max((long) (usable * UNSYNCED_SHARE), LEAST_UNSYNCED_BYTES);
+  }
+
+  /** How much a host with that heap may keep before it is {@link Level#TIGHT}. */
+  public static long roomyBytes(long heapBytes) {
+    return (long) (usable(heapBytes) * KEPT_SHARE * Level.TIGHT.share);
+  }
+
+  private static long usable(long heapBytes) {
+    return Math.max(heapBytes - BASE_BYTES, heapBytes / 4);
   }
 
   /** Whether {@link #hold} counts a state of this size. */

@@ -32,6 +32,7 @@ import io.tenure.core.shard.replication.Primaries;
 import io.tenure.core.shard.terms.TermIssuer;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.work.Memory;
 import io.tenure.core.work.WorkScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,9 +48,6 @@ public final class ShardService implements Shards {
 
   /** A host that started thousands of terms in one go would seem silent meanwhile. */
   private static final int SHARDS_AT_A_TIME = 128;
-
-  /** Of the heap, for each shard of the cluster, wherever it is. */
-  private static final long MAPPED_SHARD_BYTES = 800;
 
   private final Ports ports;
   private final Controller controller;
@@ -79,7 +77,7 @@ public final class ShardService implements Shards {
     new TermIssuer(ports, messenger, controller, roster, map, health).listen();
 
     placementCheck = new PlacementCheck(ports.scheduler(), store, work.memory());
-    work.memory().keep(() -> map.states().size() * MAPPED_SHARD_BYTES);
+    work.memory().keep(() -> map.states().size() * Memory.MAPPED_SHARD_BYTES);
     replicas = new Replicas(store, ports.probe());
     lookout = new Lookout(ports, messenger, controller, roster, health);
     var outbox = new Outbox(ports, messenger, roster, store, lookout);
