@@ -20,6 +20,7 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.Rewrite;
 import io.tenure.core.wire.SavedObject;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 
@@ -178,7 +179,9 @@ final class Rewriter {
     int first = firstHomeIfMinted(record.id());
     if (isRewritten(head)) {
       // The first try may have reached too few replicas to count.
-      return record.change(head.toBuilder(), record.body()).map(done -> ClusterRpc.DONE);
+      return record
+          .change(head.toBuilder(), record.body(Memory.Use.LEAVING))
+          .map(done -> ClusterRpc.DONE);
     }
     if (first == 0
         && head.getKind() == Head.Kind.MOVED

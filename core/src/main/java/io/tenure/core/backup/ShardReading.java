@@ -11,9 +11,11 @@ import io.tenure.core.wire.CutPageRequest;
 import io.tenure.core.wire.CutRecord;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.SavedObject;
+import io.tenure.core.work.Permit;
 import io.tenure.core.work.Work;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a shard as it was at a cut, a page at a time. It meets every record that held or
@@ -39,6 +41,9 @@ final class ShardReading {
   private Async<CutPage> page;
   private long bytesLeft;
 
+  /** The page's last record, if that lacks its state. */
+  private @Nullable Key unread;
+
   ShardReading(Cut cut, ServedShard served, BeforeImages images, CutPageRequest first) {
     this.cut = cut;
     this.served = served;
@@ -58,7 +63,23 @@ final class ShardReading {
       token = request.getToken();
       page = begin(request.getBytes());
     }
-    return page;
+    return page.map(this::withLastState);
+  }
+
+  /**
+   * A page is kept for a repeat, so a state that takes it past its size is read only as it goes.
+   */
+  private CutPage withLastState(CutPage kept) {
+    if (unread == null) {
+      return kept;
+    }
+    cut.requireLive();
+    CutPage.Builder whole = kept.toBuilder();
+    whole
+        .getRecordsBuilder(kept.getRecordsCount() - 1)
+        .getObjectBuilder()
+        .setState(served.primary().body(images.place(unread), Permit.WITHIN_STEP));
+    return whole.build();
   }
 
   /** For an image that is taken after the scan began, which may therefore miss it. */
@@ -69,6 +90,7 @@ final class ShardReading {
   private Async<CutPage> begin(int bytes) {
     nextToken = cut.ports.random().nextLong(1, 1L << 53);
     bytesLeft = bytes;
+    unread = null;
     return scan.then(_ -> fill(CutPage.newBuilder().setNext(nextToken)));
   }
 
@@ -114,7 +136,11 @@ final class ShardReading {
     if (head.getKind() != Head.Kind.HELD && head.getCarrying() != Head.Kind.HELD) {
       return 0;
     }
-    ByteString state = served.primary().body(place);
+    int bytes = served.primary().bodyBytes(place);
+    unread = bytes > bytesLeft ? key : null;
+    // The page's size bounds the others.
+    ByteString state =
+        unread != null ? ByteString.EMPTY : served.primary().body(place, Permit.WITHIN_STEP);
     draft.addRecords(
         CutRecord.newBuilder()
             .setObject(
@@ -126,6 +152,6 @@ final class ShardReading {
             .setHolderSince(key.list())
             .setCarriedTo(head.getKind() == Head.Kind.HELD ? 0 : head.getMovedTo())
             .setGeneration(head.getGeneration()));
-    return state.size();
+    return bytes;
   }
 }

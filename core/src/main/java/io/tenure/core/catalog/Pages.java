@@ -23,12 +23,15 @@ import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.PageAnswer;
 import io.tenure.core.wire.PageRequest;
+import io.tenure.core.work.Memory;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists what one cluster has of a class, a page at a time. An object that lives here is listed
@@ -45,6 +48,9 @@ public final class Pages {
   private static final int KEYS_PER_STEP = 8;
   private static final int BYTES_PER_PAGE = 1 << 20;
   private static final int MAX_CURSORS = 256;
+
+  /** Stands for a later part that there was no room for, and so ends the page before it. */
+  private static final Page UNFINISHED = new Page(List.of(), "1", 0);
 
   private final Ports ports;
   private final ConfigView configView;
@@ -133,24 +139,39 @@ public final class Pages {
     int table = configView.objectClass(className).getTable();
     int asked = directory ? ShardId.DIRECTORY : table;
     var parts = new ArrayList<Async<Page>>();
+    var permits = new ArrayList<Permit>();
     long hash = request.getHash();
     do {
       long end = Math.min(request.getEndHash(), endOfShardAt(hash));
-      parts.add(readPart(table, seat, asked, request.toBuilder().setHash(hash).setEndHash(end)));
+      // Only the first part is needed, so the others must not take its room.
+      Permit permit =
+          rpc.memory().permit(parts.isEmpty() ? Memory.Use.ARRIVING : Memory.Use.PAGING);
+      permits.add(permit);
+      Async<Page> part =
+          readPart(table, seat, asked, request.toBuilder().setHash(hash).setEndHash(end), permit);
+      parts.add(parts.isEmpty() ? part : part.recover(Pages::leaveForLater));
       hash = end;
     } while (hash < Math.min(request.getEndHash(), HASH_END)
         && parts.size() < MOST_SHARDS_AT_ONCE
         && request.getCursor() == 0);
-    return Async.all(parts).map(all -> join(all, request.getHash()));
+    Async<List<Page>> gathered = Async.all(parts);
+    gathered.always(() -> permits.forEach(Permit::close));
+    return gathered.map(all -> join(all, request.getHash()));
+  }
+
+  private static Async<Page> leaveForLater(Refusal refusal) {
+    return refusal.code() == ErrorCode.OVERLOADED ? Async.of(UNFINISHED) : Async.refused(refusal);
   }
 
   private long endOfShardAt(long hash) {
     return servedShards.firstHash(Ids.shard(hash, servedShards.shardCount()) + 1);
   }
 
-  private Async<Page> readPart(int table, int seat, int asked, PageRequest.Builder request) {
+  private Async<Page> readPart(
+      int table, int seat, int asked, PageRequest.Builder request, Permit permit) {
     String cluster = configView.seat(seat).getCluster();
     return rpc.ask(seat, ClusterRequest.newBuilder().setTable(asked).setPage(request))
+        .map(permit::keep)
         .map(
             answer ->
                 new Page(
@@ -197,7 +218,15 @@ public final class Pages {
         : ObjectInfo.nameOnly(listed.getId());
   }
 
+  /**
+   * A listing that is refused halfway through a shard begins that again, so it has its own room.
+   */
   private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest remote) {
+    Memory.Use use = remote.getPage().getCursor() == 0 ? Memory.Use.PAGING : Memory.Use.READING;
+    return rpc.memory().withPermit(use, permit -> answer(served, remote, permit));
+  }
+
+  private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest remote, Permit permit) {
     PageRequest request = remote.getPage();
     Cursor cursor =
         request.getCursor() == 0
@@ -212,7 +241,7 @@ public final class Pages {
           .expectedSinceBefore(served, remote.getVersion())
           .forEach(id -> page.addListed(PageAnswer.Listed.newBuilder().setId(id)));
     }
-    if (fill(page, cursor, request)) {
+    if (fill(page, cursor, request, permit)) {
       page.setCursor(ports.random().nextLong(1, Long.MAX_VALUE));
       cursors.put(page.getCursor(), cursor);
       if (cursors.size() > MAX_CURSORS) {
@@ -223,7 +252,7 @@ public final class Pages {
   }
 
   /** True if the shard has more. */
-  private boolean fill(PageAnswer.Builder page, Cursor cursor, PageRequest request) {
+  private boolean fill(PageAnswer.Builder page, Cursor cursor, PageRequest request, Permit permit) {
     int bytes = 0;
     for (int keys = 0; keys < KEYS_PER_PAGE && bytes < BYTES_PER_PAGE; keys++) {
       if (cursor.met().isEmpty() && !cursor.met().addAll(cursor.scan().next(KEYS_PER_STEP))) {
@@ -236,7 +265,7 @@ public final class Pages {
           && hash < request.getEndHash()
           && (request.getTravellers()
               ? listTraveller(listed, cursor.served(), key)
-              : list(listed, cursor.served(), key, request.getStates()))) {
+              : list(listed, cursor.served(), key, request.getStates() ? permit : null))) {
         page.addListed(listed);
         bytes += listed.getState().size();
       }
@@ -255,9 +284,13 @@ public final class Pages {
     return head.getKind() != Head.Kind.HELD || head.getGeneration() > 1;
   }
 
-  /** Fills in what this record says of its name; false if it says nothing of use. */
+  /**
+   * Fills in what this record says of its name; false if it says nothing of use.
+   *
+   * @param states null if none are wanted
+   */
   private boolean list(
-      PageAnswer.Listed.Builder listed, ServedShard served, Key key, boolean states) {
+      PageAnswer.Listed.Builder listed, ServedShard served, Key key, @Nullable Permit states) {
     if (key.kind() == Key.Kind.MARK || key.kind() == Key.Kind.BEFORE_IMAGE) {
       return false;
     }
@@ -274,7 +307,9 @@ public final class Pages {
     Head head = served.read(key.bytes(), Head.getDefaultInstance());
     boolean current = key.list() == ConfigView.current(chain).getHolderSince();
     if (current && head.getKind() != Head.Kind.MOVED && !head.getUnconfirmed()) {
-      listed.setHead(head).setState(states ? served.primary().body(key.bytes()) : ByteString.EMPTY);
+      listed
+          .setHead(head)
+          .setState(states != null ? served.primary().body(key.bytes(), states) : ByteString.EMPTY);
     }
     return head.getKind() != Head.Kind.NONE;
   }

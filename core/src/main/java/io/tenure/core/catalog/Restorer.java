@@ -126,7 +126,7 @@ public final class Restorer {
   }
 
   static boolean hasState(SeatRecord record, ByteString state) {
-    return record.head().getKind() == Head.Kind.HELD && record.body().equals(state);
+    return record.head().getKind() == Head.Kind.HELD && record.hasBody(state);
   }
 
   /** A host that is not active may have missed the group's closing for a restore. */

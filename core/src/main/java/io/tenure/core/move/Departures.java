@@ -19,6 +19,7 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Fetch;
 import io.tenure.core.wire.Head;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.function.Supplier;
@@ -141,7 +142,7 @@ public final class Departures {
             record.head().getKind() == Head.Kind.HELD
                     && owners.of(record) == null
                     && !waiters.hasClaimant(served, record.seat(), record.id())
-                    && record.body().size() <= MAX_SCOUTED_BYTES
+                    && record.bodyBytes() <= MAX_SCOUTED_BYTES
                 ? depart(record, request.getScout(), fence)
                 : Async.of(ClusterRpc.DONE));
   }
@@ -292,7 +293,9 @@ public final class Departures {
 
   private static ClusterAnswer.Builder pointer(SeatRecord record, Head moved, Fetch fetch) {
     var answer = ClusterAnswer.newBuilder().setHead(moved);
-    return moved.getMovedTo() == fetch.getForSeat() ? answer.setBody(record.body()) : answer;
+    return moved.getMovedTo() == fetch.getForSeat()
+        ? answer.setBody(record.body(Memory.Use.LEAVING))
+        : answer;
   }
 
   private Async<ClusterAnswer> received(ServedShard served, ClusterRequest request) {

@@ -3,6 +3,7 @@ package io.tenure.core.record;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Head;
+import io.tenure.core.work.Memory;
 
 /**
  * What it takes to tell a sender that a record is here, upon which it drops its own copy. Seeing
@@ -21,6 +22,7 @@ public final class Custody {
     ServedShard served = record.served();
     return record.head().getKind() == Head.Kind.NONE || served.primary().isFullyReplicated()
         ? served.confirm()
-        : Refusals.harmless(served.commit(record.keyBytes(), record.head(), record.body()));
+        : Refusals.harmless(
+            served.commit(record.keyBytes(), record.head(), record.body(Memory.Use.ARRIVING)));
   }
 }

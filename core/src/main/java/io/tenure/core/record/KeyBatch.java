@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyBatch {
   private final ServedShard served;
+  private final List<Runnable> releaseListeners = new ArrayList<>();
   private final List<ByteString> locked = new ArrayList<>();
   private List<ShardEntry.Builder> changes = new ArrayList<>();
   private final List<Async<Done>> pauses = new ArrayList<>(0);
@@ -81,7 +82,12 @@ public final class KeyBatch {
     return changes.isEmpty() ? served.confirm() : commit();
   }
 
+  void onRelease(Runnable listener) {
+    releaseListeners.add(listener);
+  }
+
   void release() {
+    releaseListeners.forEach(Runnable::run);
     locked.forEach(served::unlock);
   }
 

@@ -9,6 +9,7 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.StandbyCopy;
+import io.tenure.core.work.Memory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -51,10 +52,13 @@ public final class RecordBatch {
   public void offer(Key key, Predicate<SeatRecord> step) {
     ByteString bytes = key.bytes();
     try {
-      if (keys.take(bytes)
-          && step.test(
-              new SeatRecord(configView, rpc, served, key, bytes, SeatRecord.Purpose.BACKGROUND))) {
-        return;
+      if (keys.take(bytes)) {
+        var record =
+            new SeatRecord(configView, rpc, served, key, bytes, SeatRecord.Purpose.BACKGROUND);
+        keys.onRelease(record::dropBody);
+        if (step.test(record)) {
+          return;
+        }
       }
     } catch (Refusal notNow) {
       // Alone, it meets the same refusal and holds up no other.
@@ -77,7 +81,7 @@ public final class RecordBatch {
   /** As {@link SeatRecord#changeHead}, for a record that exists. */
   public void changeHead(SeatRecord record, Head.Builder draft) {
     Head next = record.number(draft);
-    ByteString body = next.getUnconfirmed() ? record.body() : ByteString.EMPTY;
+    ByteString body = next.getUnconfirmed() ? record.body(Memory.Use.LEAVING) : ByteString.EMPTY;
     keys.amend(record.keyBytes(), next);
     changes.add(new Change(record, next, body));
   }

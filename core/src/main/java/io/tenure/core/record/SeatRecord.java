@@ -11,9 +11,12 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.StandbyCopy;
+import io.tenure.core.work.Memory;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seat's record of one name at its holder, for the length of one turn.
@@ -39,6 +42,8 @@ public final class SeatRecord {
   private final Purpose purpose;
   private Head head;
   private Async<Done> lastChange = Async.DONE;
+  private @Nullable Permit permit;
+  private @Nullable ByteString heldBody;
   private boolean carried;
   private boolean changed;
   private boolean confirmationUnsaved;
@@ -80,8 +85,41 @@ public final class SeatRecord {
     return head;
   }
 
+  /** The state, which is counted until the turn ends. Throws {@code OVERLOADED} if it cannot be. */
+  public ByteString body(Memory.Use use) {
+    if (heldBody == null) {
+      heldBody = served.primary().body(keyBytes, permit(use));
+    }
+    return heldBody;
+  }
+
   public ByteString body() {
-    return served.primary().body(keyBytes);
+    return body(Memory.Use.LEAVING);
+  }
+
+  public int bodyBytes() {
+    return served.primary().bodyBytes(keyBytes);
+  }
+
+  public boolean hasBody(ByteString state) {
+    return served.primary().body(keyBytes, Permit.WITHIN_STEP).equals(state);
+  }
+
+  /** Counts states until the turn ends, all under the use that is named first. */
+  public Permit permit(Memory.Use use) {
+    if (permit == null) {
+      permit = rpc.memory().permit(use);
+    }
+    return permit;
+  }
+
+  /** The turn is over. */
+  void dropBody() {
+    heldBody = null;
+    if (permit != null) {
+      permit.close();
+    }
+    permit = Permit.WITHIN_STEP;
   }
 
   /** Whether the seat may have lost records of the name, so that an absence proves nothing. */
@@ -118,6 +156,7 @@ public final class SeatRecord {
   /** Commits a new head and state. */
   public Async<Done> change(Head.Builder draft, ByteString body) {
     Head next = number(draft);
+    heldBody = null;
     return replicate(served.commit(keyBytes, next, body), next, body);
   }
 
@@ -127,7 +166,7 @@ public final class SeatRecord {
       return change(draft, ByteString.EMPTY);
     }
     Head next = number(draft);
-    ByteString body = next.getUnconfirmed() ? body() : ByteString.EMPTY;
+    ByteString body = next.getUnconfirmed() ? body(Memory.Use.LEAVING) : ByteString.EMPTY;
     return replicate(served.amend(keyBytes, next), next, body);
   }
 
@@ -209,6 +248,7 @@ public final class SeatRecord {
 
   /** Notes that a standby has the last change. If this is lost, the change is only sent again. */
   Async<Done> close() {
+    dropBody();
     return confirmationUnsaved ? Async.attempt(() -> changeAtHome(head)) : Async.DONE;
   }
 

@@ -14,6 +14,8 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.work.Memory;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.Empty;
 import java.util.List;
 
@@ -87,10 +89,16 @@ public final class StateRepair {
             .map(standby -> rpc.ask(standby, request).map(copy -> stateOf(head, copy)))
             .toList();
     return Async.first(1, offers)
+        .map(List::getFirst)
         .then(
-            states ->
-                served.withKeyLock(
-                    damaged.getKey(), () -> restore(served, damaged, head, states.getFirst())));
+            state ->
+                rpc.memory()
+                    .hold(
+                        Memory.Use.ARRIVING,
+                        state.size(),
+                        () ->
+                            served.withKeyLock(
+                                damaged.getKey(), () -> restore(served, damaged, head, state))));
   }
 
   private Async<Done> restore(ServedShard served, ShardEntry damaged, Head head, ByteString state) {
@@ -116,7 +124,7 @@ public final class StateRepair {
     return Async.of(
         ClusterAnswer.newBuilder()
             .setHead(served.read(key, Head.getDefaultInstance()))
-            .setBody(served.primary().body(key))
+            .setBody(served.primary().body(key, Permit.WITHIN_STEP))
             .build());
   }
 

@@ -5,6 +5,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.work.Permit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,15 @@ public interface PrimaryHandle {
 
   @Nullable ByteString head(ByteString key);
 
-  /** Empty if there is no record. */
-  ByteString body(ByteString key);
+  /** Empty if there is no record. Throws {@code OVERLOADED}, unread, if the permit has no room. */
+  ByteString body(ByteString key, Permit permit);
+
+  default ByteString body(ByteString key) {
+    return body(key, Permit.WITHIN_STEP);
+  }
+
+  /** About how large the body is. It reads nothing. */
+  int bodyBytes(ByteString key);
 
   /** Commits on the class's full number of replicas, all within the strict rules, or is refused. */
   Async<Done> save(ByteString key, ByteString head, ByteString body);

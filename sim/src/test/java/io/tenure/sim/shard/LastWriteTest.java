@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.work.Permit;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +48,8 @@ class LastWriteTest extends OnSpareHosts {
     cluster.machine(a).start();
 
     assertThat(cluster.read("other")).isEqualTo("sound");
-    assertThatThrownBy(() -> cluster.primary().body(bytes("k"))).isInstanceOf(Refusal.class);
+    assertThatThrownBy(() -> cluster.primary().body(bytes("k"), Permit.WITHIN_STEP))
+        .isInstanceOf(Refusal.class);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.work.Permit;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
@@ -166,7 +167,9 @@ final class ShardCluster {
           PrimaryHandle primary = primary();
           found.clear();
           found.add(
-              primary.head(bytes(key)) == null ? null : primary.body(bytes(key)).toStringUtf8());
+              primary.head(bytes(key)) == null
+                  ? null
+                  : primary.body(bytes(key), Permit.WITHIN_STEP).toStringUtf8());
           return primary.confirm();
         });
     return found.getFirst();

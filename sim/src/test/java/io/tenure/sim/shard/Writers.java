@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,7 +118,7 @@ final class Writers {
     Chain chain = chain(key);
     int knownAtStart = chain.known;
     ByteString head = primary.head(key.name());
-    ByteString body = primary.body(key.name());
+    ByteString body = primary.body(key.name(), Permit.WITHIN_STEP);
     return primary
         .confirm()
         .map(

@@ -10,6 +10,7 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.MemoryState;
 import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,8 +84,14 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
-  public ByteString body(ByteString key) {
+  public ByteString body(ByteString key, Permit permit) {
+    permit.take(bodyBytes(key));
     return disk().body(key);
+  }
+
+  @Override
+  public int bodyBytes(ByteString key) {
+    return disk().bodyBytes(key);
   }
 
   @Override
