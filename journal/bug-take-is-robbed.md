@@ -1,0 +1,16 @@
+# A newcomer went ahead of a `take`, and of waiters
+
+**Found by** one of the core, clients and follow-up testers, all models.
+
+**How it showed.** A `take` evicted a hung owner, but a server that polled with `fail` got the object.
+
+**Cause.** Each new claim tried at once, whoever was in line. The line noticed an ended session or revocation only at its next
+poll.
+
+**Fix.** Whatever finds the object free asks `Waiters.requireTurn`, which wakes the line. A newcomer that waits joins the line.
+One that does not is tried again until the object has an owner, so that its `OWNED` names a true one. Scouts leave a claimed
+object alone.
+
+**Cost.** A `fail` claim can wait up to 2.5 s behind a claimant from another cluster that has just died.
+
+**Tests.** `RemoteClaimsTest.aTakeIsNotRobbedByAServerThatKeepsAsking` and `aClaimantFromAfarKeepsItsPlaceInLine`.
