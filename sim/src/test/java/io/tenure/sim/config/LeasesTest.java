@@ -182,7 +182,9 @@ class LeasesTest {
     Machine<Rig.Host> restarted = rig.follower("c");
     restarted.restart();
     rig.world.runFor(ofSeconds(5));
-    assertThat(restarted.get().group().maySave()).isFalse();
+    assertThat(restarted.get().group().savingLeftNanos())
+        .isPositive()
+        .isLessThan(ofSeconds(30).toNanos());
 
     rig.change("a", new Change.Retire(List.of("c"), true, null));
     rig.world.runFor(ofSeconds(48));
@@ -190,6 +192,16 @@ class LeasesTest {
     rig.assertRefused("a", new Change.Abandon("c"), ErrorCode.CHANGE_PENDING, "abandoned in");
     rig.world.runFor(ofSeconds(8));
     rig.assertRefused("a", new Change.Abandon("c"), ErrorCode.CHANGE_PENDING, "within reach");
+  }
+
+  @Test
+  void aCutOffClusterWhoseHostsAllRestartCannotKnowHowLongItMaySave() {
+    var rig = new Rig(new World(1));
+    rig.found("abc", "").isolate("c");
+    rig.hosts("c").forEach(Machine::kill);
+    rig.hosts("c").forEach(Machine::start);
+    rig.world.runFor(ofSeconds(10));
+    assertThat(rig.hosts("c")).noneMatch(host -> host.get().group().maySave());
   }
 
   @Test
