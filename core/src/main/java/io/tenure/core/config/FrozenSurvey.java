@@ -48,6 +48,11 @@ final class FrozenSurvey implements Surroundings {
   }
 
   @Override
+  public boolean isHeard(long cluster) {
+    return survey.isHeard(cluster);
+  }
+
+  @Override
   public int hosts(long cluster) {
     return survey.hosts(cluster);
   }

@@ -61,9 +61,8 @@ public interface Group {
   /** Until the isolation limit past the end of this process's standing; 0 if it has had none. */
   long savingLeftNanos();
 
-  default boolean maySave() {
-    return savingLeftNanos() > 0;
-  }
+  /** Whether that has not run out, and some owner's lease may still rest on this host's. */
+  boolean maySave();
 
   /**
    * One of the few hosts through which this one reaches a seat's cluster; null if none is known.

@@ -173,6 +173,11 @@ public final class GroupMember implements Group {
   }
 
   @Override
+  public boolean maySave() {
+    return lease.maySave();
+  }
+
+  @Override
   public @Nullable Address contact(Seat seat) {
     return seat.getClusterId() == parts.clusterId()
         ? parts.ports().self().address()

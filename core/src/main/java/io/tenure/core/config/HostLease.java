@@ -80,6 +80,15 @@ final class HostLease {
         parts.settings().isolationLimit().toNanos(), parts.nowNanos());
   }
 
+  /**
+   * A host that is cut from its controller may be declared lost, and its shards given up. It does
+   * not see sessions end, so it stops by itself once those that it knew to be live could all have.
+   */
+  boolean maySave() {
+    return savingLeftNanos() > 0
+        && endNanos + parts.settings().sessionTtl().toNanos() - parts.nowNanos() > 0;
+  }
+
   /** Others would outwait this host by the wrong lease, so it must not go on as a member. */
   private void requireSameTerms() {
     LeaseTerms own = LeaseSettings.of(parts.settings());

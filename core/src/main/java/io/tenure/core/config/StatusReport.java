@@ -45,6 +45,10 @@ final class StatusReport {
         safe.add(seat.getCluster());
       }
     }
+    // The operator goes by names, and an earlier cluster of the same one may still be needed.
+    latest.values().stream()
+        .filter(seat -> !handovers.safeToSwitchOff(seat.getClusterId()))
+        .forEach(seat -> safe.remove(seat.getCluster()));
     for (ClusterCard card : survey.knowledge().cards().all()) {
       if (!latest.containsKey(card.getId()) && survey.answers(card.getId())) {
         clusters.add(cluster(card.getName(), card.getId(), "unjoined"));

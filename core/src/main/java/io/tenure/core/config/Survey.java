@@ -59,6 +59,12 @@ record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caugh
   }
 
   @Override
+  public boolean isHeard(long cluster) {
+    return answers(cluster)
+        || replies.values().stream().anyMatch(reply -> reply.getHeardList().contains(cluster));
+  }
+
+  @Override
   public int hosts(long cluster) {
     return replies.getOrDefault(cluster, SurveyReply.getDefaultInstance()).getHosts();
   }

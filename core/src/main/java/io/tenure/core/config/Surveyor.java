@@ -177,6 +177,11 @@ final class Surveyor {
                 (int) hosts.stream().filter(host -> grantor.upToDate(host.peer(), version)).count())
             .addAllLagging(lagging.subList(0, Math.min(NAMED_HOSTS, lagging.size())))
             .setNewLeader(grantor.isNew())
+            .addAllHeard(
+                parts.knowledge().cards().all().stream()
+                    .map(ClusterCard::getId)
+                    .filter(id -> !contacts.seemsDark(id))
+                    .toList())
             .setHoldsVote(acceptor.state().hasVote())
             .setAbstains(acceptor.abstains())
             .setHasStanding(seat != null && standing.leftNanos(seat.getId(), parts.nowNanos()) > 0)

@@ -54,6 +54,17 @@ public final class Chores {
     this.looseEnds = looseEnds;
   }
 
+  /**
+   * A shard that was given up cannot name its owners. So it is through only once no session of its
+   * seat is left, and the list's end shows other clusters that they have all stopped.
+   */
+  void requireNoOwners(Cohort cohort) {
+    if (cohort.withOwners().stream()
+        .anyMatch(duty -> sessions.mayHaveOwners(seat -> seat == duty.subject()))) {
+      throw Refusals.unavailable("the owners of a lost shard's objects may not have stopped");
+    }
+  }
+
   /** Completes once the record is safe in a later list. */
   Pass.Chore passOn(ServedShard served, List<Cohort> cohorts) {
     return new Pass.Chore() {

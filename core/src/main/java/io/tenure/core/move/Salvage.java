@@ -1,7 +1,11 @@
 package io.tenure.core.move;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.ByteString;
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Gone;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
@@ -15,9 +19,11 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Head;
-import io.tenure.core.wire.ShardLoss;
+import io.tenure.core.wire.LeaseTerms;
 import io.tenure.core.work.Timings;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 
@@ -69,19 +75,24 @@ public final class Salvage {
                   throw Refusals.superseded();
                 }
               }
-              return sightings.latest().isPresent()
-                  ? Async.of(sightings.lead())
-                  : directory.firstHome(served.table(), request.getId()).map(Lead::firstHome);
-            })
-        .then(
-            lead ->
-                lead.seat() == request.getSubject()
-                    ? markLost(served, request, lead, version)
-                    : Async.of(pointer(lead)));
+              Async<Lead> last =
+                  sightings.latest().isPresent()
+                      ? Async.of(sightings.lead())
+                      : directory.firstHome(served.table(), request.getId()).map(Lead::firstHome);
+              return last.then(
+                  lead ->
+                      lead.seat() == request.getSubject()
+                          ? markLost(served, request, sightings, lead, version)
+                          : Async.of(pointer(lead)));
+            });
   }
 
   private Async<ClusterAnswer> markLost(
-      ServedShard served, ClusterRequest request, Lead lead, long version) {
+      ServedShard served,
+      ClusterRequest request,
+      Survey.Sightings sightings,
+      Lead lead,
+      long version) {
     return records.current(
         served,
         request,
@@ -93,7 +104,7 @@ public final class Salvage {
           if (record.head().getGeneration() >= Math.max(1, lead.generation())) {
             return Async.of(ClusterRpc.DONE);
           }
-          requireOwnerStopped(record);
+          requireOwnerStopped(record, sightings);
           probe.count("object_marked_lost");
           var tombstone =
               Head.newBuilder()
@@ -105,27 +116,40 @@ public final class Salvage {
         });
   }
 
-  /** A lost shard cannot say who owned its objects, so every session of its seat is outwaited. */
-  private void requireOwnerStopped(SeatRecord record) {
-    ShardLoss loss =
-        configView.losses().ofOnlyCopy(record.served().table(), record.seat(), record.id());
-    if (loss == null) {
+  /**
+   * A lost shard cannot say who owned its objects, and this one may have been in any seat that lost
+   * its shard. So those seats' sessions must have ended. And the shard's hosts, which may only be
+   * cut off, must have stopped saving, which nothing but the time can show.
+   */
+  private void requireOwnerStopped(SeatRecord record, Survey.Sightings sightings) {
+    Configuration configuration = configView.group().configuration();
+    long lostIn = Gone.in(configuration).lastLoss(record.served().table(), Ids.hash(record.id()));
+    if (lostIn == 0) {
       return;
     }
-    Duration lastLeaseEnds =
-        Duration.ofMillis(configView.group().configuration().getLeases().getSessionTtlMs())
-            .plusNanos(Timings.TIME_TO_LEAVE_NANOS);
-    Duration left =
-        Duration.ofNanos(
-            Settings.outwaitNanos(lastLeaseEnds)
-                - configView.group().heldForNanos(loss.getVersion()));
-    if (left.isPositive()) {
-      throw new Refusal(
-          ErrorCode.UNAVAILABLE,
-          "the object's shard was given up; it is LOST in %d s, when any owner will have stopped"
-              .formatted(left.toSeconds() + 1),
-          2_000);
+    LeaseTerms terms = configuration.getLeases();
+    long renewedFor =
+        Math.max(Timings.TIME_TO_LEAVE_NANOS, MILLISECONDS.toNanos(terms.getHostLeaseMs()));
+    long leftNanos =
+        Settings.outwaitNanos(Duration.ofMillis(terms.getSessionTtlMs()).plusNanos(renewedFor))
+            - configView.group().heldForNanos(lostIn);
+    if (leftNanos > 0) {
+      throw notYetLost(
+          "in %d s, when any owner will have stopped"
+              .formatted(NANOSECONDS.toSeconds(leftNanos) + 1));
     }
+    for (Survey.Sighting sighting : sightings.all()) {
+      if (sighting.head().getKind() == Head.Kind.NONE && sighting.head().getOwned()) {
+        throw notYetLost(
+            "once the sessions that %s had by then have ended; see 'tenure status'"
+                .formatted(configView.seat(sighting.seat()).getCluster()));
+      }
+    }
+  }
+
+  private static Refusal notYetLost(String when) {
+    return new Refusal(
+        ErrorCode.UNAVAILABLE, "the object's shard was given up; it is LOST " + when, 2_000);
   }
 
   private static ClusterAnswer pointer(Lead lead) {

@@ -4,6 +4,7 @@ import static io.tenure.core.config.change.NextConfiguration.invalid;
 
 import io.tenure.core.Settings;
 import io.tenure.core.gossip.ChainId;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
@@ -21,12 +22,16 @@ final class Abandonment {
 
   private Abandonment() {}
 
-  /** The next configuration's chains have been pruned, so every superseded list is unfinished. */
+  /** The next configuration's chains have been pruned. */
   static void apply(Configuration.Builder next, String name, Surroundings world) {
-    List<Seat> seats = retiredSeats(next, name);
+    List<Seat> seats = unheardIfAny(retiredSeats(next, name), world);
     beginEra(next);
     requireOutwaited(next.getLeases(), seats.getLast(), world);
-    requireNothingToSave(next.build(), seats, world);
+    var handovers = new Handovers(next.build(), world);
+    requireNothingToSave(handovers, seats);
+    seats.stream()
+        .filter(seat -> !handovers.safeToSwitchOff(seat.getClusterId()))
+        .forEach(seat -> requireOutOfEveryonesSight(next, seat, world));
     List<Integer> ids = seats.stream().map(Seat::getId).toList();
     ids.forEach(id -> next.getSeatsBuilder(id - 1).setAbandonedVersion(next.getVersion()));
     for (ListChain.Builder chain : next.getChainsBuilderList()) {
@@ -94,9 +99,41 @@ final class Abandonment {
     }
   }
 
-  private static void requireNothingToSave(
-      Configuration configuration, List<Seat> seats, Surroundings world) {
-    var handovers = new Handovers(configuration, world);
+  /** Of two retired clusters of one name, the one that still runs is not what is meant. */
+  private static List<Seat> unheardIfAny(List<Seat> seats, Surroundings world) {
+    List<Seat> unheard =
+        seats.stream().filter(seat -> !world.isHeard(seat.getClusterId())).toList();
+    return unheard.isEmpty() ? seats : unheard;
+  }
+
+  /** The cluster may be handing over to its heir, though this host reaches neither. */
+  private static void requireOutOfEveryonesSight(
+      Configuration.Builder next, Seat seat, Surroundings world) {
+    if (world.isHeard(seat.getClusterId())) {
+      throw new Refusal(
+          ErrorCode.CHANGE_PENDING,
+          ("%s is running and within reach of the group, so it can still hand over; wait for that,"
+                  + " or switch it off first")
+              .formatted(seat.getCluster()),
+          5_000);
+    }
+    Seat heir = Seats.holders(next).get(seat.getId() - 1);
+    if (!world.answers(heir.getClusterId())) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE,
+          "%s may be handing over to its heir %s, which does not answer; bring that back, or retire it"
+              .formatted(seat.getCluster(), heir.getCluster()),
+          2_000);
+    }
+    if (!world.release(heir.getClusterId()).atLeast(Release.V0_3_1)) {
+      throw new Refusal(
+          ErrorCode.CHANGE_PENDING,
+          "%s may be handing over to its heir %s, which can say so only from release %s; upgrade that first"
+              .formatted(seat.getCluster(), heir.getCluster(), Release.V0_3_1));
+    }
+  }
+
+  private static void requireNothingToSave(Handovers handovers, List<Seat> seats) {
     for (Handovers.Unfinished handover : handovers.unfinished()) {
       if (!ChainId.isDirectory(handover.chain())
           && seats.contains(handover.members().getFirst())

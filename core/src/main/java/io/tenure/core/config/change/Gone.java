@@ -65,6 +65,19 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
         .anyMatch(hash -> writesOff(table, members, hash));
   }
 
+  /** The latest version in which any cluster gave up the name's shard; 0 if none has. */
+  public long lastLoss(int table, long hash) {
+    return configuration.getLossesList().stream()
+        .filter(
+            loss ->
+                loss.getTablesList().stream()
+                    .anyMatch(lost -> lost.getTable() == table && covers(loss, lost, hash)))
+        .mapToLong(ShardLoss::getVersion)
+        .filter(version -> version <= asOf)
+        .max()
+        .orElse(0);
+  }
+
   public static boolean covers(ShardLoss loss, LostShards lost, long hash) {
     return lost.getIndexesList().contains(Ids.shard(hash, loss.getShardCount()));
   }

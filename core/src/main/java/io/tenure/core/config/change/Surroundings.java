@@ -12,6 +12,9 @@ public interface Surroundings {
   /** Whether the cluster answered just now. */
   boolean answers(long cluster);
 
+  /** Whether it answered, or some cluster that did is in touch with any of its hosts. */
+  boolean isHeard(long cluster);
+
   /** How many hosts it has; 0 if it did not answer. */
   int hosts(long cluster);
 

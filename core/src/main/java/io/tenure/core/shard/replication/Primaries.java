@@ -146,6 +146,12 @@ public final class Primaries {
     return state == null || state.getFormerCount() > 0;
   }
 
+  /** Until the controller hears that the gaps are filled, it may let the shard be given up. */
+  boolean isKnownAsFilling(ShardId shard) {
+    ShardState state = map.state(shard);
+    return state != null && state.getPrimaryFilling();
+  }
+
   void announce(PrimaryHandle handle) {
     listeners.forEach(listener -> listener.accept(handle));
   }

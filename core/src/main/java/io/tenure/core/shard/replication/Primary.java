@@ -319,7 +319,11 @@ final class Primary {
     while (open && questions - reads.size() < answered) {
       reads.remove().complete(Done.DONE);
     }
-    if (open && handle == null && tail.committed() >= serveAfter && !replica.hasGaps()) {
+    if (open
+        && handle == null
+        && tail.committed() >= serveAfter
+        && !replica.hasGaps()
+        && !host.isKnownAsFilling(replica.id)) {
       lastHandle = Math.max(lastHandle + 1, term.getNumber() << HANDLE_BITS);
       handle = new LiveHandle(this, lastHandle);
       host.announce(handle);

@@ -119,6 +119,11 @@ final class Globe implements Surroundings {
   }
 
   @Override
+  public boolean isHeard(long cluster) {
+    return answers(cluster);
+  }
+
+  @Override
   public int hosts(long cluster) {
     return hosts.applyAsInt((int) cluster);
   }
