@@ -203,7 +203,8 @@ final class HostWatch {
       graces.heard(from.name(), beat.getGraceNanos());
     }
     roster.record(
-        from.name(), new Roster.DiskReading(beat.getFreeBytes(), beat.getCapacityBytes()));
+        from.name(),
+        new Roster.DiskReading(beat.getFreeBytes(), beat.getCapacityBytes(), beat.getHeapBytes()));
     // A leader of 0.2.0 admits hosts without noting their release.
     boolean misfiled = roster.release(from.name()).number() != beat.getRelease();
     if ((host == null || !current || !host.up() || misfiled) && !seen.changing) {

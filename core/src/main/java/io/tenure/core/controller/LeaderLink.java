@@ -146,7 +146,8 @@ final class LeaderLink {
   }
 
   private Roster.DiskReading readDisk() {
-    return new Roster.DiskReading(ports.disk().freeBytes(), ports.disk().capacityBytes());
+    return new Roster.DiskReading(
+        ports.disk().freeBytes(), ports.disk().capacityBytes(), ports.heapBytes());
   }
 
   private void ownLeadershipChanged() {
@@ -228,6 +229,7 @@ final class LeaderLink {
               .setEra(identity.era())
               .setFreeBytes(disk.freeBytes())
               .setCapacityBytes(disk.capacityBytes())
+              .setHeapBytes(disk.heapBytes())
               .setVoterSerial(consensus.serial())
               .setGraceNanos(sentGraceNanos)
               .setDeaf(isDeaf())

@@ -20,8 +20,12 @@ public interface Roster {
     }
   }
 
-  /** A disk reading from a heartbeat, so somewhat stale. */
-  record DiskReading(long freeBytes, long capacityBytes) {}
+  /**
+   * A disk reading from a heartbeat, so somewhat stale.
+   *
+   * @param heapBytes the host's heap, which comes with it; zero before release 0.3.1
+   */
+  record DiskReading(long freeBytes, long capacityBytes, long heapBytes) {}
 
   /** Sorted by name. */
   List<Host> hosts();

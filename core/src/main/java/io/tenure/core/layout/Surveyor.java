@@ -74,6 +74,8 @@ final class Surveyor {
             .setWhySick(verdict.getReason())
             .setSickness(verdict.getKind().name().toLowerCase(Locale.ROOT));
       }
+      Roster.DiskReading reading = roster.disk(entry.getName());
+      entry.setHeapBytes(reading == null ? 0 : reading.heapBytes());
       DiskNotice disk = disk(host.peer());
       if (disk != null) {
         entry.setDisk(disk);

@@ -1,0 +1,61 @@
+package io.tenure.sim.layout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.layout.LayoutStatus.ClassStatus;
+import io.tenure.core.wire.ObjectClass;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One host's heap has room for the directory and three classes. */
+final class ManyClassesTest {
+  private static final int SHARDS = 128;
+
+  private final Rig rig = Rig.of(3, 3, SHARDS, Rig.BY_RACK);
+
+  ManyClassesTest() {
+    restartWith(10 << 20);
+  }
+
+  @Test
+  void classesThatWouldNotFitTheSmallestHeapAreRefused() {
+    List<String> remarks = rig.ask(layout -> layout.checkRules(added(2)));
+    assertThat(remarks).isEmpty();
+    assertThatThrownBy(() -> rig.ask(layout -> layout.checkRules(added(3))))
+        .hasMessageContainingAll("too many classes for use", "h3 has room", "-Xmx");
+  }
+
+  @Test
+  void classesThatComeUnreviewedWaitForALargerHeap() {
+    List<ClassSpec> specs =
+        added(4).stream().map(each -> new ClassSpec(each.getName(), 3, false, List.of())).toList();
+    rig.group.change(rig.cluster, new Change.ApplyClasses(specs));
+    rig.world.runFor(Duration.ofSeconds(5));
+    assertThat(rig.shards().size()).isEqualTo(3 * SHARDS);
+    assertThat(rig.status().classes().getLast().reasons())
+        .singleElement()
+        .asString()
+        .contains("-Xmx");
+
+    restartWith(64 << 20);
+    assertThat(rig.status().classes()).extracting(ClassStatus::shards).containsOnly(SHARDS);
+  }
+
+  private void restartWith(long heapBytes) {
+    rig.host("h3").heap(heapBytes);
+    rig.host("h3").restart();
+    rig.world.runFor(Duration.ofSeconds(5));
+  }
+
+  private static List<ObjectClass> added(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            n -> ObjectClass.newBuilder().setTable(2 + n).setName("c" + n).setReplicas(3).build())
+        .toList();
+  }
+}
