@@ -117,7 +117,7 @@ public final class SimDisk {
     return Math.max(0, capacityBytes - foreignBytes - usedBytes());
   }
 
-  /** Shown the bytes of each write to a large file as it syncs. */
+  /** Shown the bytes of each write to a large file as it syncs, or what a crash leaves of it. */
   public void watch(Consumer<ByteBuffer> listener) {
     watcher = listener;
   }
@@ -223,22 +223,27 @@ public final class SimDisk {
     unsynced.clear();
   }
 
+  private void keep(Pages pages, long offset, ByteBuffer data) {
+    pages.write(offset, data);
+    watcher.accept(data);
+  }
+
   /** Keeps nothing, everything, a prefix, or any of the sectors. */
   private void tear(Pages pages, long offset, ByteBuffer data) {
     int length = data.remaining();
     switch (random.nextInt(4)) {
       case 0 -> world.count("sim_write_dropped");
-      case 1 -> pages.write(offset, data);
+      case 1 -> keep(pages, offset, data);
       case 2 -> {
         world.count("sim_write_torn");
-        pages.write(offset, data.slice(data.position(), random.nextInt(length + 1)));
+        keep(pages, offset, data.slice(data.position(), random.nextInt(length + 1)));
       }
       default -> {
         world.count("sim_write_torn");
         for (int done = 0; done < length; ) {
           int part = (int) Math.min(SECTOR - (offset + done) % SECTOR, length - done);
           if (random.nextBoolean()) {
-            pages.write(offset + done, data.slice(data.position() + done, part));
+            keep(pages, offset + done, data.slice(data.position() + done, part));
           }
           done += part;
         }
@@ -310,10 +315,7 @@ public final class SimDisk {
               view.remaining(),
               offset + view.remaining() - pages.size(),
               () -> tear(pages, offset, view),
-              () -> {
-                pages.write(offset, view);
-                watcher.accept(view);
-              },
+              () -> keep(pages, offset, view),
               synced);
         }
       };
