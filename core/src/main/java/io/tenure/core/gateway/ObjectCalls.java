@@ -40,13 +40,16 @@ record ObjectCalls(
     if (!session.principal().equals(caller.principal())) {
       throw new Refusal(ErrorCode.FORBIDDEN, "the session was opened by someone else");
     }
+    if (caller.connected()) {
+      owners.reachable(session.id(), caller::tellWanted);
+    }
     // This host may have yet to hear of a class's protection that the session counts on.
     boolean needsStanding =
         objectClass.getSurvivesCluster() || session.alwaysNeedsStanding(objectClass);
     return switch (request.getCallCase()) {
       case ACTIVATE ->
-          granted(activate(served, request.getActivate()), caller, target, needsStanding);
-      case MINT -> granted(mint(served, request.getMint(), target), caller, target, needsStanding);
+          granted(activate(served, request.getActivate()), needsStanding);
+      case MINT -> granted(mint(served, request.getMint(), target), needsStanding);
       case RESERVE ->
           mints.reserve(served, target.id(), request.getReserve()).map(ObjectCalls::done);
       case PREFETCH -> {
@@ -84,8 +87,7 @@ record ObjectCalls(
   }
 
   private Async<Response.Builder> granted(
-      Async<Grant.Builder> grant, Caller caller, Target target, boolean needsStanding) {
-    owners.reachable(target.session(), caller::tellWanted);
+      Async<Grant.Builder> grant, boolean needsStanding) {
     return grant.map(g -> Response.newBuilder().setGrant(g.setNeedsStanding(needsStanding)));
   }
 }

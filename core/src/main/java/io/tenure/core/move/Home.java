@@ -90,6 +90,17 @@ record Home(
     if (isElsewhere(head, firstHome)) {
       return null;
     }
+    if (Grants.isStrayOf(head, claim) && !waiters.isTurnOf(record.served(), record.seat(), claim)) {
+      // Replacing it would pass those who wait, so it is only released.
+      return record
+          .changeAtHome(head.toBuilder().clearOwned().build())
+          .then(released -> grantHere(record, claim, ifOwned));
+    }
+    return grantHere(record, claim, ifOwned);
+  }
+
+  private Async<Grant.Builder> grantHere(SeatRecord record, Activate claim, IfOwned ifOwned) {
+    Head head = record.head();
     if (waiters.hasClaimant(record.served(), record.seat(), record.id())
         && owners.of(record) == null) {
       waiters.requireTurn(record.served(), record.seat(), claim);

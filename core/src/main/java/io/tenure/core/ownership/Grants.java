@@ -102,6 +102,11 @@ public final class Grants {
     return owners.ifFree(record, ifOwned, () -> grantFree(record, claim));
   }
 
+  /** Whether the object's grant is one that the claim's own session says it does not use. */
+  public static boolean isStrayOf(Head head, Activate claim) {
+    return head.getOwned() && mayReplace(head, claim) && follows(head, claim);
+  }
+
   private Async<Grant.Builder> grantFree(SeatRecord record, Activate claim) {
     Head head = record.head();
     ByteString state = record.body();

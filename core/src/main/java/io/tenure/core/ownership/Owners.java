@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class Owners {
   private static final long REMINDER_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A dispute outlives the longest wait, and is simply begun again if it is forgotten. */
+  /** A taker presses more often than this, even from afar. After a longer gap it is a new one. */
+  private static final long TAKER_GONE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** From its last use. A dispute is simply begun again if it is forgotten. */
   private static final long DISPUTE_NANOS = Duration.ofMinutes(2).toNanos();
 
   private static final int MAX_DISPUTES = 100_000;
@@ -40,16 +43,17 @@ public final class Owners {
 
   /** What has been done so far to make one owner give up one grant. */
   private static final class Dispute {
-    final long beganNanos;
+    long usedNanos;
     long toldNanos;
     long doubtedNanos;
     long takingSinceNanos;
-    boolean taking;
+    long lastTakeNanos;
+    boolean told;
     boolean revoking;
     boolean revoked;
 
     Dispute(long nowNanos) {
-      beganNanos = nowNanos;
+      lastTakeNanos = nowNanos - TAKER_GONE_NANOS;
       doubtedNanos = nowNanos;
       toldNanos = nowNanos - REMINDER_NANOS;
     }
@@ -138,33 +142,51 @@ public final class Owners {
   private Dispute dispute(Tenancy tenancy, long now) {
     while (!disputes.isEmpty()
         && (disputes.size() > MAX_DISPUTES
-            || now - disputes.firstEntry().getValue().beganNanos > DISPUTE_NANOS)) {
+            || now - disputes.firstEntry().getValue().usedNanos > DISPUTE_NANOS)) {
       disputes.pollFirstEntry();
     }
-    return disputes.computeIfAbsent(tenancy, _ -> new Dispute(now));
+    Dispute dispute = disputes.computeIfAbsent(tenancy, _ -> new Dispute(now));
+    dispute.usedNanos = now;
+    disputes.putLast(tenancy, dispute);
+    return dispute;
   }
 
   private void press(Tenancy tenancy, boolean take) {
     long now = ports.scheduler().nowNanos();
     Dispute dispute = dispute(tenancy, now);
-    if (now - dispute.toldNanos >= REMINDER_NANOS) {
-      dispute.toldNanos = now;
-      Predicate<Tenancy> connection = connections.get(tenancy.getSession());
-      if (connection == null || !connection.test(tenancy)) {
-        sessions.tellWanted(tenancy);
+    if (take) {
+      if (now - dispute.lastTakeNanos >= TAKER_GONE_NANOS) {
+        dispute.takingSinceNanos = now;
       }
+      dispute.lastTakeNanos = now;
     }
-    if (take && !dispute.taking) {
-      dispute.taking = true;
-      dispute.takingSinceNanos = now;
+    boolean revoke =
+        take && !dispute.revoking && now - dispute.takingSinceNanos >= Timings.TIME_TO_SAVE_NANOS;
+    // The leader counts from the last notice before a revocation, to give a late hearer its time.
+    if (revoke || now - dispute.toldNanos >= REMINDER_NANOS) {
+      tell(tenancy, dispute, now);
     }
-    if (take && !dispute.revoking && now - dispute.takingSinceNanos >= Timings.TIME_TO_SAVE_NANOS) {
+    if (revoke) {
       ports.probe().count("grant_revoked");
       dispute.revoking = true;
-      sessions
-          .revoke(tenancy)
-          .whenDone(done -> dispute.revoked = true, failed -> dispute.revoking = false);
+      sessions.revoke(tenancy).whenDone(done -> outwaited(tenancy), _ -> dispute.revoking = false);
     }
+  }
+
+  /** A connection may be dead unnoticed, so a reminder goes into the owner's renewal as well. */
+  private void tell(Tenancy tenancy, Dispute dispute, long now) {
+    Predicate<Tenancy> connection = connections.get(tenancy.getSession());
+    boolean sent = connection != null && connection.test(tenancy);
+    if (!sent || dispute.told) {
+      sessions.tellWanted(tenancy);
+    }
+    dispute.told = true;
+    dispute.toldNanos = now;
+  }
+
+  /** The dispute may have been forgotten during a long lease. */
+  private void outwaited(Tenancy tenancy) {
+    dispute(tenancy, ports.scheduler().nowNanos()).revoked = true;
   }
 
   private Tenancy tenancy(SeatRecord record) {

@@ -45,6 +45,9 @@ public final class Waiters {
   private final Refusal behind =
       new Refusal(ErrorCode.OWNED, "the object is kept for a claimant that has waited for it");
 
+  private final Refusal repeated =
+      new Refusal(ErrorCode.UNAVAILABLE, "another copy of this claim has taken its place in line");
+
   private final Scheduler scheduler;
   private final Map<Name, Line> lines = new HashMap<>();
   private int waiting;
@@ -163,7 +166,7 @@ public final class Waiters {
     waiting++;
     if (earlier != null) {
       line.waiters.add(line.waiters.indexOf(earlier) + 1, waiter);
-      earlier.giveUp();
+      earlier.displace();
     } else {
       line.waiters.add(claim.getIfOwned() == IfOwned.TAKE ? 0 : line.claimants(), waiter);
     }
@@ -229,6 +232,7 @@ public final class Waiters {
     Scheduler.Timer deadline;
     boolean trying;
     boolean outOfTime;
+    boolean displaced;
 
     /** It has been told to ask again, and only its place is left. */
     boolean away;
@@ -287,8 +291,14 @@ public final class Waiters {
       if (away) {
         leave();
       } else if (!trying) {
-        finish(lastTry(attempt, true));
+        finish(displaced ? Async.refused(repeated) : lastTry(attempt, true));
       }
+    }
+
+    /** Copies may arrive in any order, so its client may well be waiting for this one. */
+    void displace() {
+      displaced = !Announcements.isPrefetch(claim);
+      giveUp();
     }
 
     private void sendAway(T answer) {

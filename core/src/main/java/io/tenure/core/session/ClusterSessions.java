@@ -315,15 +315,7 @@ public final class ClusterSessions implements Sessions {
                 throw isolated();
               }
               term.heard(session);
-              Lease.Builder lease = lease(session).addAllRevoked(table.revoked(session));
-              for (SessionWanted notice : term.takeWanted(session)) {
-                if (notice.getOnlyIfStray()) {
-                  lease.addDoubted(notice.getTenancy());
-                } else {
-                  lease.addWanted(notice.getTenancy());
-                }
-              }
-              return Async.of(lease.build());
+              return Async.of(term.withNotices(lease(session)));
             });
   }
 

@@ -8,7 +8,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.SessionCommand;
 import io.tenure.core.wire.SessionResult;
 import io.tenure.core.wire.SessionWanted;
-import io.tenure.protocol.wire.Tenancy;
+import io.tenure.protocol.wire.Lease;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -29,8 +29,6 @@ import org.slf4j.LoggerFactory;
 final class Leases {
   private static final Logger LOG = LoggerFactory.getLogger(Leases.class);
   private static final int SWEEPS_PER_LEASE = 100;
-  private static final int MAX_WANTED_PER_SESSION = 1_024;
-  private static final int MAX_WANTED = 100_000;
 
   /** When this leader first knew that a position was committed. */
   private record Mark(long position, long nanos) {}
@@ -42,8 +40,7 @@ final class Leases {
   private final long outwaitNanos;
   private final Long2LongMap heardAt = new Long2LongOpenHashMap();
   private final LongSet expired = new LongOpenHashSet();
-  private final Long2ObjectMap<Set<SessionWanted>> wanted = new Long2ObjectOpenHashMap<>();
-  private int wantedCount;
+  private final WantedNotices wanted;
   private @Nullable Mark revocations;
   private @Nullable Mark recovery;
   private Scheduler.Timer timer;
@@ -59,6 +56,7 @@ final class Leases {
     this.table = table;
     this.commit = commit;
     outwaitNanos = Settings.outwaitNanos(settings.sessionTtl());
+    wanted = new WantedNotices(table, settings.sessionTtl().toNanos());
     timer = ports.scheduler().after(0, this::sweep);
   }
 
@@ -84,28 +82,21 @@ final class Leases {
   }
 
   void want(SessionWanted notice) {
-    Tenancy tenancy = notice.getTenancy();
-    if (renewable(tenancy.getSession()) && wantedCount < MAX_WANTED) {
-      Set<SessionWanted> notices =
-          wanted.computeIfAbsent(tenancy.getSession(), (long id) -> new LinkedHashSet<>());
-      if (notices.size() < MAX_WANTED_PER_SESSION && notices.add(notice)) {
-        wantedCount++;
-      }
+    if (renewable(notice.getTenancy().getSession())) {
+      wanted.add(notice, ports.scheduler().nowNanos());
     }
   }
 
-  Set<SessionWanted> takeWanted(long session) {
-    Set<SessionWanted> notices = wanted.remove(session);
-    if (notices == null) {
-      return Set.of();
-    }
-    wantedCount -= notices.size();
-    return notices;
+  /** Adds what the session has to hear of its grants. */
+  Lease withNotices(Lease.Builder lease) {
+    wanted.handOut(lease, ports.scheduler().nowNanos());
+    return lease.build();
   }
 
   private void sweep() {
     long now = ports.scheduler().nowNanos();
     forgetTheDead();
+    wanted.forgetOld(now);
     long untilNextExpiry = expire(now);
     forgetRevocations(now);
     outwaitRecovery(now);
@@ -117,11 +108,6 @@ final class Leases {
   private void forgetTheDead() {
     heardAt.keySet().retainAll(table.ids());
     expired.retainAll(table.ids());
-    for (long session : wanted.keySet().toLongArray()) {
-      if (table.get(session) == null) {
-        takeWanted(session);
-      }
-    }
   }
 
   private long expire(long now) {
