@@ -18,6 +18,7 @@ final class Activation extends Call {
   private long wantedEpoch;
   private long revokedEpoch;
   private boolean revoked;
+  private boolean yielding;
 
   Activation(Slot slot, Claimant claimant, long number) {
     super(slot.session(), slot.name(), claimant.deadline());
@@ -25,6 +26,16 @@ final class Activation extends Call {
     this.session = slot.session();
     this.claimant = claimant;
     this.number = number;
+  }
+
+  Claimant claimant() {
+    return claimant;
+  }
+
+  /** Makes way for a taker. The claimant is put back in the slot's queue. */
+  void yieldToTaker() {
+    yielding = true;
+    abandon("the claim made way for a take");
   }
 
   void noteWanted(long epoch) {
@@ -94,6 +105,13 @@ final class Activation extends Call {
 
   @Override
   void finish(Response verdict) {
+    boolean metOwner = verdict.hasGrant() || Failures.is(verdict, ErrorCode.OWNED);
+    slot.waitedUntil(metOwner ? session.context().now() : claimant.timedFrom());
+    if (yielding) {
+      claimant.noteWithdrawing();
+      withdraw();
+      return;
+    }
     if (verdict.hasGrant()) {
       Grant grant = verdict.getGrant();
       var holding =
@@ -112,7 +130,7 @@ final class Activation extends Call {
       return;
     }
     if (unknown) {
-      slot.leave(new Tidying.Undo(slot, plain().setWithdraw(true), claimant.mints()));
+      withdraw();
     } else if (wantedEpoch != 0) {
       slot.release(wantedEpoch);
     } else {
@@ -133,6 +151,10 @@ final class Activation extends Call {
   private boolean needsNewNumber(boolean unknown) {
     Failure last = lastFailure();
     return claimant.mints() ? last.getCode() == ErrorCode.INVALID : unknown && Failures.gone(last);
+  }
+
+  private void withdraw() {
+    slot.leave(new Tidying.Undo(slot, plain().setWithdraw(true), claimant));
   }
 
   private Activate.Builder plain() {

@@ -17,14 +17,19 @@ import java.util.function.Supplier;
 /** Carries calls from the application's threads to the client's, and outcomes back. */
 final class Bridge {
   private static final int MAX_OPEN_CALLS = 200_000;
+  private static final long THREAD_RETRY_NANOS = 100_000_000L;
 
   private final EventLoop loop;
   private final Set<Callback<?>> open = ConcurrentHashMap.newKeySet();
-  private final ExecutorService listeners =
-      Executors.newCachedThreadPool(EventLoop.daemons("tenure-listener"));
+  private final Listeners listeners;
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   Bridge(EventLoop loop) {
     this.loop = loop;
+    listeners =
+        new Listeners(
+            Executors.newCachedThreadPool(EventLoop.daemons("tenure-listener")),
+            again -> tryRun(() -> loop.after(THREAD_RETRY_NANOS, again)));
   }
 
   <T, R> CompletableFuture<R> call(Consumer<Callback<T>> call, Function<T, R> convert) {
@@ -39,6 +44,16 @@ final class Bridge {
           new TenureException(
               Failures.of(ErrorCode.OVERLOADED, MAX_OPEN_CALLS + " calls are under way")));
     }
+    return start(call, convert, unclaimed);
+  }
+
+  /** A call that lets an object go. Refusing it for the number of others would keep the object. */
+  <T, R> CompletableFuture<R> part(Consumer<Callback<T>> call, Function<T, R> convert) {
+    return start(call, convert, unclaimed -> {});
+  }
+
+  private <T, R> CompletableFuture<R> start(
+      Consumer<Callback<T>> call, Function<T, R> convert, Consumer<T> unclaimed) {
     var future = new CompletableFuture<R>();
     var callback =
         new Callback<T>() {
@@ -80,6 +95,13 @@ final class Bridge {
     }
   }
 
+  /** Waits, unless on the client's own thread, where the call then goes on unwatched. */
+  void awaitIfAble(CompletableFuture<?> call) {
+    if (!loop.isCurrent()) {
+      await(() -> call);
+    }
+  }
+
   /** False if the client is closed. */
   boolean tryRun(Runnable task) {
     try {
@@ -92,7 +114,12 @@ final class Bridge {
 
   /** Listeners get threads of their own, since they may well block to save. */
   void tell(Runnable listener) {
-    listeners.execute(listener);
+    listeners.run(listener);
+  }
+
+  /** Completes once the client is closed, and no call is open. */
+  CompletableFuture<Boolean> closed() {
+    return closed;
   }
 
   /** On the client's thread. Calls that wait for a timer would otherwise never finish. */
@@ -100,5 +127,6 @@ final class Bridge {
     loop.close();
     var failure = Failures.of(ErrorCode.UNKNOWN, "the client was closed during the call");
     open.forEach(callback -> callback.failed(failure));
+    closed.complete(true);
   }
 }

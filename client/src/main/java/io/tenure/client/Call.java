@@ -35,6 +35,7 @@ abstract class Call {
   private int attempts;
   private int rulesRefusals;
   private boolean unsure;
+  private boolean concluded;
 
   Call(Session session, ObjectName name, long deadline) {
     this.session = session;
@@ -96,6 +97,12 @@ abstract class Call {
     attempt();
   }
 
+  /** Ends the call now, as unknown. Whatever its attempts are still told is ignored. */
+  final void abandon(String why) {
+    last = Failures.of(ErrorCode.UNKNOWN, why);
+    conclude(Failures.response(last));
+  }
+
   final void attempt() {
     Request.Builder request = request();
     kind = request.getCallCase();
@@ -108,7 +115,7 @@ abstract class Call {
   }
 
   final boolean worthRepeating(long delayNanos) {
-    return deadline() - context.now() > delayNanos + timeToAnswerNanos() && needed();
+    return !concluded && deadline() - context.now() > delayNanos + timeToAnswerNanos() && needed();
   }
 
   /**
@@ -212,8 +219,11 @@ abstract class Call {
   }
 
   private void conclude(Response verdict) {
-    observer.accept(verdict);
-    finish(verdict);
+    if (!concluded) {
+      concluded = true;
+      observer.accept(verdict);
+      finish(verdict);
+    }
   }
 
   private final class Attempt implements Link.Routed {
@@ -234,6 +244,9 @@ abstract class Call {
 
     @Override
     public void accept(Response response) {
+      if (concluded) {
+        return;
+      }
       if (response.hasFailure()) {
         attemptFailed(sentAt, link.heardAt());
       }

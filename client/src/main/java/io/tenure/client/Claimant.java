@@ -23,6 +23,9 @@ final class Claimant implements Callback<Session> {
   private boolean unsure;
   private boolean mayHaveCreated;
   private boolean queued;
+  private boolean withdrawing;
+  private boolean cancelled;
+  private @Nullable Slot slot;
   private int renumberings;
 
   /** With no id, one is minted, and may be given a first state. */
@@ -77,7 +80,38 @@ final class Claimant implements Callback<Session> {
 
   /** An owner was in the way until then, so the timeout counts from there. */
   void waitedUntil(long nanos) {
-    timedFrom = nanos - waitEnd < 0 ? nanos : waitEnd;
+    long until = nanos - waitEnd < 0 ? nanos : waitEnd;
+    timedFrom = until - timedFrom > 0 ? until : timedFrom;
+  }
+
+  /** The last time at which an owner is known to have been in its way, or else its start. */
+  long timedFrom() {
+    return timedFrom;
+  }
+
+  boolean takes() {
+    return claim.ifOwned() == IfOwned.TAKE;
+  }
+
+  /** The application has given up, so no owner is to be troubled any longer. */
+  void cancel() {
+    cancelled = true;
+    if (slot != null) {
+      slot.cancel(this);
+    }
+  }
+
+  /** Its call is being withdrawn, to be made again. Until then it may have had an effect. */
+  void noteWithdrawing() {
+    withdrawing = true;
+  }
+
+  void withdrawn(boolean neverGranted) {
+    if (withdrawing && !neverGranted) {
+      unsure = true;
+      mayHaveCreated |= claim.create() || claim.acceptLoss();
+    }
+    withdrawing = false;
   }
 
   void noteQueued() {
@@ -130,8 +164,13 @@ final class Claimant implements Callback<Session> {
 
   @Override
   public void done(Session session) {
-    if (id != null) {
-      session.slot(new ObjectName(className, id)).admit(this);
+    if (cancelled) {
+      failed(Failures.CANCELLED);
+    } else if (id != null) {
+      // A withdrawal that an earlier session left unfinished may have missed a grant.
+      withdrawn(false);
+      slot = session.slot(new ObjectName(className, id));
+      slot.admit(this);
     } else {
       long request = session.nextRequest();
       session.slot(session.mintedName(className, request)).begin(this, request);
@@ -165,7 +204,7 @@ final class Claimant implements Callback<Session> {
   @Override
   public void failed(Failure failure) {
     // Earlier activations have ended, and nothing that they did outlasts the object.
-    boolean settled = !unsure || Failures.gone(failure);
+    boolean settled = !(unsure || withdrawing) || Failures.gone(failure);
     callback.failed(settled ? failure : Failures.afterUnknown(failure));
   }
 }

@@ -26,7 +26,7 @@ public final class ClientCore {
   /** Starts to open a session, and keeps one open until {@link #close}. */
   public ClientCore(ClientPorts ports, Options options) {
     var router = new Router(ports, options.hosts(), this::notice);
-    context = new Context(ports, options, router, new RetryBudget(ports));
+    context = new Context(ports, options.withObserver(GuardedObserver.of(options.observer(), ports)), router, new RetryBudget(ports));
     keeper = new SessionKeeper(context);
     keeper.open();
   }
@@ -42,12 +42,13 @@ public final class ClientCore {
     return session != null && session.valid();
   }
 
-  public void activate(String className, String id, Claim claim, Callback<Holding> callback) {
+  /** Returns what ends the claim's wait for an owner. The callback is told in any case. */
+  public Runnable activate(String className, String id, Claim claim, Callback<Holding> callback) {
     if (Ids.isUnicode(id)) {
-      claim(className, id, null, claim, callback);
-    } else {
-      callback.failed(Failures.of(ErrorCode.INVALID, Ids.NOT_UNICODE));
+      return claim(className, id, null, claim, callback);
     }
+    callback.failed(Failures.of(ErrorCode.INVALID, Ids.NOT_UNICODE));
+    return () -> {};
   }
 
   /** Creates and activates an object under an id that Tenure chooses. */
@@ -101,7 +102,7 @@ public final class ClientCore {
         });
   }
 
-  private void claim(
+  private Runnable claim(
       String className,
       @Nullable String id,
       @Nullable ByteString firstState,
@@ -110,7 +111,7 @@ public final class ClientCore {
     if (openClaims >= MAX_OPEN_CLAIMS) {
       callback.failed(
           Failures.of(ErrorCode.OVERLOADED, MAX_OPEN_CLAIMS + " activations are under way"));
-      return;
+      return () -> {};
     }
     openClaims++;
     var counted =
@@ -127,7 +128,9 @@ public final class ClientCore {
             callback.failed(failure);
           }
         };
-    new Claimant(context, keeper, className, id, firstState, claim, counted).submit();
+    var claimant = new Claimant(context, keeper, className, id, firstState, claim, counted);
+    claimant.submit();
+    return claimant::cancel;
   }
 
   private void notice(Response notice) {

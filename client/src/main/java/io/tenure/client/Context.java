@@ -8,6 +8,11 @@ record Context(ClientPorts ports, Options options, Router router, RetryBudget bu
     return ports.nowNanos();
   }
 
+  /** The clock for leases, which run out while the machine is suspended too. */
+  long leaseNow() {
+    return ports.sleptNanos() + now();
+  }
+
   /** When a call that starts now is given up. */
   long deadline() {
     return now() + options.timeout().toNanos();

@@ -8,6 +8,7 @@ import io.tenure.protocol.wire.Response;
 /** Failures that the client itself reports, and what each kind of failure allows. */
 final class Failures {
   static final Failure CLOSED = of(ErrorCode.INVALID, "the client is closed");
+  static final Failure CANCELLED = of(ErrorCode.INVALID, "the claim was cancelled");
 
   private Failures() {}
 

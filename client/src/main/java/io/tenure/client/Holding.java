@@ -104,14 +104,14 @@ public final class Holding {
 
   /** If the outcome is {@code UNKNOWN}, the next write or read repeats this one first. */
   public void write(ByteString state, Callback<Written> callback) {
-    enqueueWrite(state, callback, () -> save(state, callback));
+    enqueueWrite(state, callback::failed, () -> save(state, callback));
   }
 
   /** Saves and lets go, in one commit. Ownership ends even if the write fails. */
   public void writeAndRelease(ByteString state, Callback<Written> callback) {
     enqueueWrite(
         state,
-        callback,
+        releasingOnFailure(callback),
         () -> {
           if (unsettled == null && session.clusterIsUpgraded()) {
             var request = Request.newBuilder().setWrite(nextWrite(state).setRelease(true));
@@ -129,16 +129,15 @@ public final class Holding {
   /** Asks the cluster, which also proves that the grant still stands. */
   public void read(Callback<Contents> callback) {
     enqueue(
-        callback,
+        callback::failed,
         () -> use(() -> Request.newBuilder().setRead(proof), callback.from(Response::getContents)));
   }
 
-  /** Succeeds if the object is already lost. After a failure the client goes on trying. */
+  /**
+   * Follows the calls before it, and then succeeds if the object is already let go or lost. After a
+   * failure the client goes on trying.
+   */
   public void release(Callback<Empty> callback) {
-    if (lettingGo || loss != null) {
-      callback.done(Empty.getDefaultInstance());
-      return;
-    }
     lettingGo = true;
     queued.add(() -> startRelease(callback));
     advance();
@@ -147,7 +146,7 @@ public final class Holding {
   /** Ends ownership even if it fails. */
   public void delete(Callback<Empty> callback) {
     enqueue(
-        callback,
+        releasingOnFailure(callback),
         () ->
             new Parting(Request.newBuilder().setDelete(proof), callback.from(Response::getDone))
                 .start());
@@ -203,7 +202,7 @@ public final class Holding {
               .setEpoch(epoch())
               .setSession(session.id())
               .build(),
-          now + Math.min(0, session.goodUntil(needsStanding()) - now),
+          now + Math.min(0, session.goodUntil(needsStanding()) - session.context().leaseNow()),
           loss);
     }
   }
@@ -215,11 +214,21 @@ public final class Holding {
     return loss == null;
   }
 
-  private void enqueueWrite(ByteString state, Callback<?> callback, Runnable call) {
+  /** For a parting call that is refused before it starts, which must end ownership all the same. */
+  private Consumer<Failure> releasingOnFailure(Callback<?> callback) {
+    return failure -> {
+      if (!lettingGo) {
+        release(Callback.of(done -> {}, keepsTrying -> {}));
+      }
+      callback.failed(failure);
+    };
+  }
+
+  private void enqueueWrite(ByteString state, Consumer<Failure> refused, Runnable call) {
     if (state.size() > Limits.STATE_BYTES) {
-      callback.failed(Failures.tooLarge(state));
+      refused.accept(Failures.tooLarge(state));
     } else {
-      enqueue(callback, call);
+      enqueue(refused, call);
     }
   }
 
@@ -266,10 +275,10 @@ public final class Holding {
     }
   }
 
-  private void enqueue(Callback<?> callback, Runnable call) {
+  private void enqueue(Consumer<Failure> refused, Runnable call) {
     unattended = false;
     if (queued.size() >= MAX_QUEUED_CALLS) {
-      callback.failed(Failures.of(ErrorCode.OVERLOADED, "too many calls wait on " + slot.name()));
+      refused.accept(Failures.of(ErrorCode.OVERLOADED, "too many calls wait on " + slot.name()));
       return;
     }
     queued.add(
@@ -280,7 +289,7 @@ public final class Holding {
           }
           busy = false;
           Loss known = loss;
-          callback.failed(
+          refused.accept(
               known != null
                   ? known.failure(slot.name())
                   : Failures.of(ErrorCode.STALE_EPOCH, slot.name() + " was released or deleted"));

@@ -1,5 +1,7 @@
 package io.tenure.client;
 
+import io.tenure.protocol.Limits;
+import java.util.Objects;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
 import io.tenure.protocol.Requests;
@@ -32,13 +34,8 @@ final class Link implements Connection.Listener {
   /** For how long a host that was slow, and not dead, is given longer. */
   private static final long SLOW_MEMORY_NANOS = 15_000_000_000L;
 
-  /** Large writes wait here rather than in the socket, where renewals would queue behind them. */
-  private static final int LARGE_BYTES = 64 << 10;
-
-  private static final int UPLOAD_WINDOW_BYTES = 4 << 20;
-
-  private record Held(
-      Request.Builder call, long expiry, long timeoutNanos, Consumer<Response> answer) {}
+  /** For how long a second connection is kept after its last use. */
+  private static final long BYPASS_KEPT_NANOS = 30_000_000_000L;
 
   /** Takes the answer to a call that was sent to a shard's primary. */
   interface Routed extends Consumer<Response> {
@@ -46,9 +43,9 @@ final class Link implements Connection.Listener {
     boolean overtaken();
   }
 
-  /** {@code waitNanos} is how long the request lets the host wait for an owner. */
+  /** {@code waitNanos} is how long the request lets the host wait for an owner. A bulky call carries a state, or its answer may. */
   private record Attempt(
-      long sentAt, long expiry, long waitNanos, int bytes, Consumer<Response> answer) {}
+      long sentAt, long expiry, long waitNanos, int bytes, boolean bulky, Consumer<Response> answer) {}
 
   private final ClientPorts ports;
   private final Home home;
@@ -56,9 +53,13 @@ final class Link implements Connection.Listener {
   private final Consumer<Response> notices;
   private final Runnable onQuiet;
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
-  private final Queue<Held> held = new ArrayDeque<>();
+  private final Uploads uploads;
   private @Nullable VettedConnection connection;
-  private int uploadingBytes;
+
+  /** On this connection, counting those that have been given up. */
+  private int bulkyUnanswered;
+
+  private @Nullable Link bypass;
   private long lastId;
   private boolean ticking;
   private boolean watching;
@@ -75,6 +76,7 @@ final class Link implements Connection.Listener {
     this.address = address;
     this.notices = notices;
     this.onQuiet = onQuiet;
+    uploads = new Uploads(ports, this);
     heardAt = ports.nowNanos() - PING_TIMEOUT_NANOS;
   }
 
@@ -95,7 +97,7 @@ final class Link implements Connection.Listener {
   }
 
   boolean idle() {
-    return attempts.isEmpty() && held.isEmpty();
+    return attempts.isEmpty() && uploads.isEmpty() && (bypass == null || bypass.idle());
   }
 
   /**
@@ -103,67 +105,69 @@ final class Link implements Connection.Listener {
    * itself alive is allowed an activation's wait on top of the timeout.
    */
   void send(Request.Builder call, long timeoutNanos, Consumer<Response> answer) {
-    long expiry = ports.nowNanos() + timeoutNanos;
-    if (Requests.stateBytes(call) < LARGE_BYTES) {
-      transmit(call, expiry, answer);
+    if (Requests.stateBytes(call) == 0) {
+      transmit(call, timeoutNanos, answer);
     } else {
-      held.add(new Held(call, expiry, timeoutNanos, answer));
-      upload();
+      uploads.add(call, timeoutNanos, answer);
     }
   }
 
-  private void upload() {
-    while (!held.isEmpty() && uploadingBytes < UPLOAD_WINDOW_BYTES) {
-      Held next = held.remove();
-      if (ports.nowNanos() - next.expiry() >= 0) {
-        next.answer().accept(tooMuchWaits());
-        continue;
-      }
-      int bytes = Requests.stateBytes(next.call());
-      uploadingBytes += bytes;
-      // Its time starts afresh, so that waiting here does not turn into an unknown outcome.
-      transmit(
-          next.call(),
-          ports.nowNanos() + next.timeoutNanos(),
-          new Routed() {
-            @Override
-            public boolean overtaken() {
-              return isOvertaken(next.answer());
-            }
+  /**
+   * For the session's own calls. They take a second connection while megabytes may be ahead of them on this one, either way.
+   */
+  void sendAhead(Request.Builder call, long timeoutNanos, Consumer<Response> answer) {
+    if (bulkyUnanswered > 0 && bypass == null) {
+      bypass = new Link(ports, home, address, notices, onQuiet);
+      ports.after(BYPASS_KEPT_NANOS, this::dropBypassIfUnused);
+    }
+    Link way = bulkyUnanswered > 0 && bypass != null && bypass.healthy() ? bypass : this;
+    way.send(call, timeoutNanos, answer);
+  }
 
-            @Override
-            public void accept(Response response) {
-              uploadingBytes -= bytes;
-              ports.after(0, Link.this::upload);
-              next.answer().accept(response);
-            }
-          });
+  private void dropBypassIfUnused() {
+    Link second = Objects.requireNonNull(bypass);
+    if (second.idle() && !second.heardSince(ports.nowNanos() - BYPASS_KEPT_NANOS)) {
+      bypass = null;
+      second.close("it is not needed");
+    } else {
+      ports.after(BYPASS_KEPT_NANOS, this::dropBypassIfUnused);
     }
   }
 
-  private Response tooMuchWaits() {
+  Response tooMuchWaits() {
     return Failures.response(ErrorCode.OVERLOADED, "too much waits to go to " + address);
   }
 
-  private void transmit(Request.Builder call, long expiry, Consumer<Response> answer) {
+  void transmit(Request.Builder call, long timeoutNanos, Consumer<Response> answer) {
     if (connection == null) {
       connection = new VettedConnection(ports, home, address, this);
     }
-    long leftMs = Math.max(1, TimeUnit.NANOSECONDS.toMillis(expiry - ports.nowNanos()));
+    long now = ports.nowNanos();
+    long leftMs = Math.max(1, TimeUnit.NANOSECONDS.toMillis(timeoutNanos));
     Request request = call.setId(++lastId).setTimeoutMs((int) leftMs).build();
+    if (request.getSerializedSize() > Limits.FRAME_BYTES) {
+      // The host would hang up, on every other call too.
+      answer.accept(Failures.response(ErrorCode.TOO_LARGE, "an id has at most 256 bytes"));
+      return;
+    }
     if (!connection.send(request)) {
       answer.accept(tooMuchWaits());
       return;
     }
     int bytes = Requests.stateBytes(request);
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs());
-    attempts.put(request.getId(), new Attempt(ports.nowNanos(), expiry, waitNanos, bytes, answer));
+    boolean bulky = bytes > 0 || request.hasActivate() || request.hasRead();
+    attempts.put(request.getId(), new Attempt(now, now + timeoutNanos, waitNanos, bytes, bulky, answer));
+    bulkyUnanswered += bulky ? 1 : 0;
     keepTicking();
   }
 
   void close(String reason) {
     if (connection != null) {
       connection.closed(reason, true);
+    }
+    if (bypass != null) {
+      bypass.close(reason);
     }
   }
 
@@ -182,6 +186,9 @@ final class Link implements Connection.Listener {
       return;
     }
     Attempt attempt = attempts.remove(response.getId());
+    if (attempt == null || attempt.bulky()) {
+      bulkyUnanswered = Math.max(0, bulkyUnanswered - 1);
+    }
     if (attempt != null) {
       attempt.answer().accept(response);
     }
@@ -209,14 +216,13 @@ final class Link implements Connection.Listener {
   public void closed(String reason, boolean reached) {
     connection = null;
     watching = false;
+    bulkyUnanswered = 0;
     silentTicks = 0;
     strikes = Math.min(strikes + 1, MAX_DOUBLINGS);
     nextProbe = ports.nowNanos() + (TICK_NANOS << strikes);
     var orphans = new ArrayList<>(attempts.values());
     attempts.clear();
-    var unsent = new ArrayList<>(held);
-    held.clear();
-    failUnsent(unsent, reason);
+    failUnsent(uploads.remove(all -> true), reason);
     fail(orphans, reached ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE, reason);
   }
 
@@ -240,13 +246,11 @@ final class Link implements Connection.Listener {
     }
     var sent = new ArrayList<Attempt>();
     attempts.values().removeIf(each -> isOvertaken(each.answer()) && sent.add(each));
-    var unsent = new ArrayList<Held>();
-    held.removeIf(each -> isOvertaken(each.answer()) && unsent.add(each));
-    failUnsent(unsent, "the shard has a new primary");
+    failUnsent(uploads.remove(Link::isOvertaken), "the shard has a new primary");
     fail(sent, ErrorCode.UNKNOWN, "the shard has a new primary");
   }
 
-  private static boolean isOvertaken(Consumer<Response> answer) {
+  static boolean isOvertaken(Consumer<Response> answer) {
     return answer instanceof Routed call && call.overtaken();
   }
 
@@ -293,8 +297,8 @@ final class Link implements Connection.Listener {
     fail(expired, ErrorCode.UNKNOWN, "no answer in time");
   }
 
-  private void failUnsent(List<Held> unsent, String reason) {
-    for (Held write : unsent) {
+  private void failUnsent(List<Uploads.Held> unsent, String reason) {
+    for (Uploads.Held write : unsent) {
       write.answer().accept(Failures.response(ErrorCode.UNAVAILABLE, address + ": " + reason));
     }
   }

@@ -90,7 +90,7 @@ public final class Owned implements AutoCloseable {
 
   public CompletableFuture<Written> writeAndReleaseAsync(byte[] state) {
     ByteString copy = ByteString.copyFrom(state);
-    return bridge.call(
+    return bridge.part(
         (Callback<Written> done) -> holding.writeAndRelease(copy, done), written -> written);
   }
 
@@ -103,13 +103,13 @@ public final class Owned implements AutoCloseable {
     return bridge.call(holding::read, (Contents contents) -> contents.getState().toByteArray());
   }
 
-  /** Lets the object go. Does nothing if it is already released or lost. */
+  /** Lets the object go, after the calls before it. It may be released or lost already. */
   public void release() {
     bridge.await(this::releaseAsync);
   }
 
   public CompletableFuture<@Nullable Void> releaseAsync() {
-    return bridge.<Empty, @Nullable Void>call(holding::release, done -> null);
+    return bridge.<Empty, @Nullable Void>part(holding::release, done -> null);
   }
 
   /** Deletes the object. Ownership ends even if this fails. */
@@ -118,14 +118,14 @@ public final class Owned implements AutoCloseable {
   }
 
   public CompletableFuture<@Nullable Void> deleteAsync() {
-    return bridge.<Empty, @Nullable Void>call(holding::delete, done -> null);
+    return bridge.<Empty, @Nullable Void>part(holding::delete, done -> null);
   }
 
-  /** Releases the object, and never fails. */
+  /** Releases the object, and never fails. In a future's stage it does not wait for that. */
   @Override
   public void close() {
     try {
-      release();
+      bridge.awaitIfAble(releaseAsync());
     } catch (TenureException unreachable) {
       // Every acknowledged write is safe, and the client goes on releasing in the background.
     }

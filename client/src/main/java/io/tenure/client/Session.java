@@ -65,7 +65,7 @@ final class Session {
   }
 
   boolean valid() {
-    return !ended && leaseEnd - context.now() > 0;
+    return !ended && leaseEnd - context.leaseNow() > 0;
   }
 
   /** A class may be changed to {@code survive: cluster} while its objects are held. */
@@ -82,7 +82,7 @@ final class Session {
 
   /** Whether a grant is good now. Any thread may ask. */
   boolean covers(boolean needsStanding) {
-    return !ended && goodUntil(needsStanding) - context.now() > 0;
+    return !ended && goodUntil(needsStanding) - context.leaseNow() > 0;
   }
 
   Slot slot(ObjectName name) {
@@ -149,7 +149,7 @@ final class Session {
     apiLevel = Math.max(apiLevel, lease.getApiLevel());
     leaseEnd = newLeaseEnd;
     extendedFrom = sentAt;
-    long now = context.now();
+    long now = context.leaseNow();
     context.ports().after(Math.max(0, leaseEnd - now), this::noticeLapse);
     if (standingEnd - now > 0 && standingEnd - leaseEnd < 0) {
       context.ports().after(standingEnd - now, this::noticeLapse);

@@ -62,7 +62,7 @@ final class SessionKeeper {
   }
 
   void open() {
-    long sentAt = context.now();
+    long sentAt = context.leaseNow();
     var open = OpenSession.newBuilder().setLabel(context.options().label());
     ask(
         Request.newBuilder().setOpenSession(open),
@@ -114,7 +114,7 @@ final class SessionKeeper {
 
   /** A slow renewal is joined by another, but its answer still counts: all hosts may be slow. */
   private void renew(Session renewing) {
-    long sentAt = context.now();
+    long sentAt = context.leaseNow();
     long mine =
         later(
             ATTEMPT_TIMEOUT_NANOS,
@@ -147,7 +147,7 @@ final class SessionKeeper {
     long standing = lease.getStandingMs();
     long spanMs = standing == 0 ? ttl : Math.max(ttl / 5, Math.min(ttl, standing));
     long due = sentAt + context.jitter(TimeUnit.MILLISECONDS.toNanos(spanMs) / 4);
-    later(Math.max(0, due - context.now()), () -> renew(renewing));
+    later(Math.max(0, due - context.leaseNow()), () -> renew(renewing));
   }
 
   /** The cluster may think the old session alive; until it is told, its objects stay owned. */
@@ -221,7 +221,7 @@ final class SessionKeeper {
   private void send(Request.Builder request, long timeoutNanos, Consumer<Response> answer) {
     asking = true;
     Link link = failures == 0 ? context.router().any() : context.router().another();
-    link.send(request, timeoutNanos, answer);
+    link.sendAhead(request, timeoutNanos, answer);
   }
 
   private void note(boolean succeeded) {

@@ -56,12 +56,43 @@ final class Slot {
     } else if (queue.size() >= Limits.WAITERS) {
       claimant.failed(Failures.of(ErrorCode.OVERLOADED, "too many claimants wait for " + name));
     } else {
-      queue.add(claimant);
-      claimant.noteQueued();
-      expire(claimant);
+      enqueue(claimant, claimant.takes() ? 0 : queue.size());
       if (holding != null && claimant.waits()) {
         press(holding, claimant);
+      } else if (activation != null && claimant.takes()) {
+        overtake(activation);
       }
+    }
+  }
+
+  /** Does nothing unless the claimant is waiting here, or its call is. */
+  void cancel(Claimant claimant) {
+    if (queue.remove(claimant)) {
+      claimant.failed(Failures.CANCELLED);
+    } else if (activation != null && activation.claimant().equals(claimant) && claimant.waits()) {
+      waitedUntil(session.context().now());
+      activation.abandon("the claim was cancelled");
+    }
+  }
+
+  /** The object was not to be had until then, which does not count against those who queue. */
+  void waitedUntil(long nanos) {
+    queue.forEach(claimant -> claimant.waitedUntil(nanos));
+  }
+
+  private void enqueue(Claimant claimant, int place) {
+    queue.add(place, claimant);
+    claimant.noteQueued();
+    expire(claimant);
+  }
+
+  /** A mere wait could keep a taker from the owner for a minute. */
+  private void overtake(Activation underWay) {
+    Claimant waiter = underWay.claimant();
+    if (waiter.waits() && !waiter.takes()) {
+      enqueue(waiter, (int) queue.stream().filter(Claimant::takes).count());
+      waitedUntil(session.context().now());
+      underWay.yieldToTaker();
     }
   }
 
@@ -142,6 +173,10 @@ final class Slot {
   void vacate() {
     clear();
     leaving = false;
+    // One that is out of time would be sent with none for an answer, and end unknown.
+    List<Claimant> late =
+        queue.stream().filter(each -> each.deadline() - session.context().now() <= 0).toList();
+    queue.removeAll(late);
     if (queue.isEmpty()) {
       session.forget(name);
     } else if (session.valid()) {
@@ -149,11 +184,15 @@ final class Slot {
     } else {
       resubmit();
     }
+    late.forEach(
+        each ->
+            each.failed(
+                Failures.of(ErrorCode.UNAVAILABLE, "earlier calls on " + name + " took all its time")));
   }
 
   private void clear() {
     if (holding != null) {
-      queue.forEach(claimant -> claimant.waitedUntil(session.context().now()));
+      waitedUntil(session.context().now());
     }
     activation = null;
     holding = null;
@@ -174,7 +213,7 @@ final class Slot {
   }
 
   private void press(Holding owner, Claimant claimant) {
-    if (claimant.claim().ifOwned() == IfOwned.TAKE) {
+    if (claimant.takes()) {
       after(
           SAVE_NANOS,
           () -> {

@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import java.util.concurrent.atomic.AtomicReference;
 import com.google.protobuf.ByteString;
 import io.tenure.client.net.EventLoop;
 import java.util.List;
@@ -27,9 +28,10 @@ public final class Tenure implements AutoCloseable {
   private final ClientCore core;
   private final AtomicBoolean closing = new AtomicBoolean();
 
-  private Tenure(Options options, EventLoop loop) {
+  Tenure(Options options, EventLoop loop) {
     bridge = new Bridge(loop);
     core = CompletableFuture.supplyAsync(() -> new ClientCore(loop, options), loop).join();
+    loop.onCrash(this::crashed);
   }
 
   /** Returns once a session is open. The hosts, as {@code host:port}, are any of one cluster. */
@@ -62,12 +64,23 @@ public final class Tenure implements AutoCloseable {
     return activateAsync(className, id, Claim.FAIL);
   }
 
-  /** If the future is cancelled or timed out, a grant that still arrives is released. */
+  /** If the future is cancelled or timed out, the claim is withdrawn, and any grant released. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The stage only watches the one that is returned.
   public CompletableFuture<Owned> activateAsync(String className, String id, Claim claim) {
     Objects.requireNonNull(className, "className");
     Objects.requireNonNull(id, "id");
     Objects.requireNonNull(claim, "claim");
-    return claim(done -> core.activate(className, id, claim, done));
+    var cancel = new AtomicReference<Runnable>(() -> {});
+    CompletableFuture<Owned> future =
+        claim(done -> cancel.set(core.activate(className, id, claim, done)));
+    // Calls fail with a TenureException, so anything else is the application giving up.
+    future.whenComplete(
+        (owned, failure) -> {
+          if (failure != null && !(failure instanceof TenureException)) {
+            bridge.tryRun(() -> cancel.get().run());
+          }
+        });
+    return future;
   }
 
   /** Creates and owns an object whose id Tenure chooses. It needs no other cluster's consent. */
@@ -117,22 +130,25 @@ public final class Tenure implements AutoCloseable {
         (Callback<Boolean> done) -> core.prefetch(className, id, create, done), taken -> taken);
   }
 
-  /** Ends the session, which frees all its objects. Wait for writes first, or they end unknown. */
+  /**
+   * Ends the session, which frees all its objects. Wait for writes first, or they end unknown. In a
+   * future's stage it does not wait for the end.
+   */
   @Override
   public void close() {
-    bridge.await(
-        () -> {
-          var closed = new CompletableFuture<Boolean>();
-          Runnable finish =
-              () -> {
-                bridge.close();
-                closed.complete(true);
-              };
-          if (!closing.compareAndSet(false, true) || !bridge.tryRun(() -> core.close(finish))) {
-            closed.complete(false);
-          }
-          return closed;
-        });
+    if (closing.compareAndSet(false, true)) {
+      bridge.tryRun(() -> core.close(bridge::close));
+    }
+    bridge.awaitIfAble(bridge.closed());
+  }
+
+  /** After an error such as a full heap nothing is sure, but owners and callers must hear. */
+  private void crashed() {
+    try {
+      core.close(() -> {});
+    } finally {
+      bridge.close();
+    }
   }
 
   private CompletableFuture<Owned> claim(Consumer<Callback<Holding>> call) {

@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
@@ -44,13 +45,13 @@ abstract class Tidying extends Call {
   static final class Undo extends Tidying {
     private final Slot slot;
     private final Activate.Builder activate;
-    private final boolean minted;
+    private final Claimant claimant;
 
-    Undo(Slot slot, Activate.Builder activate, boolean minted) {
+    Undo(Slot slot, Activate.Builder activate, Claimant claimant) {
       super(slot);
       this.slot = slot;
       this.activate = activate;
-      this.minted = minted;
+      this.claimant = claimant;
     }
 
     @Override
@@ -60,9 +61,10 @@ abstract class Tidying extends Call {
 
     @Override
     void finish(Response verdict) {
+      claimant.withdrawn(Failures.is(verdict, ErrorCode.STALE_EPOCH));
       if (verdict.hasGrant()) {
         // Nobody learned a minted id, so nobody else could ever delete its object.
-        slot.leave(new LetGo(slot, verdict.getGrant().getEpoch(), minted));
+        slot.leave(new LetGo(slot, verdict.getGrant().getEpoch(), claimant.mints()));
       } else {
         slot.vacate();
       }

@@ -14,6 +14,16 @@ import org.junit.jupiter.api.Test;
 
 class LeaseTest {
   private final Rig rig = new Rig();
+
+  @Test
+  void aLeaseRunsOutWhileTheMachineIsSuspended() {
+    Holding holding = rig.hold("p", 1);
+    rig.sleptNanos += 11_000_000_000L;
+    assertThat(holding.isOwned()).isFalse();
+    rig.pass(5_000);
+    assertThat(holding.isOwned()).isFalse();
+    assertThat(rig.client.hasSession()).isTrue();
+  }
   private final List<Loss> losses = new ArrayList<>();
 
   @Test

@@ -96,6 +96,11 @@ final class Rig implements ClientPorts {
   boolean renewing = true;
   long session;
 
+  /** Whether a connection's requests wait behind the first that a test has yet to answer. */
+  boolean congested;
+
+  long sleptNanos;
+
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::due).thenComparingLong(Timer::order));
   private final List<Socket> sockets = new ArrayList<>();
@@ -121,6 +126,11 @@ final class Rig implements ClientPorts {
   @Override
   public long nowNanos() {
     return now;
+  }
+
+  @Override
+  public long sleptNanos() {
+    return sleptNanos;
   }
 
   @Override
@@ -182,6 +192,11 @@ final class Rig implements ClientPorts {
     now = end;
   }
 
+  /** Part of a large answer comes on each connection that has a request to answer. */
+  void trickle() {
+    unanswered.forEach(sent -> sent.client().receiving());
+  }
+
   /** The last host is upgraded, and a renewal tells of it. */
   void upgrade() {
     lease.setApiLevel(1);
@@ -236,6 +251,9 @@ final class Rig implements ClientPorts {
 
   private void arrive(Sent sent) {
     if (silent.contains(sent.host())) {
+      return;
+    }
+    if (congested && unanswered.stream().anyMatch(ahead -> ahead.client().equals(sent.client()))) {
       return;
     }
     if (sent.request().getCallCase() != CallCase.CALL_NOT_SET) {

@@ -1,5 +1,7 @@
 package io.tenure.client;
 
+import io.tenure.protocol.wire.Tenancy;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,6 +137,55 @@ class SocketTest {
       owned.close();
       assertThatThrownBy(() -> tenure.activate("c", "p")).hasMessageContaining("closed");
     }
+  }
+
+  @Test
+  void closesAnObjectAndItselfFromTheClientsOwnThread() throws Exception {
+    var onItsThread = new CompletableFuture<Boolean>();
+    try (var host = listen(ServerSocketFactory.getDefault());
+        var tenure = Tenure.connect(options(host).withObserver(atAWrite(onItsThread)))) {
+      Owned owned = tenure.activate("c", "p");
+      CompletableFuture<Void> closed = onItsThread.thenRun(owned::close).thenRun(tenure::close);
+      owned.writeAsync(new byte[1]).handle((saved, unknown) -> true).join();
+      closed.join();
+      tenure.close();
+      assertThat(owned.isOwned()).isFalse();
+    }
+  }
+
+  @Test
+  void anErrorOnItsThreadFailsTheOpenCallsAndTellsTheOwners() throws Exception {
+    try (var host = listen(ServerSocketFactory.getDefault())) {
+      var loop = new EventLoop(null);
+      try (var tenure = new Tenure(options(host), loop)) {
+        var lost = new CompletableFuture<Loss>();
+        tenure.activate("c", "p").onLost(lost::complete);
+        var waiting = tenure.activateAsync("c", "p", Claim.WAIT);
+        loop.execute(
+            () -> {
+              Thread.currentThread().setUncaughtExceptionHandler((thread, expected) -> {});
+              throw new OutOfMemoryError("a test's");
+            });
+        assertThat(lost.get(30, TimeUnit.SECONDS)).isEqualTo(Loss.CLIENT_CLOSED);
+        assertThatThrownBy(waiting::join).hasCauseInstanceOf(TenureException.class);
+      }
+    }
+  }
+
+  /** Completes the future on the client's thread, as a write is about to be sent. */
+  private static Observer atAWrite(CompletableFuture<Boolean> future) {
+    return new Observer() {
+      @Override
+      public Consumer<Response> began(Request request) {
+        if (request.hasWrite()) {
+          future.complete(true);
+        }
+        return verdict -> {};
+      }
+
+      @Override
+      public void ceased(Tenancy tenancy, long atNanos, Loss why) {}
+    };
   }
 
   @Test

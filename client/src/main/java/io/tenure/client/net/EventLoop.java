@@ -47,7 +47,9 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
   private final Queue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.due() - b.due()));
   private final Map<String, Integer> dials = new HashMap<>();
   private final AtomicBoolean asleep = new AtomicBoolean();
+  private final SleepWatch sleep = new SleepWatch(System::nanoTime, System::currentTimeMillis);
   private volatile boolean closed;
+  private volatile Runnable onCrash = () -> {};
 
   /** Connections use TLS if given a context. */
   public EventLoop(@Nullable SSLContext tls) {
@@ -91,6 +93,11 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
   }
 
   @Override
+  public long sleptNanos() {
+    return sleep.sleptNanos();
+  }
+
+  @Override
   public RandomGenerator random() {
     return random;
   }
@@ -122,14 +129,27 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
     return connection;
   }
 
-  /** On another thread, since it may block for seconds. The answer comes on this one. */
+  /** A name is looked up on another thread, since that may block for seconds. The answer comes on this one. */
   void lookUp(String host, Consumer<List<InetAddress>> then) {
-    resolver.execute(
-        () -> {
-          List<InetAddress> found = Names.lookUp(host);
+    Consumer<List<InetAddress>> answer =
+        found -> {
           tasks.add(() -> then.accept(found));
           selector.wakeup();
-        });
+        };
+    if (!Names.isName(host)) {
+      answer.accept(Names.lookUp(host));
+      return;
+    }
+    try {
+      resolver.execute(() -> answer.accept(Names.lookUp(host)));
+    } catch (OutOfMemoryError noThread) {
+      answer.accept(List.of());
+    }
+  }
+
+  /** Sets what runs last on the thread, if it ends without having been closed. */
+  public void onCrash(Runnable listener) {
+    onCrash = listener;
   }
 
   /** Runs the tasks already given, drops the timers and closes every socket. */
@@ -150,19 +170,31 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
 
   private void run() {
     try (selector) {
-      while (!closed || !tasks.isEmpty()) {
-        try {
-          turn();
-        } catch (RuntimeException bug) {
-          report(bug);
+      boolean crashed = true;
+      try {
+        turnUntilClosed();
+        crashed = false;
+      } finally {
+        closed = true;
+        selector.keys().forEach(key -> connectionOf(key).close());
+        if (crashed) {
+          onCrash.run();
         }
       }
-      selector.keys().forEach(key -> connectionOf(key).close());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     } finally {
-      closed = true;
       resolver.shutdown();
+    }
+  }
+
+  private void turnUntilClosed() throws IOException {
+    while (!closed || !tasks.isEmpty()) {
+      try {
+        turn();
+      } catch (RuntimeException bug) {
+        report(bug);
+      }
     }
   }
 

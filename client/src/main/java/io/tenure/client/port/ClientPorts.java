@@ -7,8 +7,13 @@ import java.util.random.RandomGenerator;
  * from inside the call that asked for it.
  */
 public interface ClientPorts {
-  /** Monotonic, and the one method that other threads may call. */
+  /** Monotonic. Other threads may call this and {@link #sleptNanos}, and nothing else. */
   long nowNanos();
+
+  /** For how long in all the machine has been suspended, with {@link #nowNanos} standing still. */
+  default long sleptNanos() {
+    return 0;
+  }
 
   RandomGenerator random();
 

@@ -1,0 +1,74 @@
+package io.tenure.client;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the application's listeners, which may block, on a bounded number of threads. One event can
+ * concern every object at once, and a process may start only so many threads.
+ */
+final class Listeners {
+  static final int MAX_THREADS = 256;
+
+  private final Executor threads;
+  private final Consumer<Runnable> later;
+  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  private int working;
+  private boolean retrying;
+
+  /**
+   * @param threads gives each task a thread at once
+   * @param later runs a task after a short while
+   */
+  Listeners(Executor threads, Consumer<Runnable> later) {
+    this.threads = threads;
+    this.later = later;
+  }
+
+  synchronized void run(Runnable listener) {
+    waiting.add(listener);
+    addWorker();
+  }
+
+  private synchronized void addWorker() {
+    if (working == MAX_THREADS || retrying) {
+      return;
+    }
+    try {
+      threads.execute(this::work);
+      working++;
+    } catch (OutOfMemoryError noThread) {
+      retrying = true;
+      later.accept(this::retry);
+    }
+  }
+
+  private synchronized void retry() {
+    retrying = false;
+    for (int wanted = Math.min(waiting.size(), MAX_THREADS); wanted > 0; wanted--) {
+      addWorker();
+    }
+  }
+
+  private void work() {
+    for (Runnable listener = next(); listener != null; listener = next()) {
+      try {
+        listener.run();
+      } catch (RuntimeException | Error thrown) {
+        Thread own = Thread.currentThread();
+        own.getUncaughtExceptionHandler().uncaughtException(own, thrown);
+      }
+    }
+  }
+
+  private synchronized @Nullable Runnable next() {
+    Runnable listener = waiting.poll();
+    if (listener == null) {
+      working--;
+    }
+    return listener;
+  }
+}

@@ -1,0 +1,38 @@
+package io.tenure.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.protocol.Requests;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** More states at once than the link carries within a lease. */
+class BurstTest {
+  private final Rig rig = new Rig();
+
+  @Test
+  void renewalsDoNotQueueBehindSavesOrGrants() {
+    List<Holding> held = hold(20);
+    rig.congested = true;
+    for (int step = 0; step < 48; step++) {
+      rig.write(held.get(step % held.size()), "x");
+      rig.activate("large" + step, Claim.FAIL);
+      rig.trickle();
+      rig.pass(250);
+    }
+    assertThat(held).allMatch(Holding::isOwned);
+  }
+
+  @Test
+  void smallStatesWaitInTheClientOnceAWindowOfThemIsOnItsWay() {
+    hold(100).forEach(holding -> rig.write(holding, "x".repeat(60_000)));
+    rig.pass(1);
+    int sent = rig.unanswered.stream().mapToInt(each -> Requests.stateBytes(each.request())).sum();
+    assertThat(sent).isBetween(4 << 20, (4 << 20) + 60_000);
+  }
+
+  private List<Holding> hold(int count) {
+    return IntStream.range(0, count).mapToObj(n -> rig.hold("p" + n, 1)).toList();
+  }
+}

@@ -1,0 +1,75 @@
+package io.tenure.client;
+
+import static io.tenure.protocol.wire.Request.CallCase.ACTIVATE;
+import static io.tenure.protocol.wire.Request.CallCase.RELEASE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.IfOwned;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Several claims of one client, for an object that another owns. */
+class OwnClaimsTest {
+  private final Rig rig = new Rig();
+
+  @Test
+  void aCancelledWaitIsWithdrawnAtOnce() {
+    Runnable cancel = rig.client.activate("c", "p", Claim.WAIT, new Rig.Result<>());
+    long number = rig.next(ACTIVATE).request().getActivate().getRequest();
+    cancel.run();
+    Activate next = rig.next(ACTIVATE).request().getActivate();
+    assertThat(next.getWithdraw()).isTrue();
+    assertThat(next.getRequest()).isEqualTo(number);
+  }
+
+  @Test
+  void aCancelledTakeEvictsNobodyHere() {
+    Holding owner = rig.hold("p", 1);
+    rig.client.activate("c", "p", Claim.TAKE, new Rig.Result<>()).run();
+    rig.pass(3_000);
+    assertThat(owner.isOwned()).isTrue();
+  }
+
+  @Test
+  void aTakeGoesAheadOfAWaitThatIsUnderWayAndTheWaitGoesOn() {
+    var waiter = rig.activate("p", Claim.WAIT);
+    rig.next(ACTIVATE);
+    var taker = rig.activate("p", Claim.TAKE);
+    rig.next(ACTIVATE).refuse(ErrorCode.STALE_EPOCH);
+    Rig.Sent take = rig.next(ACTIVATE);
+    assertThat(take.request().getActivate().getIfOwned()).isEqualTo(IfOwned.TAKE);
+    take.grant(2);
+
+    taker.value.release(new Rig.Result<>());
+    rig.next(RELEASE).succeed();
+    rig.next(ACTIVATE).refuse(ErrorCode.OWNED);
+    assertThat(waiter.code).isEqualTo(ErrorCode.OWNED);
+  }
+
+  @Test
+  void aTakeGoesToTheFrontOfTheQueue() {
+    Holding owner = rig.hold("p", 1);
+    rig.activate("p", Claim.WAIT);
+    var taker = rig.activate("p", Claim.TAKE);
+    owner.release(new Rig.Result<>());
+    rig.next(RELEASE).succeed();
+    rig.next(ACTIVATE).grant(2);
+    assertThat(taker.value).isNotNull();
+  }
+
+  @Test
+  void timeBehindAnotherWaitIsNotCounted() {
+    rig.activate("p", Claim.WAIT.upTo(Duration.ofSeconds(21)));
+    Rig.Sent first = rig.next(ACTIVATE);
+    var second = rig.activate("p", Claim.WAIT.upTo(Duration.ofSeconds(24)));
+    rig.pass(21_000);
+    first.refuse(ErrorCode.OWNED);
+    Rig.Sent next = rig.next(ACTIVATE);
+    assertThat(next.request().getTimeoutMs()).isEqualTo(5_000);
+    rig.pass(2_000);
+    next.grant(2);
+    assertThat(second.value).isNotNull();
+  }
+}
