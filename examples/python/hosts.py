@@ -1,102 +1,18 @@
-"""Connections to a cluster's hosts: framing, and choosing a host for each request."""
+"""Chooses a host for each request."""
 
 import asyncio
-import contextlib
-import itertools
 import random
 import ssl
-import time
 import zlib
 from collections.abc import Callable
 
 import client_pb2 as wire
 
+from home import Home
+from link import PING_SECONDS, Link
+
 Name = tuple[str, str]  # An object's class and id.
-CONNECT_SECONDS = 1.0
-PING_SECONDS = 2.0
-
-
-def failure(code: wire.ErrorCode, message: str) -> wire.Response:
-    return wire.Response(failure=wire.Failure(code=code, message=message))
-
-
-class Link:
-    """One host's connection, opened on demand and shared by any number of calls."""
-
-    def __init__(
-        self, address: str, tls: ssl.SSLContext | None, notice: Callable[[wire.Tenancy], None]
-    ) -> None:
-        self._address, self._tls, self._notice = address, tls, notice
-        self._writer: asyncio.StreamWriter | None = None
-        self._reading: asyncio.Task[None] | None = None
-        self._dialling = asyncio.Lock()
-        self._ids = itertools.count(1)
-        self._waiting: dict[int, asyncio.Future[wire.Response]] = {}
-
-    async def call(self, request: wire.Request, seconds: float) -> wire.Response:
-        """One attempt. Once the request is on its way, any trouble is UNKNOWN."""
-        try:
-            writer = await asyncio.wait_for(self._connect(), CONNECT_SECONDS)
-        except OSError as error:
-            return failure(wire.UNAVAILABLE, f"cannot reach {self._address}: {error!r}")
-        number = request.id = next(self._ids)
-        self._waiting[number] = asyncio.get_running_loop().create_future()
-        answer = self._waiting[number]
-        body = request.SerializeToString()
-        writer.write(len(body).to_bytes(4, "big") + body)
-        wait_end = time.monotonic() + seconds + request.activate.wait_ms / 1000
-        try:
-            await asyncio.wait([answer], timeout=min(seconds, PING_SECONDS / 2))
-            if not request.activate.wait_ms:
-                await asyncio.wait([answer], timeout=wait_end - time.monotonic())
-            # A wait for an owner lasts only while the host shows that it is alive.
-            while not answer.done() and time.monotonic() < wait_end and await self._answers_ping():
-                await asyncio.wait([answer], timeout=PING_SECONDS / 2)
-        finally:
-            del self._waiting[number]
-        if answer.done():
-            return answer.result()
-        return failure(wire.UNKNOWN, f"{self._address} did not answer")
-
-    async def _answers_ping(self) -> bool:
-        return bool((await self.call(wire.Request(), PING_SECONDS)).HasField("done"))
-
-    def close(self) -> None:
-        if self._reading:
-            self._reading.cancel()
-
-    async def _connect(self) -> asyncio.StreamWriter:
-        async with self._dialling:
-            if self._writer is None:
-                host, _, port = self._address.rpartition(":")
-                reader, writer = await asyncio.open_connection(
-                    host.strip("[]"), port, ssl=self._tls
-                )
-                writer.write(b"TNC1")
-                self._writer = writer
-                self._reading = asyncio.create_task(self._read(reader, writer))
-            return self._writer
-
-    async def _read(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        why = "the connection was closed"
-        try:
-            with contextlib.suppress(OSError, EOFError):
-                while True:
-                    length = int.from_bytes(await reader.readexactly(4), "big")
-                    response = wire.Response.FromString(await reader.readexactly(length))
-                    answer = self._waiting.get(response.id)
-                    if answer and not answer.done():
-                        answer.set_result(response)
-                    elif response.HasField("wanted"):
-                        self._notice(response.wanted)
-                    elif response.id == 0:
-                        why = response.failure.message
-        finally:
-            self._writer = None
-            writer.close()
-            for answer in self._waiting.values():
-                if not answer.done():
-                    answer.set_result(failure(wire.UNKNOWN, f"{self._address}: {why}"))
+QUIET_SECONDS = 0.75 * PING_SECONDS  # Longer than between the pings beside a waiting claim.
 
 
 class Hosts:
@@ -106,14 +22,23 @@ class Hosts:
         self, seeds: list[str], tls: ssl.SSLContext | None, notice: Callable[[wire.Tenancy], None]
     ) -> None:
         self._seeds, self._tls, self._notice = seeds, tls, notice
+        self._home = Home(seeds)
+        self.trouble = "no answer yet"  # What the last attempt that failed was told.
         self._links: dict[str, Link] = {}
+        # The session's own calls must not queue behind states, so they have their own connections.
+        self._session_links: dict[str, Link] = {}
+        self._last_good: Link | None = None
         self._routes = wire.Routes()
         self._refreshing: asyncio.Task[None] | None = None
 
     async def call(self, request: wire.Request, name: Name | None, seconds: float) -> wire.Response:
-        """One attempt, at any host if there is no name."""
-        response = await self._link(name).call(request, seconds)
+        """One attempt. A call with no name is the session's own."""
+        if name:
+            response = await self._towards(name).call(request, seconds)
+        else:
+            response = await self._call_for_session(request, seconds)
         failed = response.HasField("failure")
+        self.trouble = response.failure.message if failed else self.trouble
         astray = failed and response.failure.code in (wire.UNKNOWN, wire.UNAVAILABLE)
         wants_routes = response.misrouted or astray or not self._routes.hosts
         if wants_routes and (self._refreshing is None or self._refreshing.done()):
@@ -123,21 +48,50 @@ class Hosts:
     def close(self) -> None:
         if self._refreshing:
             self._refreshing.cancel()
-        for link in self._links.values():
+        for link in *self._links.values(), *self._session_links.values():
             link.close()
 
+    async def _call_for_session(self, request: wire.Request, seconds: float) -> wire.Response:
+        """Stays with one host for as long as that answers each call before the next, and well."""
+        if not self._home.known.is_set():
+            for seed in self._seeds:  # Their answers decide which cluster is meant.
+                self._link(self._links, seed).probe()
+        link, self._last_good = self._last_good or self._any(self._session_links), None
+        response = await link.call(request, seconds)
+        if not response.HasField("failure"):
+            self._last_good = link
+        return response
+
     async def _refresh(self) -> None:
-        response = await self._link(None).call(wire.Request(routes=wire.Empty()), 2)
+        response = await self._any(self._links).call(wire.Request(routes=wire.Empty()), 2)
         if response.routes.hosts:
             self._routes = response.routes
         await asyncio.sleep(0.2)  # No more often than this.
 
-    def _link(self, name: Name | None) -> Link:
-        address = name and self._primary(name)
-        address = address or random.choice([*self._routes.hosts, *self._seeds])
-        if address not in self._links:
-            self._links[address] = Link(address, self._tls, self._notice)
-        return self._links[address]
+    def _towards(self, name: Name) -> Link:
+        """Goes round a primary that does not answer, as only the way to it may be broken."""
+        primary = self._primary(name)
+        if primary and self._answers(link := self._link(self._links, primary)):
+            return link
+        return self._any(self._links)
+
+    def _any(self, links: dict[str, Link]) -> Link:
+        """One that owes no answer, if there is one."""
+        known = [self._link(links, address) for address in {*self._routes.hosts, *self._seeds}]
+        answering = [link for link in known if self._answers(link)]
+        return random.choice([e for e in answering if not e.silence()] or answering or known)
+
+    @staticmethod
+    def _answers(link: Link) -> bool:
+        if link.silence() < QUIET_SECONDS:
+            return True
+        link.probe()
+        return False
+
+    def _link(self, links: dict[str, Link], address: str) -> Link:
+        if address not in links:
+            links[address] = Link(address, self._tls, self._home, self._notice)
+        return links[address]
 
     def _primary(self, name: Name) -> str | None:
         for table in self._routes.classes:

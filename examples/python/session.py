@@ -9,7 +9,9 @@ from dataclasses import dataclass, field
 
 import client_pb2 as wire
 
-from hosts import PING_SECONDS, Hosts, Name
+from clock import lease_clock
+from hosts import Hosts, Name
+from link import PING_SECONDS
 
 PASSING = (wire.UNKNOWN, wire.UNAVAILABLE, wire.OVERLOADED)
 ATTEMPT_SECONDS = 2.0
@@ -100,20 +102,21 @@ class Session:
         self._extend(lease, sent_at)
 
     def valid(self) -> bool:
-        return not self._ended and time.monotonic() < self._lease_end
+        return not self._ended and lease_clock() < self._lease_end
 
     def owns(self, name: Name, slot: Slot) -> bool:
         """Reads the clock, so it is right even straight after a pause."""
         if slot.grant is None or slot.letting_go or slot.grant.epoch <= slot.revoked_epoch:
             return False
         needs_standing = slot.grant.needs_standing or name[0] in self._standing_classes
-        return self.valid() and (not needs_standing or time.monotonic() < self._standing_end)
+        return self.valid() and (not needs_standing or lease_clock() < self._standing_end)
 
     def hold(self, name: Name, epoch: int) -> wire.Hold:
         return wire.Hold(class_name=name[0], id=name[1], session=self.id, epoch=epoch)
 
-    async def call(self, request: wire.Request, name: Name) -> wire.Response:
-        return await repeat(self.hosts, request, name, self.timeout, self.valid)
+    async def call(self, request: wire.Request, name: Name, spent: float = 0) -> wire.Response:
+        """`spent` is how much of the timeout has gone before the request could be made."""
+        return await repeat(self.hosts, request, name, self.timeout - spent, self.valid)
 
     async def hint(self, request: wire.Request, name: Name) -> wire.Response:
         """A call that only makes a later one faster, and so is not repeated."""
@@ -124,14 +127,14 @@ class Session:
         async with asyncio.TaskGroup() as renewals:
             while self.valid():
                 due = self._extended_from + self._renewal_gap * random.uniform(0.5, 1)
-                await asyncio.sleep(max(due - time.monotonic(), random.uniform(0.05, 0.1)))
+                await asyncio.sleep(max(due - lease_clock(), random.uniform(0.05, 0.1)))
                 self._renewal_gap = 0.1  # Until one succeeds.
                 renewal = renewals.create_task(self._renew())
                 await asyncio.wait([renewal], timeout=min(ATTEMPT_SECONDS, self._ttl / 4))
 
     async def _renew(self) -> None:
         """The answer is awaited for as long as it could extend the lease."""
-        sent_at = time.monotonic()
+        sent_at = lease_clock()
         renew = wire.Request(renew=wire.SessionRef(session=self.id))
         response = await self.hosts.call(renew, None, self._ttl)
         if response.HasField("lease") and self.valid() and sent_at >= self._extended_from:

@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import ssl
 import time
+from collections.abc import Iterator
 from typing import Self
 
 import client_pb2 as wire
 
+from clock import lease_clock
 from hosts import Hosts, Name
 from session import PASSING, Session, Slot, TenureError, may_pass, repeat
 
@@ -127,15 +129,21 @@ class Tenure:
     ) -> None:
         self._hosts = Hosts(list(hosts), tls, self._notice)
         self._label, self._timeout = label, timeout
-        self._opening = asyncio.Lock()
+        self._opening: asyncio.Task[TenureError | None] | None = None
         self._session: Session | None = None
         self._renewals: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
-        await self._live_session()
+        try:
+            await self._live_session()
+        except BaseException:
+            await self.__aexit__()
+            raise
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        if self._opening:
+            self._opening.cancel()
         await self._end_session()
         self._hosts.close()
 
@@ -173,6 +181,7 @@ class Tenure:
         accept_loss: bool,
         wait: float,
     ) -> Owned:
+        began = time.monotonic()
         session, name = await self._live_session(), (class_name, id)
         # The cluster sees a session as one owner, so its own claimants must take turns here.
         while slot := session.slots.get(name):
@@ -180,8 +189,11 @@ class Tenure:
                 session.let_go(name, slot)
             if not slot.letting_go:
                 raise TenureError(wire.OWNED, f"this client holds or awaits {id}")
-            await slot.vacated.wait()
-        wait = 0 if if_owned == wire.FAIL else wait
+            with self._in_time(f"{id} is still being released"):
+                left = began + self._timeout - time.monotonic()
+                await asyncio.wait_for(slot.vacated.wait(), left)
+        # On the wire, zero is the longest wait.
+        wait_ms = 0 if if_owned == wire.FAIL else max(1, round(min(wait, 60) * 1000))
         claim = wire.Activate(
             class_name=class_name,
             id=id,
@@ -189,21 +201,22 @@ class Tenure:
             request=next(session.requests),
             create=create,
             if_owned=if_owned,
-            wait_ms=round(wait * 1000),
+            wait_ms=wait_ms,
             accept_loss=accept_loss,
             replace_own=True,
         )
-        return await self._claim(session, name, claim.request, wire.Request(activate=claim))
+        return await self._claim(session, name, claim.request, wire.Request(activate=claim), began)
 
     async def mint(self, class_name: str, state: bytes | None = None) -> Owned:
         """A state is saved as version 1."""
+        began = time.monotonic()
         session = await self._live_session()
         number = next(session.requests)
         mint = wire.Mint(class_name=class_name, session=session.id, request=number)
         if state is not None and session.api_level >= 1:
             mint.state = state
         name = class_name, f"{session.mint_prefix}{number}"
-        owned = await self._claim(session, name, number, wire.Request(mint=mint))
+        owned = await self._claim(session, name, number, wire.Request(mint=mint), began)
         if state is not None and owned.version == 0:  # The cluster still has older hosts.
             try:
                 await owned.write(state)
@@ -217,7 +230,10 @@ class Tenure:
 
     async def prefetch(self, class_name: str, id: str, *, create: bool = False) -> bool:
         """Has the object brought here for a later activation. False if that cannot be done now."""
-        session = await self._live_session()
+        session = self._session
+        if session is None or not session.valid():
+            self._reopen()
+            return False
         if session.api_level < 1:
             return False
         call = wire.Prefetch(class_name=class_name, id=id, session=session.id, create=create)
@@ -227,11 +243,11 @@ class Tenure:
         return not response.HasField("failure")
 
     async def _claim(
-        self, session: Session, name: Name, number: int, request: wire.Request
+        self, session: Session, name: Name, number: int, request: wire.Request, began: float
     ) -> Owned:
         slot = session.slots[name] = Slot(unclaimed=request.HasField("mint"))
         try:
-            grant = slot.grant = (await session.call(request, name)).grant
+            grant = slot.grant = (await session.call(request, name, time.monotonic() - began)).grant
         except BaseException as error:
             refused = isinstance(error, TenureError) and error.code != wire.UNKNOWN
             undo = wire.Activate(class_name=name[0], id=name[1], session=session.id, request=number)
@@ -247,16 +263,40 @@ class Tenure:
         return Owned(session, name, slot, grant)
 
     async def _live_session(self) -> Session:
-        async with self._opening:
-            if self._session is None or not self._session.valid():
-                await self._end_session()
-                self._session = await self._open_session()
-                self._renewals = asyncio.create_task(self._session.keep_alive())
-            return self._session
+        """Each caller waits for one timeout at most, however many others wait."""
+        with self._in_time("no session could be opened"):
+            async with asyncio.timeout(self._timeout):
+                while self._session is None or not self._session.valid():
+                    error = await asyncio.shield(self._reopen())
+                    if error and error.code != wire.UNAVAILABLE:
+                        raise error
+        return self._session
+
+    @contextlib.contextmanager
+    def _in_time(self, trouble: str) -> Iterator[None]:
+        try:
+            yield
+        except TimeoutError:
+            raise TenureError(wire.UNAVAILABLE, f"{trouble} ({self._hosts.trouble})") from None
+
+    def _reopen(self) -> asyncio.Task[TenureError | None]:
+        if self._opening is None or self._opening.done():
+            self._opening = asyncio.create_task(self._replace_session())
+        return self._opening
+
+    async def _replace_session(self) -> TenureError | None:
+        """Returns its failure, as nobody may be waiting any more."""
+        await self._end_session()
+        try:
+            self._session = await self._open_session()
+        except TenureError as error:
+            return error
+        self._renewals = asyncio.create_task(self._session.keep_alive())
+        return None
 
     async def _open_session(self) -> Session:
         request = wire.Request(open_session=wire.OpenSession(label=self._label))
-        sent_at = time.monotonic()  # Of the first attempt, which can only shorten the lease.
+        sent_at = lease_clock()  # Of the first attempt, which can only shorten the lease.
         try:
             lease = (await repeat(self._hosts, request, None, self._timeout)).lease
         except TenureError as error:

@@ -1,0 +1,168 @@
+"""One connection to one host: framing, the check of who answers, and whether it still does."""
+
+import asyncio
+import contextlib
+import itertools
+import math
+import ssl
+import time
+from collections.abc import Callable
+
+import client_pb2 as wire
+
+from home import Home, Origin
+
+CONNECT_SECONDS = 1.0
+PING_SECONDS = 2.0
+GIVE_UP_SECONDS = 8.0
+FRAME_BYTES = (4 << 20) + (64 << 10)
+
+
+def failure(code: wire.ErrorCode, message: str) -> wire.Response:
+    return wire.Response(failure=wire.Failure(code=code, message=message))
+
+
+def frame(request: wire.Request) -> bytes:
+    body = request.SerializeToString()
+    return len(body).to_bytes(4, "big") + bytes(body)
+
+
+class Link:
+    """Opened on demand, and shared by any number of calls."""
+
+    def __init__(
+        self,
+        address: str,
+        tls: ssl.SSLContext | None,
+        home: Home,
+        notice: Callable[[wire.Tenancy], None],
+    ) -> None:
+        self._address, self._tls, self._home, self._notice = address, tls, home, notice
+        self._running: asyncio.Task[None] | None = None
+        self._writer: asyncio.StreamWriter | None = None
+        self._dialled = asyncio.Event()
+        self._trouble = ""
+        self._ids = itertools.count(1)
+        self._waiting: dict[int, asyncio.Future[wire.Response]] = {}
+        self._unheard_since: float | None = None
+        self._probing: asyncio.Task[None] | None = None
+
+    def silence(self) -> float:
+        """For how long the host has owed a sign of life; for ever, if the connection failed."""
+        return 0 if self._unheard_since is None else time.monotonic() - self._unheard_since
+
+    def probe(self) -> None:
+        """Finds out in the background whether the host answers, once a second at most."""
+        if self._probing is None or self._probing.done():
+            self._probing = asyncio.create_task(self._probe())
+
+    async def call(self, request: wire.Request, seconds: float) -> wire.Response:
+        """One attempt. Once the request is on its way, any trouble is UNKNOWN."""
+        number = request.id = next(self._ids)
+        if request.ByteSize() > FRAME_BYTES:  # The host would hang up, on every other call too.
+            return failure(wire.TOO_LARGE, "a state has at most 4 MiB, and an id 256 bytes")
+        wait_end = time.monotonic() + seconds + request.activate.wait_ms / 1000
+        writer = self._writer or await self._dial(seconds)
+        if writer is None:
+            return failure(wire.UNAVAILABLE, f"cannot use {self._address}: {self._trouble}")
+        self._waiting[number] = asyncio.get_running_loop().create_future()
+        answer = self._waiting[number]
+        self._expect_answer()
+        writer.write(frame(request))
+        try:
+            await asyncio.wait([answer], timeout=min(seconds, PING_SECONDS / 2))
+            if not request.activate.wait_ms:
+                await asyncio.wait([answer], timeout=wait_end - time.monotonic())
+            # A wait for an owner lasts only while the host shows that it is alive.
+            while not answer.done() and time.monotonic() < wait_end and await self._answers_ping():
+                await asyncio.wait([answer], timeout=PING_SECONDS / 2)
+        finally:
+            del self._waiting[number]
+        if answer.done():
+            return answer.result()
+        return failure(wire.UNKNOWN, f"{self._address} did not answer")
+
+    def close(self) -> None:
+        for task in self._running, self._probing:
+            if task:
+                task.cancel()
+
+    def _expect_answer(self) -> None:
+        if self._unheard_since is None:
+            self._unheard_since = time.monotonic()
+
+    async def _answers_ping(self) -> bool:
+        return bool((await self.call(wire.Request(), PING_SECONDS)).HasField("done"))
+
+    async def _probe(self) -> None:
+        await self._answers_ping()
+        # A machine that is gone resets nothing, and its address may have a new host by now.
+        if self._running and self._writer and self.silence() > GIVE_UP_SECONDS:
+            self._running.cancel()
+        await asyncio.sleep(1)
+
+    async def _dial(self, seconds: float) -> asyncio.StreamWriter | None:
+        if self._running is None or self._running.done():
+            self._dialled, self._trouble = asyncio.Event(), "it has yet to say whose host it is"
+            self._expect_answer()
+            self._running = asyncio.create_task(self._run())
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._dialled.wait(), seconds)
+        return self._writer
+
+    async def _run(self) -> None:
+        """The connection's whole life."""
+        origin = writer = None
+        try:
+            host, _, port = self._address.rpartition(":")
+            opening = asyncio.open_connection(host.strip("[]"), port, ssl=self._tls)
+            reader, writer = await asyncio.wait_for(opening, CONNECT_SECONDS)
+            writer.write(b"TNC1" + frame(wire.Request(id=next(self._ids))))
+            greeting = await asyncio.wait_for(self._receive(reader), PING_SECONDS)
+            if greeting.HasField("failure"):
+                raise ConnectionError(greeting.failure.message)
+            origin = greeting.origin.group, greeting.origin.cluster
+            self._home.heard(self._address, origin)
+            await self._home.known.wait()
+            self._require(self._home.admits(origin), origin)
+            self._writer = writer
+            self._dialled.set()
+            while True:
+                self._deliver(await self._receive(reader), origin)
+        except (OSError, EOFError) as error:
+            self._trouble = str(error) or repr(error)
+        finally:
+            self._writer, self._unheard_since = None, -math.inf
+            self._dialled.set()
+            if writer:
+                writer.close()
+            if origin is None:
+                self._home.heard(self._address, None)
+            for answer in self._waiting.values():
+                if not answer.done():
+                    answer.set_result(failure(wire.UNKNOWN, f"{self._address}: {self._trouble}"))
+
+    async def _receive(self, reader: asyncio.StreamReader) -> wire.Response:
+        length = int.from_bytes(await reader.readexactly(4), "big")
+        self._unheard_since = None
+        return wire.Response.FromString(await reader.readexactly(length))
+
+    def _deliver(self, response: wire.Response, origin: Origin) -> None:
+        self._require(self._home.admits(origin), origin)
+        if response.HasField("lease"):
+            self._require(self._home.admits_lease(origin, response.lease), origin)
+        answer = self._waiting.get(response.id)
+        if answer and not answer.done():
+            answer.set_result(response)
+        elif response.HasField("wanted"):
+            self._notice(response.wanted)
+        elif response.id == 0 and response.HasField("failure"):
+            raise ConnectionError(response.failure.message)
+
+    @staticmethod
+    def _require(admitted: bool, origin: Origin) -> None:
+        if not admitted:
+            raise ConnectionError(
+                f"its group and cluster are {origin}, which is not known to be this client's."
+                " Name hosts of one cluster, and if that is gone for good, make a new client"
+            )
