@@ -26,7 +26,12 @@ public final class ClientCore {
   /** Starts to open a session, and keeps one open until {@link #close}. */
   public ClientCore(ClientPorts ports, Options options) {
     var router = new Router(ports, options.hosts(), this::notice);
-    context = new Context(ports, options.withObserver(GuardedObserver.of(options.observer(), ports)), router, new RetryBudget(ports));
+    context =
+        new Context(
+            ports,
+            options.withObserver(GuardedObserver.of(options.observer(), ports)),
+            router,
+            new RetryBudget(ports));
     keeper = new SessionKeeper(context);
     keeper.open();
   }

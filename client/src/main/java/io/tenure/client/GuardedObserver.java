@@ -4,7 +4,7 @@ import io.tenure.client.port.ClientPorts;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +16,9 @@ record GuardedObserver(Observer observer, ClientPorts ports) implements Observer
 
   @Override
   public Consumer<Response> began(Request request) {
-    var watcher = new AtomicReference<Consumer<Response>>(verdict -> {});
-    guard(() -> watcher.set(observer.began(request)));
-    return verdict -> guard(() -> watcher.get().accept(verdict));
+    var watcher = new ArrayList<Consumer<Response>>(1);
+    guard(() -> watcher.add(observer.began(request)));
+    return verdict -> guard(() -> watcher.forEach(told -> told.accept(verdict)));
   }
 
   @Override

@@ -1,20 +1,18 @@
 package io.tenure.client;
 
-import io.tenure.protocol.Limits;
-import java.util.Objects;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +41,17 @@ final class Link implements Connection.Listener {
     boolean overtaken();
   }
 
-  /** {@code waitNanos} is how long the request lets the host wait for an owner. A bulky call carries a state, or its answer may. */
+  /**
+   * {@code waitNanos} is how long the request lets the host wait for an owner. A bulky call carries
+   * a state, or its answer may.
+   */
   private record Attempt(
-      long sentAt, long expiry, long waitNanos, int bytes, boolean bulky, Consumer<Response> answer) {}
+      long sentAt,
+      long expiry,
+      long waitNanos,
+      int bytes,
+      boolean bulky,
+      Consumer<Response> answer) {}
 
   private final ClientPorts ports;
   private final Home home;
@@ -113,7 +119,8 @@ final class Link implements Connection.Listener {
   }
 
   /**
-   * For the session's own calls. They take a second connection while megabytes may be ahead of them on this one, either way.
+   * For the session's own calls. They take a second connection while megabytes may be ahead of them
+   * on this one, either way.
    */
   void sendAhead(Request.Builder call, long timeoutNanos, Consumer<Response> answer) {
     if (bulkyUnanswered > 0 && bypass == null) {
@@ -157,7 +164,8 @@ final class Link implements Connection.Listener {
     int bytes = Requests.stateBytes(request);
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs());
     boolean bulky = bytes > 0 || request.hasActivate() || request.hasRead();
-    attempts.put(request.getId(), new Attempt(now, now + timeoutNanos, waitNanos, bytes, bulky, answer));
+    attempts.put(
+        request.getId(), new Attempt(now, now + timeoutNanos, waitNanos, bytes, bulky, answer));
     bulkyUnanswered += bulky ? 1 : 0;
     keepTicking();
   }

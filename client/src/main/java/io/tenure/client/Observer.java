@@ -6,7 +6,10 @@ import io.tenure.protocol.wire.Tenancy;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sees what a client does to objects, on the client's thread. Histories are recorded this way. What it throws is reported as uncaught, and affects no call. */
+/**
+ * Sees what a client does to objects, on the client's thread. Histories are recorded this way. What
+ * it throws is reported as uncaught, and affects no call.
+ */
 public interface Observer {
   Observer NONE =
       new Observer() {

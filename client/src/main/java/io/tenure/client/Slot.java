@@ -4,7 +4,6 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Hold;
-import io.tenure.protocol.wire.IfOwned;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -187,7 +186,8 @@ final class Slot {
     late.forEach(
         each ->
             each.failed(
-                Failures.of(ErrorCode.UNAVAILABLE, "earlier calls on " + name + " took all its time")));
+                Failures.of(
+                    ErrorCode.UNAVAILABLE, "earlier calls on " + name + " took all its time")));
   }
 
   private void clear() {

@@ -1,6 +1,5 @@
 package io.tenure.client;
 
-import java.util.concurrent.atomic.AtomicReference;
 import com.google.protobuf.ByteString;
 import io.tenure.client.net.EventLoop;
 import java.util.List;
@@ -70,14 +69,14 @@ public final class Tenure implements AutoCloseable {
     Objects.requireNonNull(className, "className");
     Objects.requireNonNull(id, "id");
     Objects.requireNonNull(claim, "claim");
-    var cancel = new AtomicReference<Runnable>(() -> {});
+    var cancel = new CompletableFuture<Runnable>();
     CompletableFuture<Owned> future =
-        claim(done -> cancel.set(core.activate(className, id, claim, done)));
+        claim(done -> cancel.complete(core.activate(className, id, claim, done)));
     // Calls fail with a TenureException, so anything else is the application giving up.
     future.whenComplete(
         (owned, failure) -> {
           if (failure != null && !(failure instanceof TenureException)) {
-            bridge.tryRun(() -> cancel.get().run());
+            bridge.tryRun(() -> cancel.getNow(() -> {}).run());
           }
         });
     return future;

@@ -1,7 +1,7 @@
 package io.tenure.client;
 
-import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;

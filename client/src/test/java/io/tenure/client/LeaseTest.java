@@ -24,6 +24,7 @@ class LeaseTest {
     assertThat(holding.isOwned()).isFalse();
     assertThat(rig.client.hasSession()).isTrue();
   }
+
   private final List<Loss> losses = new ArrayList<>();
 
   @Test

@@ -1,7 +1,5 @@
 package io.tenure.client;
 
-import io.tenure.protocol.wire.Tenancy;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +13,7 @@ import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Tenancy;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import javax.net.ServerSocketFactory;
 import javax.net.ssl.KeyManagerFactory;

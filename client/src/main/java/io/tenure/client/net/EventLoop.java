@@ -129,7 +129,10 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
     return connection;
   }
 
-  /** A name is looked up on another thread, since that may block for seconds. The answer comes on this one. */
+  /**
+   * A name is looked up on another thread, since that may block for seconds. The answer comes on
+   * this one.
+   */
   void lookUp(String host, Consumer<List<InetAddress>> then) {
     Consumer<List<InetAddress>> answer =
         found -> {

@@ -47,8 +47,7 @@ record ObjectCalls(
     boolean needsStanding =
         objectClass.getSurvivesCluster() || session.alwaysNeedsStanding(objectClass);
     return switch (request.getCallCase()) {
-      case ACTIVATE ->
-          granted(activate(served, request.getActivate()), needsStanding);
+      case ACTIVATE -> granted(activate(served, request.getActivate()), needsStanding);
       case MINT -> granted(mint(served, request.getMint(), target), needsStanding);
       case RESERVE ->
           mints.reserve(served, target.id(), request.getReserve()).map(ObjectCalls::done);
@@ -86,8 +85,7 @@ record ObjectCalls(
     return mints.mint(served, target.id(), call).map(grant -> grant.setId(target.id()));
   }
 
-  private Async<Response.Builder> granted(
-      Async<Grant.Builder> grant, boolean needsStanding) {
+  private Async<Response.Builder> granted(Async<Grant.Builder> grant, boolean needsStanding) {
     return grant.map(g -> Response.newBuilder().setGrant(g.setNeedsStanding(needsStanding)));
   }
 }
