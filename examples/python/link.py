@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 
 import client_pb2 as wire
+from google.protobuf.message import DecodeError
 
 from home import Home, Origin
 
@@ -63,7 +64,7 @@ class Link:
             return failure(wire.TOO_LARGE, "a state has at most 4 MiB, and an id 256 bytes")
         wait_end = time.monotonic() + seconds + request.activate.wait_ms / 1000
         writer = self._writer or await self._dial(seconds)
-        if writer is None:
+        if writer is None or writer.is_closing():
             return failure(wire.UNAVAILABLE, f"cannot use {self._address}: {self._trouble}")
         self._waiting[number] = asyncio.get_running_loop().create_future()
         answer = self._waiting[number]
@@ -129,7 +130,7 @@ class Link:
             self._dialled.set()
             while True:
                 self._deliver(await self._receive(reader), origin)
-        except (OSError, EOFError) as error:
+        except (OSError, EOFError, DecodeError) as error:
             self._trouble = str(error) or repr(error)
         finally:
             self._writer, self._unheard_since = None, -math.inf

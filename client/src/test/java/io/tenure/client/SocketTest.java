@@ -148,7 +148,6 @@ class SocketTest {
       CompletableFuture<Void> closed = onItsThread.thenRun(owned::close).thenRun(tenure::close);
       owned.writeAsync(new byte[1]).handle((saved, unknown) -> true).join();
       closed.join();
-      tenure.close();
       assertThat(owned.isOwned()).isFalse();
     }
   }
