@@ -17,8 +17,8 @@ import java.util.List;
  * cannot show that, since it says nothing of heirs.
  */
 final class LossWatch {
-  /** Longer than any claim of the workload waits for an owner. */
-  private static final long WAIT_US = 20_000_000;
+  /** For a request's last hop and its turn at the record. No wait for an owner is excused. */
+  private static final long UNDER_WAY_US = 3_000_000;
 
   /**
    * A request to move an object. Its claimant may have died, and so be missing from the history.
@@ -37,12 +37,13 @@ final class LossWatch {
         .network()
         .watch(
             flight -> {
-              if (flight.body() instanceof ClusterRequest remote && remote.getFetch().hasClaim()) {
+              if (flight.body() instanceof ClusterRequest remote
+                  && (remote.getFetch().hasClaim() || remote.hasScout())) {
                 requests.add(
                     new Request(
                         remote.getTable(),
                         remote.getId(),
-                        remote.getFetch().getForSeat(),
+                        (remote.hasScout() ? remote.getScout() : remote.getFetch()).getForSeat(),
                         group.world().nowNanos() / 1000));
               }
             });
@@ -68,32 +69,40 @@ final class LossWatch {
     if (last == null || (claim.ok() && claim.era() == last.era())) {
       return;
     }
-    // A claim that failed may have moved the object all the same. A deleted one may be forgotten.
+    // A deleted object may be forgotten.
     boolean explained =
         calls.stream()
             .anyMatch(
                 call ->
                     switch (call.op()) {
                       case ACTIVATE ->
-                          reachesAbandoned(Ids.seatOf(call.session()))
-                              && (!call.ok() || call.endUs() > last.startUs());
+                          call.ok()
+                              && reachesAbandoned(Ids.seatOf(call.session()))
+                              && call.endUs() > last.startUs();
                       case DELETE -> call.minted() && call.mayHaveHappened();
                       case WRITE, READ, RELEASE, PREFETCH, HELD -> false;
                     });
-    if (!explained && !askedAwayAfter(last)) {
+    if (!explained && !askedAwayAfter(lastSeenAtHome(last, calls))) {
       throw new BrokenInvariant(
           "ONLY_THE_ABANDONED_ARE_LOST", claim + " though the object was last at " + last);
     }
   }
 
-  private boolean askedAwayAfter(Call grant) {
+  /** The last call to succeed under the grant. The object had not left when that was sent. */
+  private static Call lastSeenAtHome(Call grant, List<Call> calls) {
+    return calls.stream()
+        .filter(call -> call.ok() && call.epoch() == grant.epoch())
+        .max(Comparator.comparingLong(Call::startUs))
+        .orElseThrow();
+  }
+
+  private boolean askedAwayAfter(Call seen) {
     List<ObjectClass> classes = group.configurations().latest().getClassesList();
     return requests.stream()
         .anyMatch(
             request ->
-                request.sentUs() > grant.startUs() - WAIT_US
-                    && grant
-                        .object()
+                request.sentUs() > seen.startUs() - UNDER_WAY_US
+                    && seen.object()
                         .equals(classes.get(request.table() - 1).getName() + "/" + request.id())
                     && reachesAbandoned(request.forSeat()));
   }
