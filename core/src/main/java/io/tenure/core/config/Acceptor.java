@@ -27,10 +27,12 @@ final class Acceptor {
   private final Function<VoteCommand, Async<VoteAnswer>> commit;
   private final List<Runnable> listeners = new ArrayList<>();
   private @Nullable Async<Done> learning;
+  private long consentedNanos;
 
   Acceptor(Parts parts) {
     this.parts = parts;
-    machine = new VoteMachine(() -> parts.scheduler().soon(this::machineChanged));
+    consentedNanos = parts.nowNanos();
+    machine = new VoteMachine(() -> parts.scheduler().soon(this::machineChanged), () -> consentedNanos = parts.nowNanos());
     commit =
         parts
             .controller()
@@ -53,6 +55,11 @@ final class Acceptor {
   /** The cluster's configuration, which may be ahead of this host's or behind it. */
   Configuration configuration() {
     return state().getConfiguration();
+  }
+
+  /** Since the cluster last consented to a founding, or this process began. */
+  long sinceConsentNanos() {
+    return parts.nowNanos() - consentedNanos;
   }
 
   boolean abstains() {

@@ -3,8 +3,8 @@ package io.tenure.core.config;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.gossip.SeedPoll;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.BlankClusters;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.protocol.wire.ErrorCode;
@@ -37,12 +37,19 @@ final class Belonging {
     parts.gossip().onFirstSight(this::offered);
   }
 
-  /** Refused if there may be a group already, beside which a second would grant the same names. */
-  Async<Done> requireNoGroup() {
+  /** Refused if this cluster or one of its seeds may be in a group already. */
+  Async<BlankClusters> requireNoGroup() {
+    if (parts.controller().shardCount() == 0) {
+      return Async.refused(
+          new Refusal(ErrorCode.UNAVAILABLE, "a host has yet to hear from its controller", 1_000));
+    }
     return seeds
         .take()
         .map(
             poll -> {
+              if (Math.max(parts.held().version(), acceptor.configuration().getVersion()) > 0) {
+                throw alreadyFounded("the hosts of " + parts.ports().self().cluster());
+              }
               if (!poll.groups().isEmpty()) {
                 throw alreadyFounded("the --join addresses " + poll.groups().keySet());
               }
@@ -63,7 +70,15 @@ final class Belonging {
                         .formatted(poll.unheard()),
                     1_000);
               }
-              return Done.DONE;
+              if (!poll.silentHosts().isEmpty()) {
+                throw new Refusal(
+                    ErrorCode.UNAVAILABLE,
+                    ("the hosts %s do not answer, and their --join may lead to a group; start them,"
+                            + " or declare them lost with 'tenure cluster recover'")
+                        .formatted(poll.silentHosts()),
+                    1_000);
+              }
+              return BlankClusters.newBuilder().addAllIds(poll.blank()).build();
             });
   }
 
@@ -83,7 +98,7 @@ final class Belonging {
             1_000);
   }
 
-  private Refusal alreadyFounded(String witnesses) {
+  Refusal alreadyFounded(String witnesses) {
     parts.count("founding_refused");
     return new Refusal(
         ErrorCode.CONFLICT,
@@ -100,7 +115,7 @@ final class Belonging {
       parts.held().adopt(offer);
     } else if (own.getGroup() != 0 && !consented) {
       parts.count("foreign_group_ignored");
-    } else if (consented || names(offer)) {
+    } else if (names(offer)) {
       acceptor.learn(offer);
     } else if (parts.controller().leading() && !polling) {
       polling = true;

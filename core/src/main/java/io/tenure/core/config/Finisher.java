@@ -80,6 +80,12 @@ final class Finisher {
 
   /** A founding that came to nothing must not bar the cluster from every other. */
   private void lapse(long group) {
+    // A consent that was given again counts from then, or it might lapse under its founding.
+    long left = Settings.outwaitNanos(parts.settings().standing()) - acceptor.sinceConsentNanos();
+    if (left > 0) {
+      parts.scheduler().after(left, () -> lapse(group));
+      return;
+    }
     lapsing = false;
     if (parts.controller().leading() && acceptor.configuration().getVersion() == 0) {
       parts.count("founding_consent_lapsed");

@@ -36,6 +36,7 @@ public final class Operator {
   private final Settlement settlement;
   private final Proposer proposer;
   private final Belonging belonging;
+  private final Founding founding;
 
   Operator(
       Parts parts,
@@ -48,6 +49,7 @@ public final class Operator {
     this.settlement = settlement;
     this.proposer = proposer;
     this.belonging = belonging;
+    founding = new Founding(parts, belonging);
   }
 
   /** Makes the first configuration, classes and all. {@code CONFLICT} if there already is one. */
@@ -151,7 +153,7 @@ public final class Operator {
     GroupRelease.requireNoneOlder(base, next, survey);
     GroupRelease.requireAbleToProtect(base, next, survey);
     Configuration grouped = base.toBuilder().setGroup(next.getGroup()).build();
-    return (base.getVersion() == 0 ? belonging.requireNoGroup() : settled(base, survey))
+    return (base.getVersion() == 0 ? founding.clearTheWay(grouped, next, request.dryRun()) : settled(base, survey))
         .then(settled -> request.dryRun() ? Async.DONE : decide(grouped, next));
   }
 

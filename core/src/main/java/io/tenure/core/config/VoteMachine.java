@@ -19,9 +19,12 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
       Comparator.comparingLong(ConfigBallot::getRound).thenComparingLong(ConfigBallot::getAttempt);
 
   private final Runnable onChange;
+  private final Runnable onConsent;
   private VoteState state = VoteState.getDefaultInstance();
 
-  VoteMachine(Runnable onChange) {
+  /** The second listener is told each time that the cluster consents to a founding. */
+  VoteMachine(Runnable onChange, Runnable onConsent) {
+    this.onConsent = onConsent;
     this.onChange = onChange;
   }
 
@@ -80,8 +83,9 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
     }
     if (decided.getVersion() > version()) {
       state = state.toBuilder().setConfiguration(decided).clearPromised().clearVote().build();
-    } else if (group == 0) {
+    } else if (version() == 0) {
       state = state.toBuilder().setConfiguration(decided).build();
+      onConsent.run();
     }
     return Outcome.AGREED;
   }

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether a host with an empty folder may join the cluster that would have it. An address
  * may have passed to another group's cluster of the same name, so one seed's word is not enough:
- * more of the seeds must speak for that cluster than against it. Seeds that are blank themselves
+ * more of the seeds must speak for that cluster than against it. Nor is that enough if one is seen
+ * to lead elsewhere, as several addresses may have passed on, unless the cluster knows this host. Seeds that are blank themselves
  * know nothing, but their own seeds may: where they could tip the vote, it must be won again with
  * those added.
  */
@@ -155,11 +156,12 @@ final class Vetting {
     private void closeOne() {
       open--;
       int lead = agreeing - elsewhere.size() - silent.size() - open;
-      if (decided || (lead <= blank && open > 0)) {
+      boolean known = leader.getAcquaintance().getNameAndAddress();
+      if (decided || (open > 0 && (lead <= blank || !known))) {
         return;
       }
       decided = true;
-      if (lead <= 0) {
+      if (lead <= 0 || (!known && !elsewhere.isEmpty())) {
         verdict.refuse(refusal());
       } else if (lead > blank || widened.size() == voters.size()) {
         verdict.complete(leader);
@@ -170,10 +172,11 @@ final class Vetting {
 
     private Refusal refusal() {
       String why =
-          "has found a cluster named %s at %s, but not most of its --join addresses%s lead there%s%s. Start the right hosts, or correct --join"
+          "has found a cluster named %s at %s, but not %s of its --join addresses%s lead there%s%s. Start the right hosts, or correct --join"
               .formatted(
                   leader.getCluster(),
                   leader.getAddress(),
+                  elsewhere.isEmpty() ? "most" : "all",
                   voters.equals(seeds) ? "" : ", and of those of the blank hosts among them,",
                   elsewhere.isEmpty() ? "" : "; " + elsewhere + " lead elsewhere",
                   silent.isEmpty() ? "" : "; " + silent + " do not answer");

@@ -42,7 +42,12 @@ public final class ClusterCalls {
   }
 
   public <R extends Message> Async<R> call(long cluster, Message request, Class<R> replyType) {
-    return call(cluster, door -> messenger.call(door, request, replyType, TIMEOUT_NANOS));
+    return call(cluster, request, replyType, TIMEOUT_NANOS);
+  }
+
+  public <R extends Message> Async<R> call(
+      long cluster, Message request, Class<R> replyType, long timeoutNanos) {
+    return call(cluster, door -> messenger.call(door, request, replyType, timeoutNanos));
   }
 
   /** Has this cluster's leader answer a kind of request, once it has made sure that it leads. */

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Asks the seeds that this cluster's hosts name outside it which group they are in. That is all
@@ -27,13 +28,20 @@ public final class SeedPoll {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   /**
-   * What the seeds said. Those of a cluster that is in no group yet are left out.
+   * What the seeds said.
    *
    * @param groups of the seeds that are in one, or are silent and remembered to have been
    * @param unformed hosts in no cluster, as one is for a while after losing its disk
    * @param unheard seeds that did not answer, or could not yet speak for their cluster
+   * @param blank the other clusters that are in no group yet
+   * @param silentHosts of this cluster, whose seeds are thus unknown
    */
-  public record Result(Map<Address, Long> groups, List<Address> unformed, List<Address> unheard) {
+  public record Result(
+      Map<Address, Long> groups,
+      List<Address> unformed,
+      List<Address> unheard,
+      Set<Long> blank,
+      Set<String> silentHosts) {
     /** Whether more seeds are in the group than may be in another. */
     public boolean favours(long group) {
       long inIt = groups.values().stream().filter(each -> each == group).count();
@@ -68,16 +76,16 @@ public final class SeedPoll {
 
   /** Never refused. */
   public Async<Result> take() {
-    var result = new Result(new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
-    return gather()
+    var result = new Result(new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>(), new TreeSet<>(), new TreeSet<>());
+    return gather(result.silentHosts())
         .then(seeds -> Async.all(seeds.stream().map(seed -> ask(seed, result)).toList()))
         .map(all -> result);
   }
 
-  private Async<Set<Address>> gather() {
+  private Async<Set<Address>> gather(Set<String> silent) {
     var seeds = new LinkedHashSet<>(ownSeeds);
     List<Async<SeedList>> lists =
-        roster.hosts().stream().filter(Roster.Host::up).map(this::seedsOf).toList();
+        roster.hosts().stream().map(host -> seedsOf(host, silent)).toList();
     return Async.all(lists)
         .map(
             all -> {
@@ -87,14 +95,23 @@ public final class SeedPoll {
             });
   }
 
-  private Async<SeedList> seedsOf(Roster.Host host) {
+  private Async<SeedList> seedsOf(Roster.Host host, Set<String> silent) {
+    silent.add(host.peer().name());
+    if (!host.up()) {
+      return Async.of(SeedList.getDefaultInstance());
+    }
     return messenger
         .call(
             host.peer().address(),
             SeedListRequest.getDefaultInstance(),
             SeedList.class,
             TIMEOUT_NANOS)
-        .recover(silent -> Async.of(SeedList.getDefaultInstance()));
+        .handle(
+            list -> {
+              silent.remove(host.peer().name());
+              return Async.of(list);
+            },
+            _ -> Async.of(SeedList.getDefaultInstance()));
   }
 
   private Async<Done> ask(Address seed, Result result) {
@@ -123,6 +140,8 @@ public final class SeedPoll {
       result.groups().put(seed, reply.getDigest().getGroup());
     } else if (reply.getCatchingUp()) {
       result.unheard().add(seed);
+    } else {
+      result.blank().add(reply.getFrom());
     }
     return Async.DONE;
   }

@@ -61,7 +61,7 @@ class DecidingTest {
     var deaf = rig.world.network().drop(f -> f.body() instanceof VoteCommand && to(f, "c"));
     rig.assertRefused("a", found("abc"), ErrorCode.UNAVAILABLE, "c did not answer");
     deaf.heal();
-    rig.assertRefused("b", found("bc"), ErrorCode.UNAVAILABLE, "b belongs to another group");
+    rig.assertRefused("b", found("bc"), ErrorCode.UNAVAILABLE, "a belongs to another group");
     rig.world.runFor(ofSeconds(23));
     rig.change("b", found("bc"));
     rig.world.runFor(ofSeconds(2));

@@ -36,11 +36,29 @@ class VettingTest {
   }
 
   @Test
-  void aNewHostGoesWithMostOfItsSeeds() {
+  void aNewHostJoinsNeitherClusterWhileItsSeedsLeadToTwo() {
     displaceByNamesake(second);
     Machine<Rig.Host> fresh = rig.add("h6", "r1").start();
+    rig.world.runFor(ofSeconds(30));
+    assertThat(fresh.get().controller().clusterId()).isZero();
+    assertThat(fresh.get().controller().problem()).contains("lead elsewhere", "correct --join");
+
+    rig.seeds.remove(second.address());
+    fresh.restart();
     rig.world.runUntil(() -> fresh.get().roster().admitted());
     assertThat(fresh.get().controller().clusterId())
+        .isEqualTo(third.get().controller().clusterId());
+  }
+
+  @Test
+  void aHostThatLostItsDiskGoesBackWithMostOfItsSeeds() {
+    displaceByNamesake(second);
+    Machine<Rig.Host> wiped = rig.hosts.getLast();
+    wiped.kill();
+    wiped.disk().wipe();
+    wiped.start();
+    rig.world.runUntil(() -> wiped.get().roster().admitted());
+    assertThat(wiped.get().controller().clusterId())
         .isEqualTo(third.get().controller().clusterId());
   }
 
@@ -59,9 +77,8 @@ class VettingTest {
     assertThat(fresh.get().controller().clusterId()).isIn(0L, third.get().controller().clusterId());
 
     cut.heal();
-    rig.world.runUntil(() -> fresh.get().roster().admitted());
-    assertThat(fresh.get().controller().clusterId())
-        .isEqualTo(third.get().controller().clusterId());
+    rig.world.runFor(ofSeconds(30));
+    assertThat(fresh.get().controller().clusterId()).isZero();
   }
 
   @Test

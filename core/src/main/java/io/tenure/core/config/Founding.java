@@ -1,0 +1,149 @@
+package io.tenure.core.config;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.BlankClusters;
+import io.tenure.core.wire.ClusterCard;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.FoundingInquiry;
+import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.VoteAnswer;
+import io.tenure.core.wire.VoteCommand;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Clears the way for a first configuration. Two groups never merge, and each would grant the same
+ * names. So every cluster that the founding leads to, through its list and from seed to seed,
+ * consents to it alone, and after that finds no seed of its own silent or in a group.
+ */
+final class Founding {
+  /** An inquiry may itself wait for hosts and seeds that are silent. */
+  private static final long INQUIRY_NANOS = SECONDS.toNanos(4);
+
+  private static final long RIVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final int WAITS_FOR_A_RIVAL = 6;
+
+  private final Parts parts;
+  private final Belonging belonging;
+
+  Founding(Parts parts, Belonging belonging) {
+    this.parts = parts;
+    this.belonging = belonging;
+    parts
+        .messenger()
+        .serve(
+            FoundingInquiry.class,
+            Messenger.Scope.GROUP,
+            (from, inquiry) -> {
+              parts.calls().requireAddressedHere(inquiry.getTo());
+              return belonging.requireNoGroup();
+            });
+  }
+
+  /**
+   * Completes if the vote on the first version may begin now.
+   *
+   * @param blank version 0 of the group to be
+   */
+  Async<Done> clearTheWay(Configuration blank, Configuration first, boolean dryRun) {
+    var named = new TreeSet<>(Set.of(parts.clusterId()));
+    first.getSeatsList().stream().map(Seat::getClusterId).forEach(named::add);
+    // Once beforehand too, so that a founding which has no chance binds nobody.
+    return explore(named, new TreeSet<>())
+        .then(all -> dryRun ? Async.DONE : bind(blank, all));
+  }
+
+  private Async<Done> bind(Configuration blank, Set<Long> clusters) {
+    long beganNanos = parts.nowNanos();
+    // In one order, so that of two foundings that meet, one gets every consent.
+    Async<Done> consents = Async.DONE;
+    for (long cluster : clusters.stream().sorted(Comparator.comparing(this::name)).toList()) {
+      consents = consents.then(_ -> consent(cluster, blank, WAITS_FOR_A_RIVAL));
+    }
+    return consents
+        .then(_ -> explore(clusters, new TreeSet<>()))
+        .map(
+            found -> {
+              if (!clusters.containsAll(found)) {
+                throw tryAgain("a cluster has turned up meanwhile");
+              }
+              if (parts.nowNanos() - beganNanos > parts.settings().standing().toNanos() / 2) {
+                throw tryAgain("the clusters took so long that their consent may lapse");
+              }
+              return Done.DONE;
+            });
+  }
+
+  /** Inquires at these clusters, and at all that their seeds lead to. Gives every one asked. */
+  private Async<Set<Long>> explore(Collection<Long> clusters, Set<Long> asked) {
+    List<Long> fresh = clusters.stream().filter(asked::add).toList();
+    if (fresh.isEmpty()) {
+      return Async.of(asked);
+    }
+    return Async.all(fresh.stream().map(this::inquire).toList())
+        .then(all -> explore(all.stream().flatMap(one -> one.getIdsList().stream()).toList(), asked));
+  }
+
+  private Async<BlankClusters> inquire(long cluster) {
+    if (cluster == parts.clusterId()) {
+      return belonging.requireNoGroup();
+    }
+    var inquiry = FoundingInquiry.newBuilder().setTo(cluster).build();
+    return parts
+        .calls()
+        .call(cluster, inquiry, BlankClusters.class, INQUIRY_NANOS)
+        .recover(
+            why -> {
+              String at = "cluster %s, which this founding leads to, ".formatted(name(cluster));
+              throw switch (why.code()) {
+                case CONFLICT, UNAVAILABLE ->
+                    new Refusal(why.code(), at + "says: " + why.reason(), 1_000);
+                default -> tryAgain(at + "must answer, and run 0.3.1 or later: " + why.reason());
+              };
+            });
+  }
+
+  private Async<Done> consent(long cluster, Configuration blank, int waits) {
+    var learn = VoteCommand.newBuilder().setTo(cluster).setLearn(blank).build();
+    return parts
+        .calls()
+        .call(cluster, learn, VoteAnswer.class)
+        .handle(
+            answer -> {
+              if (answer.getVersion() > 0) {
+                throw belonging.alreadyFounded("the hosts of " + name(cluster));
+              }
+              if (answer.getOutcome() == VoteAnswer.Outcome.AGREED) {
+                return Async.DONE;
+              }
+              if (waits == 0) {
+                // If the rival has won by now, the cluster has heard of it.
+                Refusal bound = tryAgain(name(cluster) + " belongs to another group, or is founding one");
+                return inquire(cluster).then(_ -> Async.refused(bound));
+              }
+              return Delays.after(parts.scheduler(), RIVAL_NANOS)
+                  .then(_ -> consent(cluster, blank, waits - 1));
+            },
+            silence -> Async.refused(tryAgain(name(cluster) + " did not answer: " + silence.reason())));
+  }
+
+  private String name(long cluster) {
+    ClusterCard card = parts.knowledge().cards().get(cluster);
+    return card == null ? "%016x".formatted(cluster) : card.getName();
+  }
+
+  private static Refusal tryAgain(String why) {
+    return new Refusal(ErrorCode.UNAVAILABLE, "nothing was changed: " + why, 1_000);
+  }
+}
