@@ -5,6 +5,7 @@ import io.tenure.core.controller.ClusterController;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.gateway.ObjectService;
+import io.tenure.core.layout.Aftermath;
 import io.tenure.core.layout.Layout;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
@@ -28,6 +29,7 @@ public final class Node {
   private final ClusterSessions sessions;
   private final ShardService shards;
   private final Layout layout;
+  private final Aftermath aftermath;
   private final ObjectService objects;
 
   /**
@@ -60,6 +62,7 @@ public final class Node {
             shards.map(),
             shards.health());
     shards.setPolicy(layout.hostPolicy());
+    aftermath = new Aftermath(ports, controller, group, shards.map(), sessions);
     objects =
         new ObjectService(
             ports,
@@ -121,6 +124,10 @@ public final class Node {
 
   public Layout layout() {
     return layout;
+  }
+
+  public Aftermath aftermath() {
+    return aftermath;
   }
 
   public ObjectService objects() {

@@ -35,8 +35,18 @@ final class RecoverCommand implements Runnable {
   @Option(names = "--rebuild", description = "Rebuild a controller that cannot elect a leader.")
   boolean rebuild;
 
+  @Option(
+      names = "--keep-older",
+      description =
+          "After a rebuild: go on from the survivors' copies, though they may lack later writes.")
+  boolean keepOlder;
+
   @Override
   public void run() {
+    if (keepOlder) {
+      keepOlder();
+      return;
+    }
     if (rebuild || !lose.isEmpty()) {
       RecoveryPlan done =
           host.client().post(PATH, new ClusterRoutes.Recover(lose, rebuild), RecoveryPlan.class);
@@ -51,6 +61,22 @@ final class RecoverCommand implements Runnable {
               + (plan.rebuild() ? " --rebuild" : "")
               + (plan.lost().isEmpty() ? "" : " --lose " + String.join(",", plan.lost())));
     }
+  }
+
+  private void keepOlder() {
+    if (rebuild || !lose.isEmpty()) {
+      throw CommandFailure.refused(
+          "nothing was changed; give --keep-older by itself, once `tenure status` shows what the"
+              + " rebuild has left in doubt");
+    }
+    ClusterRoutes.Kept kept =
+        host.client()
+            .post("/v1/cluster/keep-older", new ClusterRoutes.KeepOlder(), ClusterRoutes.Kept.class);
+    out.print(
+        kept,
+        () ->
+            "accepted as version %d: %s\nShards that have standbys, or no copy at all, stay lost until `tenure config give-up`."
+                .formatted(kept.version(), kept.summary()));
   }
 
   private static String risks(RecoveryPlan plan) {
@@ -77,6 +103,10 @@ final class RecoverCommand implements Runnable {
           last decisions. Every session ends, so game servers must activate their objects again.
           Make sure that the missing hosts are off, not just cut off: if they run on, there will be
           two clusters named %s.
+
+          Where the missing hosts alone could meet a class's rules, they may have saved writes that
+          no survivor has. Those shards are listed as lost, until you give them up or keep the older
+          copies. If the cluster has had other hosts than these, name them in --lose too.
           """
               .formatted(plan.source(), plan.cluster()));
     }

@@ -1,6 +1,7 @@
 package io.tenure.core.backup;
 
 import io.tenure.core.config.change.Chains;
+import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
@@ -101,6 +102,7 @@ final class Musters {
         boolean doubtful = false;
         for (KeeperList list : Chains.superseded(chain).reversed()) {
           Seat holder = configView.seat(ConfigView.holder(list));
+          doubtful |= Rebuilds.of(configView.group().configuration(), holder.getId()) != null;
           doubtful |= configView.losses().gone().isGoneForAny(holder.getId(), type.getTable());
           if (list.getAbandoned() || !configView.unfinished(chain).contains(list)) {
             continue;

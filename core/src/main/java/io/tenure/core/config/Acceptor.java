@@ -44,6 +44,7 @@ final class Acceptor {
                 VoteState.getDefaultInstance());
     parts.messenger().serve(VoteCommand.class, Messenger.Scope.GROUP, (from, ask) -> answer(ask));
 
+    parts.controller().rebuild().noteConfigurationFrom(this::configuration);
     parts.held().onChange(this::keepUp);
     parts.controller().onLeadership(this::keepUp);
   }

@@ -5,6 +5,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
 import io.tenure.core.wire.HostQuery;
@@ -85,6 +86,14 @@ final class Census {
     }
   }
 
+  /** Leaves every earlier era for good. Completes once that is on the disk. */
+  Async<Done> fence(long era) {
+    Async<Done> synced = identity.join(identity.clusterId(), era);
+    consensus.fence(era);
+    link.drop();
+    return synced;
+  }
+
   private Async<HostReport> report(Peer from, HostQuery query) {
     boolean ours = query.getCluster().equals(ports.self().cluster());
     long now = ports.scheduler().nowNanos();
@@ -101,10 +110,7 @@ final class Census {
       }
     }
     if (ours && query.getClusterId() == identity.clusterId() && query.getFence() > identity.era()) {
-      var fenced = identity.join(identity.clusterId(), query.getFence());
-      consensus.fence(query.getFence());
-      link.drop();
-      return fenced.map(done -> describe(true));
+      return fence(query.getFence()).map(done -> describe(true));
     }
     HostReport report = describe(ours && query.getContacts());
     return Async.of(

@@ -20,6 +20,7 @@ import io.tenure.core.wire.ClusterRecoverRequest;
 import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.ControlImage;
 import io.tenure.core.wire.LeastRelease;
+import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.RosterCommand;
 import io.tenure.core.wire.RosterResult;
 import io.tenure.core.wire.RosterSnapshot;
@@ -80,6 +81,8 @@ public final class ClusterController implements Controller {
   private final Census census;
   private final Formation formation;
   private final Recovery recovery;
+  private final RebuildMachine rebuild = new RebuildMachine();
+  private final Function<PendingRebuild, Async<PendingRebuild>> noteRebuild;
 
   /**
    * Throws a refusal if the disk is another host's, or of an unknown format.
@@ -117,6 +120,9 @@ public final class ClusterController implements Controller {
             RosterSnapshot.getDefaultInstance());
     var none = LeastRelease.getDefaultInstance();
     var raiseFloor = register(ReleaseFloor.NAME, floor, none, none, none);
+    var noRebuild = PendingRebuild.getDefaultInstance();
+    noteRebuild = register(RebuildMachine.NAME, rebuild, noRebuild, noRebuild, noRebuild);
+    machines.onApplied(rebuild::announce);
     machines.onApplied(roster::announce);
     machines.onApplied(floor::announce);
     link.onBeat(
@@ -167,6 +173,30 @@ public final class ClusterController implements Controller {
     census.vouchFor(groupOnceAt);
   }
 
+  @Override
+  public RebuildMachine rebuild() {
+    return rebuild;
+  }
+
+  @Override
+  public Async<Done> endRebuild(long era) {
+    var over = PendingRebuild.newBuilder().setEra(era).setOver(true).build();
+    return noteRebuild.apply(over).map(_ -> Done.DONE);
+  }
+
+  @Override
+  public void leaveErasBefore(long era) {
+    if (era > identity.era()) {
+      ports.probe().count("controller_left_behind");
+      census.fence(era);
+    }
+  }
+
+  @Override
+  public boolean isLeftBehind() {
+    return machines.era() != 0 && machines.era() < identity.era();
+  }
+
   public Roster roster() {
     return roster;
   }
@@ -211,6 +241,10 @@ public final class ClusterController implements Controller {
           + " "
           + requireNonNullElse(
               link.doubt(), "has found no cluster; check --join, or run `tenure cluster init`");
+    } else if (isLeftBehind()) {
+      return ports.self()
+          + " is from before a `cluster recover --rebuild`, and serves nothing. If that declared it"
+          + " lost, start it with an empty folder; if that did not finish, run it again";
     } else if (link.leader() == null) {
       return ports.self() + " reaches no leader of its cluster's controller";
     }

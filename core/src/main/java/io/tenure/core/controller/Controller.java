@@ -55,6 +55,17 @@ public interface Controller {
    */
   void vouchFor(ToLongFunction<Address> groupOnceAt);
 
+  RebuildMachine rebuild();
+
+  /** On the leader: lets the shards open, and sessions begin, after the rebuild of that era. */
+  Async<Done> endRebuild(long era);
+
+  /** Takes no further part in the controller as it was before the rebuild that began that era. */
+  void leaveErasBefore(long era);
+
+  /** Whether this host knows of a rebuild that its copy of the controller's state is from before. */
+  boolean isLeftBehind();
+
   /** The last position that this host has applied. */
   long position();
 

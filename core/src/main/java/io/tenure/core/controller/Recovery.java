@@ -4,6 +4,7 @@ import io.tenure.core.controller.raft.Consensus;
 import io.tenure.core.controller.raft.Marks;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
@@ -16,6 +17,7 @@ import io.tenure.core.wire.ControlFounding;
 import io.tenure.core.wire.HostQuery;
 import io.tenure.core.wire.HostReport;
 import io.tenure.core.wire.RosterCommand;
+import io.tenure.core.wire.RosterHost;
 import io.tenure.core.wire.RosterNames;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
@@ -69,6 +71,7 @@ final class Recovery {
         .take(HostQuery.newBuilder(), List.of())
         .then(
             found -> {
+              requireAbleTo(request, found);
               var source = new Address(source(found).getAddress());
               return messenger.call(source, request, ClusterRecoverReply.class, CALL_NANOS);
             });
@@ -113,7 +116,7 @@ final class Recovery {
         .then(
             found -> {
               HostReport source = source(found);
-              ClusterRecoverReply plan = plan(found, !works(source, found));
+              ClusterRecoverReply plan = plan(request, found, !works(source, found));
               if (!request.getConfirmed()) {
                 return Async.of(plan);
               }
@@ -125,22 +128,44 @@ final class Recovery {
   }
 
   private List<Address> addresses(Address asker) {
-    var known = RosterMachine.replay(ports.self(), consensus.everything()).hosts().stream();
+    var known = roster().hosts().stream();
     return Stream.concat(Stream.of(asker), known.map(host -> host.peer().address())).toList();
   }
 
-  private ClusterRecoverReply plan(Census.Result found, boolean rebuild) {
+  private ClusterRecoverReply plan(ClusterRecoverRequest request, Census.Result found, boolean rebuild) {
     List<String> survivors = found.names();
     var plan =
         ClusterRecoverReply.newBuilder()
             .addAllSurvivors(survivors)
             .setRebuild(rebuild)
             .setSource(ports.self().name());
-    RosterMachine.replay(ports.self(), consensus.everything()).hosts().stream()
-        .map(host -> host.peer().name())
+    // The survivors may have been away when a host was added, so an operator may name more.
+    Stream.concat(
+            roster().hosts().stream().map(host -> host.peer().name()),
+            rebuild ? request.getLostList().stream() : Stream.empty())
+        .distinct()
         .filter(name -> !survivors.contains(name))
         .forEach(plan::addLost);
     return plan.build();
+  }
+
+  private RosterMachine roster() {
+    return RosterMachine.replay(ports.self(), consensus.everything());
+  }
+
+  /** An earlier release would serve whatever its disk has. */
+  private static void requireAbleTo(ClusterRecoverRequest request, Census.Result found) {
+    List<String> older =
+        found.hosts().stream()
+            .filter(host -> !new Release(host.getRelease()).atLeast(Release.V0_3_1))
+            .map(HostReport::getName)
+            .toList();
+    if (request.getRebuild() && !older.isEmpty()) {
+      throw new Refusal(
+          ErrorCode.CHANGE_PENDING,
+          "a rebuild needs every running host on release %s or later; restart %s with it first"
+              .formatted(Release.V0_3_1, String.join(", ", older)));
+    }
   }
 
   /** A working controller may lose some of its missing hosts; a rebuilt one must lose them all. */
@@ -182,7 +207,8 @@ final class Recovery {
         .take(HostQuery.newBuilder().setClusterId(identity.clusterId()).setFence(era), hints)
         .then(
             fenced -> {
-              ClusterRecoverReply plan = plan(fenced, true);
+              ClusterRecoverReply plan = plan(request, fenced, true);
+              requireAbleTo(request, fenced);
               requireAgreed(request, plan);
               if (latestEra(fenced) != era
                   || Marks.before(consensus.knows(), source(fenced).getKnows())) {
@@ -196,10 +222,24 @@ final class Recovery {
                   .found(
                       identity.clusterId(),
                       ControlFounding.newBuilder().setEra(era).build(),
-                      ControlBatch.newBuilder().addCommands(lose(plan.getLostList())),
+                      ControlBatch.newBuilder()
+                          .addCommands(ReleaseFloor.command(Release.V0_3_1))
+                          .addCommands(RebuildMachine.begin(era, withoutDisks(plan, fenced)))
+                          .addCommands(lose(plan.getLostList())),
                       fenced)
                   .map(done -> plan);
             });
+  }
+
+  /** The lost hosts, and those that run from another folder than the roster has for them. */
+  private List<RosterHost> withoutDisks(ClusterRecoverReply plan, Census.Result found) {
+    RosterMachine roster = roster();
+    Stream<String> replaced =
+        found.hosts().stream()
+            .filter(host -> roster.host(host.getName()) != null)
+            .filter(host -> !roster.hasDisk(host.getName(), host.getDisk()))
+            .map(HostReport::getName);
+    return Stream.concat(plan.getLostList().stream(), replaced).map(roster::stored).toList();
   }
 
   private static ControlCommand lose(List<String> names) {

@@ -207,6 +207,12 @@ final class RosterMachine
     return entry == null ? Release.V0_2 : entry.release();
   }
 
+  /** As the roster has it; only the name, if it does not. */
+  RosterHost stored(String name) {
+    Entry entry = entries.get(name);
+    return (entry == null ? RosterHost.newBuilder().setName(name) : entry.stored()).build();
+  }
+
   /** The oldest release of any host, up or down. */
   Release oldestRelease() {
     return entries.values().stream().map(Entry::release).min(naturalOrder()).orElse(Release.V0_2);

@@ -82,6 +82,10 @@ final class StateMachines implements Machine {
     listeners.add(listener);
   }
 
+  long era() {
+    return era;
+  }
+
   long index() {
     return index;
   }

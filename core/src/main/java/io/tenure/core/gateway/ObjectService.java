@@ -35,6 +35,7 @@ import io.tenure.core.move.Salvage;
 import io.tenure.core.move.Scouts;
 import io.tenure.core.move.Survey;
 import io.tenure.core.move.Travellers;
+import io.tenure.core.move.Verification;
 import io.tenure.core.ownership.Announcements;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Mints;
@@ -94,7 +95,7 @@ public final class ObjectService {
     var owners = new Owners(ports, configView, sessions);
     var announcements = new Announcements(ports.scheduler());
     var waiters = new Waiters(ports.scheduler());
-    var callers = new ClosableSessions(sessions, group);
+    var callers = new ClosableSessions(sessions, group, controller);
     var grants = new Grants(configView, callers, records, owners, work.memory());
     var ownerCalls = new OwnerCalls(configView, callers, records, waiters, work.memory());
 
@@ -103,6 +104,7 @@ public final class ObjectService {
 
     var arrivals = new Arrivals(ports.probe(), configView, rpc, records, directory);
     var survey = new Survey(configView, rpc, records, owners, new Placements(layout));
+    records.settleDoubtsWith(new Verification(ports.probe(), configView, survey));
     directory.findLostEntriesWith(new LostEntries(configView, survey));
     var salvage = new Salvage(ports.probe(), configView, records, directory, survey);
     new Departures(

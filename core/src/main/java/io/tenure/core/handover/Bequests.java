@@ -1,6 +1,8 @@
 package io.tenure.core.handover;
 
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Rebuilds;
+import java.util.stream.Collectors;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -75,6 +77,10 @@ public final class Bequests {
 
   /** Gives the ids that are left. The present holder has each of the others, or a later record. */
   Async<Set<String>> bequeathAll(ServedShard served, List<Scanned> lot, Duty duty) {
+    // A rebuilt holder has only candidates, which the heir must look into one by one.
+    if (Rebuilds.of(configView.group().configuration(), duty.member()) != null) {
+      return Async.of(lot.stream().map(each -> each.key().id()).collect(Collectors.toSet()));
+    }
     KeeperList to = current(served.table(), duty.subject());
     var taker = new Taker(served.table(), duty.subject(), to.getIndex());
     ClusterRequest.Builder request = invitation(served, lot.getFirst().key(), duty);

@@ -1,6 +1,10 @@
 package io.tenure.core.handover;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Rebuilds;
+import io.tenure.core.record.Doubt;
+import io.tenure.core.wire.Rebuild;
 import io.tenure.core.config.change.Chains;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
@@ -96,6 +100,9 @@ public final class Heir implements SeatRecords.Inheritance {
     /** Holders, by their first lists, that have said that they have no record. */
     private final Set<Integer> without = new HashSet<>();
 
+    /** The rebuild that whoever gave the last answer has been through, if any. */
+    private @Nullable Rebuild doubtedFor;
+
     private int finishedBelow;
     private boolean skippedLost;
 
@@ -143,6 +150,10 @@ public final class Heir implements SeatRecords.Inheritance {
       return skippedLost || (loss != null && loss.getVersion() > retiredIn);
     }
 
+    private @Nullable Rebuild rebuildOf(KeeperList list) {
+      return Rebuilds.of(configView.group().configuration(), ConfigView.holder(list));
+    }
+
     private Async<ClusterAnswer> read(KeeperList list) {
       Seat holder = configView.seat(ConfigView.holder(list));
       // Only a seat's first holder grants, so a later one has no owners to outwait.
@@ -152,11 +163,13 @@ public final class Heir implements SeatRecords.Inheritance {
           Recall.newBuilder()
               .setIndex(list.getIndex())
               .setIfOwned(terms.ifOwned())
-              .setOutwaited(leftNanos == 0);
+              .setOutwaited(leftNanos == 0)
+              .setWillVerify(rebuildOf(list) != null);
       return rpc.ask(holder.getId(), request().setRecall(recall))
           .handle(
               answer -> {
                 without.add(list.getHolderSince());
+                doubtedFor = rebuildOf(list);
                 return Async.of(answer);
               },
               refusal -> {
@@ -175,6 +188,7 @@ public final class Heir implements SeatRecords.Inheritance {
 
     private Async<ClusterAnswer> readStandbys(KeeperList list, Recall recall) {
       probe.count("handover_from_standbys");
+      doubtedFor = null;
       List<Async<ClusterAnswer>> copies =
           ConfigView.standbys(list).stream()
               .map(standby -> rpc.ask(standby, request().setRecallCopy(recall)))
@@ -209,9 +223,15 @@ public final class Heir implements SeatRecords.Inheritance {
         probe.count("handover_outdated_by_abandoned_list");
         return Async.DONE;
       }
+      // A pointer is true however old it is.
+      Head judged =
+          doubtedFor == null || found.getKind() == Head.Kind.MOVED
+              ? found
+              : terms.verdict().on(new Doubt(found, doubtedFor));
       probe.count("handover_inherited");
       return record.change(
-          terms.onward().apply(inherited(found).build()).toBuilder(), answer.getBody());
+          terms.onward().apply(inherited(judged).build()).toBuilder(),
+          judged.getKind() == found.getKind() ? answer.getBody() : ByteString.EMPTY);
     }
 
     private ClusterRequest.Builder request() {

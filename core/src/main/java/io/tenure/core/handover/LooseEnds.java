@@ -5,6 +5,7 @@ import io.tenure.core.move.Arrivals;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Custody;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -170,7 +171,7 @@ public final class LooseEnds {
           boolean lostPointer = head.getKind() == Head.Kind.NONE && record.afterLoss();
           return (pointer || lostPointer
                   ? record.change(tombstone, ByteString.EMPTY)
-                  : served.confirm())
+                  : Custody.secure(record))
               .map(done -> ClusterRpc.DONE);
         });
   }

@@ -1,6 +1,7 @@
 package io.tenure.core.handover;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -41,6 +42,11 @@ public final class Predecessor {
   private Async<ClusterAnswer> asHolder(ServedShard served, ClusterRequest request) {
     Recall recall = request.getRecall();
     int since = recalled(served, request, recall).getHolderSince();
+    if (!recall.getWillVerify()
+        && Rebuilds.of(configView.group().configuration(), request.getToSeat()) != null) {
+      throw Refusals.unavailable(
+          "the object's last cluster was rebuilt, and its heir has not heard so or runs a release before 0.3.1");
+    }
     var key = new Key(Key.Kind.HOME, request.getSubject(), since, request.getId());
     // Once the shard is pinned, no primary of it will grant or move this record again.
     return served

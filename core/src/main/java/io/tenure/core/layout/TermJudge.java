@@ -44,6 +44,10 @@ final class TermJudge {
     return verdict.isEmpty() ? null : verdict;
   }
 
+  static boolean isStrictAndFixed(Rule rule) {
+    return rule.strict() && !rule.tag().equals(Site.FREEDISK) && !rule.tag().equals(Site.SHARDS);
+  }
+
   private String judge(Table table, ShardTerm term) {
     var sites = new ArrayList<Site>();
     for (ShardMember member : term.getMembersList()) {
@@ -58,8 +62,7 @@ final class TermJudge {
       return "%s: a shard is about to grow to %s replicas".formatted(table.name(), replicas);
     }
     for (Rule rule : table.policy().rules()) {
-      boolean fixed = !rule.tag().equals(Site.FREEDISK) && !rule.tag().equals(Site.SHARDS);
-      if (fixed && rule.strict() && rule.breaches(sites, replicas) > 0) {
+      if (isStrictAndFixed(rule) && rule.breaches(sites, replicas) > 0) {
         return "%s: replicas on %s break '%s', and are about to move"
             .formatted(table.name(), names, rule);
       }

@@ -143,7 +143,7 @@ public final class Survey {
    * One cluster request asks a cluster about all the seats that it holds, however many it has
    * inherited.
    */
-  private Async<Sightings> ask(int table, String id, Peek peek, IntPredicate wanted) {
+  Async<Sightings> ask(int table, String id, Peek peek, IntPredicate wanted) {
     boolean together = configView.group().groupRuns(Release.V0_3);
     var batches = new LinkedHashMap<Batch, List<Integer>>();
     for (ListChain chain : configView.chains(table)) {
@@ -197,17 +197,21 @@ public final class Survey {
   }
 
   private Async<ClusterAnswer> look(ServedShard served, ClusterRequest request, int seat) {
+    String id = request.getId();
+    Function<SeatRecord, Async<ClusterAnswer>> show = record -> answer(record, request.getPeek());
+    Function<Head, ClusterAnswer> asItIs = head -> ClusterAnswer.newBuilder().setHead(head).build();
     // A blank may get the name a new first home, so no later primary may act on a lost decision.
+    // Nor may one end a move that a rebuilt cluster has forgotten.
     return served
-        .pin(configView.losses().entryLostIn(Directory.name(served.table(), request.getId())))
+        .pin(
+            request.getPeek().getCandidates()
+                ? request.getVersion()
+                : configView.losses().entryLostIn(Directory.name(served.table(), id)))
         .then(
             pinned ->
-                records.current(
-                    served,
-                    seat,
-                    request.getId(),
-                    IfOwned.FAIL,
-                    record -> answer(record, request.getPeek())));
+                request.getPeek().getCandidates()
+                    ? records.orCandidate(served, seat, id, show, asItIs)
+                    : records.current(served, seat, id, IfOwned.FAIL, show));
   }
 
   private Async<ClusterAnswer> answer(SeatRecord record, Peek peek) {

@@ -2,6 +2,7 @@ package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Custody;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
@@ -106,7 +107,7 @@ public final class OwnerCalls {
         record -> {
           Head head = record.head();
           if (head.getKind() == Head.Kind.DELETED) {
-            return Async.DONE;
+            return Custody.secure(record);
           }
           if (!head.getOwned()) {
             return served.refuse(stale());

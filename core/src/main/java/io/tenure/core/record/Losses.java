@@ -2,6 +2,7 @@ package io.tenure.core.record;
 
 import io.tenure.core.config.change.Gate;
 import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
@@ -25,6 +26,11 @@ public final class Losses {
 
   /** Whether the seat may have had a record of the name that is gone for good. */
   public boolean mayHaveTaken(int table, int seat, String id) {
+    return wroteOff(table, seat, id) || Rebuilds.keptOlder(configuration(), table, seat);
+  }
+
+  /** The same, but for older copies that were kept: there a name that nobody knows of is new. */
+  public boolean wroteOff(int table, int seat, String id) {
     return ConfigView.current(configView.chain(table, seat)).getAfterLoss()
         || ofOnlyCopy(table, seat, id) != null
         || writtenOffIn(table, seat, id) != 0;

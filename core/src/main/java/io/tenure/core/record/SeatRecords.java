@@ -11,6 +11,7 @@ import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Parcel;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
+import java.util.ArrayList;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,10 +29,24 @@ public final class SeatRecords {
    *
    * @param ifOwned what to do about an owner that a retired holder still has
    * @param onward a change that the turn would make next, which can then share the commit
+   * @param verdict on a record from before a rebuild
    */
-  public record Terms(IfOwned ifOwned, UnaryOperator<Head> onward) {
+  public record Terms(IfOwned ifOwned, UnaryOperator<Head> onward, Doubt.Verdict verdict) {
+    public Terms(IfOwned ifOwned, UnaryOperator<Head> onward) {
+      this(
+          ifOwned,
+          onward,
+          _ -> {
+            throw Refusals.superseded();
+          });
+    }
+
     public static Terms of(IfOwned ifOwned) {
       return new Terms(ifOwned, UnaryOperator.identity());
+    }
+
+    private Terms with(Doubt.Verdict reached) {
+      return new Terms(ifOwned, onward, reached);
     }
   }
 
@@ -44,11 +59,17 @@ public final class SeatRecords {
   private final ClusterRpc rpc;
   private final Inheritance inheritance;
   private Consumer<SeatRecord> changeListener = record -> {};
+  private Doubt.Judge judge = (_, _, _) -> Async.refused(Refusals.superseded());
 
   public SeatRecords(ConfigView configView, ClusterRpc rpc, Inheritance inheritance) {
     this.configView = configView;
     this.rpc = rpc;
     this.inheritance = inheritance;
+  }
+
+  /** The judge asks the seats, which is the business of a later layer. */
+  public void settleDoubtsWith(Doubt.Judge seats) {
+    judge = seats;
   }
 
   /** Told of each record after a turn that changed more than its owner. */
@@ -75,6 +96,19 @@ public final class SeatRecords {
   public <T> Async<T> current(
       ServedShard served, int seat, String id, Terms terms, Function<SeatRecord, Async<T>> work) {
     return current(served, seat, id, terms, Purpose.OTHER_CALL, work);
+  }
+
+  /** For a judge, who would wait for itself: a record in doubt is only shown, and not inherited. */
+  public <T> Async<T> orCandidate(
+      ServedShard served,
+      int seat,
+      String id,
+      Function<SeatRecord, Async<T>> work,
+      Function<Head, T> inDoubt) {
+    return unlessInDoubt(
+        Terms.of(IfOwned.FAIL),
+        terms -> inherited(served, seat, id, terms, Purpose.OTHER_CALL, work),
+        doubt -> Async.of(inDoubt.apply(doubt.candidate())));
   }
 
   /** The true record, for a sweep. */
@@ -129,6 +163,36 @@ public final class SeatRecords {
   }
 
   private <T> Async<T> current(
+      ServedShard served,
+      int seat,
+      String id,
+      Terms terms,
+      Purpose purpose,
+      Function<SeatRecord, Async<T>> work) {
+    if (configView.group().configuration().getRebuildsCount() == 0) {
+      return inherited(served, seat, id, terms, purpose, work);
+    }
+    Function<Terms, Async<T>> turn = given -> inherited(served, seat, id, given, purpose, work);
+    return unlessInDoubt(
+        terms,
+        turn,
+        _ -> judge.hear(served.table(), seat, id).then(verdict -> turn.apply(terms.with(verdict))));
+  }
+
+  /** Takes a turn that ends, having changed nothing, if it meets a record in doubt. */
+  private static <T> Async<T> unlessInDoubt(
+      Terms terms, Function<Terms, Async<T>> turn, Function<Doubt, Async<T>> instead) {
+    var met = new ArrayList<Doubt>(0);
+    Doubt.Verdict none =
+        doubt -> {
+          met.add(doubt);
+          throw Refusals.superseded();
+        };
+    return turn.apply(terms.with(none))
+        .recover(refusal -> met.isEmpty() ? Async.refused(refusal) : instead.apply(met.getFirst()));
+  }
+
+  private <T> Async<T> inherited(
       ServedShard served,
       int seat,
       String id,

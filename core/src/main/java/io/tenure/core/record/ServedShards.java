@@ -84,6 +84,9 @@ public final class ServedShards {
       primary.onEnd(() -> servedShards.remove(shard.packed(), opened));
       served = opened;
     }
+    if (controller.isLeftBehind()) {
+      throw Refusals.unavailable("this host's cluster is being rebuilt, or was rebuilt without it");
+    }
     if (served.leastVersion() > group.configuration().getVersion()) {
       group.catchUp(served.leastVersion());
       throw Refusals.unavailable("this host is catching up with the configuration");

@@ -1,6 +1,7 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ClusterAnswer;
@@ -157,6 +158,10 @@ public final class Standby {
         || request.getList() < Math.max(mark.getOpenFrom(), mark.getFinishedBelow())
         || configView.group().finished(chain, list)) {
       throw Refusals.unavailable("the object's records have been handed over");
+    }
+    // The shard may have forgotten a seal. A holder that is still joined has a later list by now.
+    if (Rebuilds.of(configView.group().configuration(), request.getToSeat()) != null) {
+      throw Refusals.unavailable("the standby has been rebuilt since the list was made");
     }
     configView.losses().requireMemory(request.getToSeat(), list, served);
     return ClusterRpc.DONE;

@@ -17,6 +17,10 @@ public record Outage(ShardId shard, boolean lost, String reason) {
     if (state == null) {
       return "this host has not yet heard from its controller where the shard is";
     }
+    if (state.getLost() && state.getMayBeOlder()) {
+      return "it is LOST: the hosts that a rebuild gave up may have saved writes that no surviving"
+          + " disk has. See `tenure cluster recover --keep-older` and `tenure config give-up`";
+    }
     if (state.getLost()) {
       return "it is LOST: no surviving disk has all its writes, which were on "
           + String.join(", ", lastHolders(state))
@@ -49,7 +53,7 @@ public record Outage(ShardId shard, boolean lost, String reason) {
               .map(host -> host.peer().name())
               .toList();
       return silent.isEmpty()
-          ? "no surviving disk is known to have its latest writes"
+          ? "it has yet to be opened after a recovery"
           : "after a recovery it waits for " + String.join(", ", silent) + returnOrRecover();
     }
     List<String> down = down(state, roster);

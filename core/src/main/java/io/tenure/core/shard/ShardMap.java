@@ -4,6 +4,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ShardGivenUp;
 import io.tenure.core.wire.ShardPlacement;
+import io.tenure.core.wire.ShardRebuilt;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.TermIssue;
 import java.util.Collection;
@@ -38,6 +39,9 @@ public interface ShardMap {
 
   /** Has lost shards start again, empty. Each order counts once, however often it is given. */
   Async<Done> giveUp(List<ShardGivenUp> shards);
+
+  /** Passes on what a configuration says of a rebuild. One that is out of date does nothing. */
+  Async<Done> noteRebuilt(List<ShardRebuilt> shards);
 
   /** Substitutes may be on their way until this ends, so that moment's wait is longer. */
   void planningUntil(Async<?> placed);

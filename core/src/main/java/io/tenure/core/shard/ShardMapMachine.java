@@ -10,6 +10,7 @@ import io.tenure.core.wire.ShardMapCommand;
 import io.tenure.core.wire.ShardMapResult;
 import io.tenure.core.wire.ShardMapSnapshot;
 import io.tenure.core.wire.ShardPlacement;
+import io.tenure.core.wire.ShardRebuilt;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.wire.TermIssue;
@@ -104,6 +105,11 @@ public final class ShardMapMachine
     return submit(shards, part -> ShardMapCommand.newBuilder().addAllGivenUp(part));
   }
 
+  @Override
+  public Async<Done> noteRebuilt(List<ShardRebuilt> shards) {
+    return submit(shards, part -> ShardMapCommand.newBuilder().addAllRebuilt(part));
+  }
+
   public Async<Done> report(List<TermProgress> reports) {
     return submit(reports, part -> ShardMapCommand.newBuilder().addAllProgress(part));
   }
@@ -143,6 +149,14 @@ public final class ShardMapMachine
       ShardState state = states.get(shard);
       if (state != null && state.getGivenUpIn() < order.getVersion()) {
         put(shard, givenUp(state, order.getVersion()), changed);
+      }
+    }
+    for (ShardRebuilt order : command.getRebuiltList()) {
+      ShardId shard = ShardId.unpack(order.getShard());
+      ShardState state = states.get(shard);
+      if (state != null && state.getGivenUpIn() < order.getVersion()) {
+        ShardState.Builder noted = state.toBuilder().setGivenUpIn(order.getVersion()).clearLost();
+        put(shard, noted.setMayBeOlder(order.getMayBeOlder()).build(), changed);
       }
     }
     for (TermIssue issue :
@@ -242,7 +256,7 @@ public final class ShardMapMachine
       former.addAll(Terms.holders(state));
       Terms.hosts(state.getNext()).forEach(former::remove);
       result.setOpen(state.getNext()).clearNext().clearEarly().clearRecovering().clearDeclined();
-      result.clearFormer().addAllFormer(former);
+      result.clearMayBeOlder().clearFormer().addAllFormer(former);
     } else if (progress.getTerm() != state.getOpen().getNumber()) {
       return state;
     }

@@ -67,6 +67,10 @@ public final class Terms {
     return false;
   }
 
+  public static boolean isShortHanded(ShardTerm term) {
+    return term.getMembersCount() < term.getReplicas();
+  }
+
   /** Whether the open term can serve only once a former member has supplied what it lacks. */
   public static boolean lacksCompleteMember(ShardState state) {
     return state.getPrimaryFilling() && state.getCompleteCount() == 0 && !state.hasNext();

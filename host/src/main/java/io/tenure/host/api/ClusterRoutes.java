@@ -1,6 +1,8 @@
 package io.tenure.host.api;
 
 import io.tenure.core.Node;
+import io.tenure.core.config.ChangeRequest;
+import io.tenure.core.config.change.Change;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.rpc.Async;
 import io.tenure.host.http.Role;
@@ -17,6 +19,12 @@ public final class ClusterRoutes implements RouteSet {
 
   /** The body of {@code POST /v1/cluster/recover}: the parts of the plan that were agreed to. */
   public record Recover(List<String> lost, boolean rebuild) {}
+
+  /** The body of {@code POST /v1/cluster/keep-older}. */
+  public record KeepOlder() {}
+
+  /** Its answer: the configuration that says so. */
+  public record Kept(long version, String summary) {}
 
   @Override
   public void addTo(Router router, Node node) {
@@ -35,5 +43,18 @@ public final class ClusterRoutes implements RouteSet {
         Role.OPERATOR,
         Recover.class,
         (call, body) -> controller.recover(body.lost(), body.rebuild()));
+    router.post(
+        "/v1/cluster/keep-older",
+        Role.OPERATOR,
+        KeepOlder.class,
+        (call, body) -> keepOlder(node, call.principal()));
+  }
+
+  private static Async<Kept> keepOlder(Node node, String author) {
+    var change = new Change.KeepOlder(node.ports().self().cluster(), node.controller().clusterId());
+    return node.group()
+        .operator()
+        .change(new ChangeRequest(change, null, "", author, false))
+        .map(outcome -> new Kept(outcome.configuration().getVersion(), outcome.summary()));
   }
 }

@@ -24,6 +24,10 @@ public final class Reporter {
 
   /** Why this host grants nothing; null if it is ready. */
   public @Nullable Refusal problem() {
+    String rebuilt = node.aftermath().problem();
+    if (rebuilt != null) {
+      return new Refusal(ErrorCode.UNAVAILABLE, rebuilt);
+    }
     if (node.group().active()) {
       return null;
     }

@@ -45,6 +45,11 @@ final class Stage {
   private final Map<String, SimClient> clients = new HashMap<>();
 
   Stage(List<String> joined, String... spare) {
+    this(3, joined, spare);
+  }
+
+  /** Each rack is one host. */
+  Stage(int racks, List<String> joined, String... spare) {
     Settings usual = Settings.DEFAULTS;
     group =
         new SimGroup(
@@ -59,7 +64,7 @@ final class Stage {
     var all = new ArrayList<>(joined);
     all.addAll(List.of(spare));
     for (String cluster : all) {
-      group.addCluster(cluster, 3, 3);
+      group.addCluster(cluster, racks, racks);
       all.stream()
           .filter(other -> !other.equals(cluster))
           .forEach(other -> world.network().roundTrip(cluster, other, ROUND_TRIP));

@@ -40,6 +40,8 @@ class LastRackTest {
     var controller = group.host("use/h3").get().controller();
     var plan = world.await(controller.planRecovery());
     world.await(controller.recover(plan.lost(), plan.rebuild()));
+    lost.forEach(host -> host.disk().wipe());
+    lost.forEach(Machine::start);
     world.runFor(Duration.ofSeconds(30));
 
     assertThat(group.host("use/h3").get().shards().unavailable()).isEmpty();

@@ -13,6 +13,8 @@ import io.tenure.core.store.LogStore;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.work.WorkScheduler;
+import io.tenure.core.wire.PendingRebuild;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -37,6 +39,15 @@ final class ShardHost implements HostPolicy {
     store = new LogStore(ports, work);
     shards = new ShardService(ports, messenger, work, controller, controller.roster(), store);
     shards.setPolicy(this);
+    ports.scheduler().every(Duration.ofSeconds(1).toNanos(), this::endRebuild);
+  }
+
+  /** There is no group here to record it. */
+  private void endRebuild() {
+    PendingRebuild pending = controller.rebuild().pending();
+    if (pending != null && controller.leading()) {
+      controller.endRebuild(pending.getEra());
+    }
   }
 
   ShardHost start() {

@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.wire.Rebuild;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,21 @@ public sealed interface Change {
       return List.of(cluster);
     }
   }
+
+  /**
+   * Says that a cluster's controller was rebuilt. Its leader asks for this by itself.
+   *
+   * @param facts all but the version
+   */
+  record Rebuilt(String cluster, int shardCount, Rebuild facts) implements Change {
+    @Override
+    public List<String> clusters() {
+      return List.of(cluster);
+    }
+  }
+
+  /** Has a rebuilt cluster go on from the only copies that it has, though they may be older. */
+  record KeepOlder(String cluster, long clusterId) implements Change {}
 
   /** Closes the group to game servers, and begins an era above both its own and {@code era}. */
   record BeginRestore(String backup, int era) implements Change {}

@@ -109,6 +109,8 @@ public final class NextConfiguration {
       case Change.Retire(var leaving, var _, var heir) -> retire(leaving, heir);
       case Change.ApplyClasses(var classes) -> Classes.apply(next, classes);
       case Change.GiveUp shards -> GivingUp.apply(next, shards, world);
+      case Change.Rebuilt rebuilt -> Rebuilding.apply(next, rebuilt, world);
+      case Change.KeepOlder kept -> Rebuilding.keepOlder(next, kept);
       case Change.BeginRestore restore -> Restoring.begin(next, restore);
       case Change.EndRestore _ -> Restoring.end(next);
       case Change.Abandon(var cluster) -> {

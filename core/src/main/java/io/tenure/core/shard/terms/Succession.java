@@ -145,7 +145,14 @@ final class Succession {
     if (state.hasEarly() && !showsWhatEarlyTermDid(state, answers, hosts)) {
       return null;
     }
-    long open = state.getOpen().getNumber();
+    if (state.getMayBeOlder() && !wasOnSurvivorsAlone(state, answers)) {
+      return null;
+    }
+    // No write is saved in a term that is short of members, so a survivor need not have been in it.
+    long open =
+        state.getRecovering() && Terms.isShortHanded(state.getOpen()) && state.getSettledTerm() > 0
+            ? state.getSettledTerm()
+            : state.getOpen().getNumber();
     List<Map.Entry<String, DiskReport>> reached =
         answers.entrySet().stream()
             .filter(answer -> answer.getValue().getTerm() >= Math.max(1, open))
@@ -165,6 +172,14 @@ final class Succession {
                 .thenComparingInt(answer -> merit(state, answer.getKey())))
         .map(Map.Entry::getKey)
         .orElse(null);
+  }
+
+  /** Lost hosts can have taken a shard over only through a member of one of its terms. */
+  private static boolean wasOnSurvivorsAlone(ShardState state, Map<String, DiskReport> answers) {
+    return state.hasOpen()
+        && Terms.hosts(state.getOpen()).stream()
+            .map(answers::get)
+            .allMatch(disk -> disk != null && disk.getTerm() == state.getOpen().getNumber());
   }
 
   /**

@@ -90,6 +90,7 @@ public final class TermIssuer implements Succession.Hosts {
     health.onChange(this::hostsChanged);
     controller.onLeadership(this::reviewAll);
     controller.onUpgrade(this::reviewAll);
+    controller.rebuild().onChange(this::reviewAll);
   }
 
   private void reviewAll() {
@@ -129,7 +130,7 @@ public final class TermIssuer implements Succession.Hosts {
   }
 
   private void review(List<ShardId> shards) {
-    if (!controller.leading()) {
+    if (!controller.leading() || controller.rebuild().pending() != null) {
       return;
     }
     var issues = new ArrayList<TermIssue>();
@@ -180,7 +181,7 @@ public final class TermIssuer implements Succession.Hosts {
     if (!controller.clusterRuns(Release.V0_3)) {
       return false;
     }
-    if (!state.hasOpen() || (primary != null && !Terms.lacksCompleteMember(state))) {
+    if (primary == null ? !state.hasOpen() && !state.getMayBeOlder() : !Terms.lacksCompleteMember(state)) {
       return false;
     }
     var asked = new ArrayList<>(mayHaveLatestDisk(state));

@@ -1,0 +1,65 @@
+package io.tenure.core.config.change;
+
+import static io.tenure.core.config.change.NextConfiguration.invalid;
+
+import io.tenure.core.gossip.ChainId;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Rebuild;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The changes that follow {@code cluster recover --rebuild}. {@link Rebuilds} reads them. */
+final class Rebuilding {
+  private Rebuilding() {}
+
+  /**
+   * The cluster may have forgotten any of its directory votes, so it gives those up. That also
+   * begins an era and gives it a new seat, to which its objects are handed over one by one.
+   */
+  static String apply(Configuration.Builder next, Change.Rebuilt change, Surroundings world) {
+    Rebuild facts = change.facts();
+    if (world.identify(change.cluster()) != facts.getClusterId()
+        || Rebuilds.begunIn(next, facts.getClusterId(), facts.getControllerEra()) != null) {
+      throw invalid("this rebuild of %s is on record, or is of another cluster", change.cluster());
+    }
+    List<Integer> all = IntStream.range(0, change.shardCount()).boxed().toList();
+    var directory = new TreeMap<>(Map.of(ChainId.DIRECTORY, all));
+    GivingUp.apply(next, new Change.GiveUp(change.cluster(), change.shardCount(), directory), world);
+    next.addRebuilds(facts.toBuilder().setVersion(next.getVersion()));
+    return "rebuild " + change.cluster();
+  }
+
+  /** Where other clusters have copies, those are the later, so such a table is left to give up. */
+  static String keepOlder(Configuration.Builder next, Change.KeepOlder change) {
+    List<Rebuild.Builder> rebuilds =
+        next.getRebuildsBuilderList().stream()
+            .filter(rebuild -> rebuild.getClusterId() == change.clusterId())
+            .toList();
+    if (rebuilds.isEmpty()) {
+      throw invalid("no rebuild of %s is on record, so it has no older copies", change.cluster());
+    }
+    for (Rebuild.Builder rebuild : rebuilds) {
+      List<Integer> doubted = List.copyOf(rebuild.getOlderTablesList());
+      rebuild.setTrusted(true).clearOlderTables();
+      for (int table : doubted) {
+        if (hadStandbys(next, table, rebuild)) {
+          rebuild.addOlderTables(table);
+        } else {
+          rebuild.addKeptTables(table);
+        }
+      }
+    }
+    return "keep the older copies of " + change.cluster();
+  }
+
+  private static boolean hadStandbys(Configuration.Builder next, int table, Rebuild.Builder rebuild) {
+    return next.getChainsList().stream()
+        .filter(chain -> chain.getTable() == table)
+        .flatMap(chain -> chain.getListsList().stream())
+        .filter(list -> list.getMembersCount() > 1)
+        .flatMap(list -> list.getMembersList().stream())
+        .anyMatch(member -> Rebuilds.concerns(rebuild, Seats.byId(next, member)));
+  }
+}

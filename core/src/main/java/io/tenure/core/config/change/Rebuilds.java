@@ -1,0 +1,55 @@
+package io.tenure.core.config.change;
+
+import io.tenure.core.wire.ConfigurationOrBuilder;
+import io.tenure.core.wire.Rebuild;
+import io.tenure.core.wire.RebuildOrBuilder;
+import io.tenure.core.wire.Seat;
+import org.jspecify.annotations.Nullable;
+
+/** Questions about the clusters that were rebuilt from survivors, which may have been away. */
+public final class Rebuilds {
+  private Rebuilds() {}
+
+  /** The rebuild that began that era of a cluster's controller; null if it is not on record. */
+  public static @Nullable Rebuild begunIn(
+      ConfigurationOrBuilder configuration, long cluster, long controllerEra) {
+    return configuration.getRebuildsList().stream()
+        .filter(each -> each.getClusterId() == cluster && each.getControllerEra() == controllerEra)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The first that may have made a list's member forget something; null if there is none. */
+  public static @Nullable Rebuild of(ConfigurationOrBuilder configuration, int member) {
+    for (Rebuild rebuild : configuration.getRebuildsList()) {
+      if (concerns(rebuild, Seats.byId(configuration, member))) {
+        return rebuild;
+      }
+    }
+    return null;
+  }
+
+  /** Whether the seat's records were once with a cluster that went on from older copies. */
+  public static boolean keptOlder(ConfigurationOrBuilder configuration, int table, int seat) {
+    for (Rebuild rebuild : configuration.getRebuildsList()) {
+      int holder = rebuild.getKeptTablesList().contains(table) ? seat : 0;
+      for (; holder != 0; holder = Seats.byId(configuration, holder).getHeir()) {
+        if (concerns(rebuild, Seats.byId(configuration, holder))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Whether an object may have left for that seat while the survivors were away. */
+  public static boolean mayHaveSentTo(Rebuild rebuild, Seat seat) {
+    return seat.getJoinedVersion() < rebuild.getVersion()
+        && (seat.getRemovedVersion() == 0 || seat.getRemovedVersion() > rebuild.getKnownVersion());
+  }
+
+  static boolean concerns(RebuildOrBuilder rebuild, Seat seat) {
+    return seat.getClusterId() == rebuild.getClusterId()
+        && seat.getJoinedVersion() < rebuild.getVersion();
+  }
+}

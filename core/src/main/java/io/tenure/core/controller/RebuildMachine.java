@@ -1,0 +1,92 @@
+package io.tenure.core.controller;
+
+import io.tenure.core.port.Release;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ControlCommand;
+import io.tenure.core.wire.PendingRebuild;
+import io.tenure.core.wire.RosterHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rebuild whose survivors are not yet trusted with anything. They may have been away while the
+ * lost hosts worked on, so until it is over no shard gets a term, and no session is opened.
+ */
+public final class RebuildMachine
+    implements StateMachine<PendingRebuild, PendingRebuild, PendingRebuild> {
+  static final String NAME = "rebuild";
+  private static final PendingRebuild NONE = PendingRebuild.getDefaultInstance();
+
+  private final List<Runnable> listeners = new ArrayList<>();
+  private Supplier<Configuration> voted = Configuration::getDefaultInstance;
+  private PendingRebuild state = NONE;
+  private PendingRebuild announced = NONE;
+
+  RebuildMachine() {}
+
+  static ControlCommand begin(long era, List<RosterHost> lost) {
+    return ControlCommand.newBuilder()
+        .setMachine(NAME)
+        .setBody(PendingRebuild.newBuilder().setEra(era).addAllLost(lost).build().toByteString())
+        .build();
+  }
+
+  public @Nullable PendingRebuild pending() {
+    return state.getEra() == 0 ? null : state;
+  }
+
+  /** Called when a rebuild begins or is over. */
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** The configuration must be part of the controller's state, so that every host notes the same. */
+  public void noteConfigurationFrom(Supplier<Configuration> inTheLog) {
+    voted = inTheLog;
+  }
+
+  /** Listeners hear when every state machine has caught up with the entry or image. */
+  void announce() {
+    if (!announced.equals(state)) {
+      announced = state;
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  @Override
+  public PendingRebuild apply(long position, PendingRebuild command) {
+    if (command.getOver()) {
+      state = command.getEra() == state.getEra() ? NONE : state;
+    } else if (pending() != null) {
+      // No shard has opened since the last rebuild, so its doubts stand too.
+      state = state.toBuilder().setEra(command.getEra()).addAllLost(command.getLostList()).build();
+    } else {
+      state =
+          command.toBuilder()
+              .setKnownVersion(voted.get().getVersion())
+              .addAllKnownClasses(voted.get().getClassesList())
+              .build();
+    }
+    return NONE;
+  }
+
+  @Override
+  public PendingRebuild snapshot() {
+    return state;
+  }
+
+  @Override
+  public void restore(PendingRebuild snapshot) {
+    state = snapshot;
+  }
+
+  @Override
+  public void recovered(long position) {}
+
+  @Override
+  public Release since() {
+    return Release.V0_3_1;
+  }
+}

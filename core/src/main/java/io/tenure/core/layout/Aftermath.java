@@ -1,0 +1,172 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.config.ChangeRequest;
+import io.tenure.core.config.GroupMember;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.Rebuilds;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Coalesced;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.session.Sessions;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.ShardMap;
+import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.PendingRebuild;
+import io.tenure.core.wire.Rebuild;
+import io.tenure.core.wire.ShardRebuilt;
+import io.tenure.core.wire.ShardState;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On the leader of a rebuilt controller: has the group record the rebuild, tells the shard map
+ * which shards may be older than their last write, and only then lets the shards open. Each step is
+ * read off the stored state, so a new leader carries on.
+ */
+public final class Aftermath {
+  private static final long REVIEW_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final String cluster;
+  private final Controller controller;
+  private final GroupMember group;
+  private final ShardMap map;
+  private final Sessions sessions;
+  private final Coalesced review;
+  private Async<?> step = Async.DONE;
+  private String obstacle = "";
+
+  public Aftermath(
+      Ports ports,
+      Controller controller,
+      GroupMember group,
+      ShardMap map,
+      Sessions sessions) {
+    cluster = ports.self().cluster();
+    this.controller = controller;
+    this.group = group;
+    this.map = map;
+    this.sessions = sessions;
+    review = new Coalesced(ports.scheduler(), REVIEW_NANOS, this::review);
+    controller.rebuild().onChange(this::wake);
+    controller.onLeadership(this::wake);
+    group.onChange(this::wake);
+  }
+
+  /** Why the cluster serves nothing yet, for an operator; null unless that is due to a rebuild. */
+  public @Nullable String problem() {
+    return controller.rebuild().pending() == null
+        ? null
+        : "cluster %s was rebuilt, and opens once earlier leases have ended and a majority of the clusters has recorded that%s"
+            .formatted(cluster, obstacle);
+  }
+
+  private void wake() {
+    // Hosts that were declared lost may only have been cut off, and have run on as a second cluster.
+    group.configuration().getRebuildsList().stream()
+        .filter(rebuild -> rebuild.getClusterId() == controller.clusterId())
+        .forEach(rebuild -> controller.leaveErasBefore(rebuild.getControllerEra()));
+    if (controller.rebuild().pending() != null || group.configuration().getRebuildsCount() > 0) {
+      review.request();
+    }
+  }
+
+  private void review() {
+    if (!controller.leading() || !step.isDone()) {
+      return;
+    }
+    PendingRebuild pending = controller.rebuild().pending();
+    List<ShardRebuilt> kept = kept();
+    if (pending != null || !kept.isEmpty()) {
+      step = Async.attempt(() -> (pending != null ? advance(pending) : map.noteRebuilt(kept)).map(_ -> ""));
+      step.whenDone(done -> obstacle = "", refusal -> obstacle = ": " + refusal.reason());
+      step.always(review::request);
+    }
+  }
+
+  private Async<?> advance(PendingRebuild pending) {
+    Configuration configuration = group.configuration();
+    Rebuild recorded = Rebuilds.begunIn(configuration, controller.clusterId(), pending.getEra());
+    if (recorded == null) {
+      return record(pending, configuration);
+    }
+    List<ShardRebuilt> orders = orders(state -> state.getGivenUpIn() < recorded.getVersion());
+    if (!orders.isEmpty()) {
+      return map.noteRebuilt(orders);
+    }
+    // A shard that the survivors never heard of must be doubted too, and not taken for a new one.
+    boolean allPlaced =
+        map.states().size() >= (configuration.getClassesCount() + 1) * controller.shardCount();
+    // A grant may be forgotten, so no record says whose lease to wait for.
+    return allPlaced && !sessions.mayHaveOwners(_ -> false)
+        ? controller.endRebuild(pending.getEra())
+        : Async.DONE;
+  }
+
+  private Async<?> record(PendingRebuild pending, Configuration base) {
+    if (base.getVersion() == 0) {
+      throw new Refusal(ErrorCode.NOT_JOINED, "it has found no group yet");
+    }
+    // Release 0.2 would count the directory votes that the cluster gives up.
+    if (!group.groupRuns(Release.V0_3)) {
+      throw new Refusal(ErrorCode.CHANGE_PENDING, "every cluster must first run 0.3 or later");
+    }
+    Rebuild.Builder facts =
+        Rebuild.newBuilder()
+            .setClusterId(controller.clusterId())
+            .setControllerEra(pending.getEra())
+            .setKnownVersion(wentOnWithoutSurvivors(pending) ? 0 : pending.getKnownVersion());
+    if (base.getSeatsList().stream().anyMatch(seat -> seat.getClusterId() == facts.getClusterId())) {
+      facts.addAllOlderTables(OlderTables.of(cluster, pending, base.getClassesList()));
+    }
+    var change = new Change.Rebuilt(cluster, controller.shardCount(), facts.build());
+    return group
+        .operator()
+        .change(new ChangeRequest(change, base.getVersion(), "", "cluster recover", false));
+  }
+
+  /** If so, a surviving disk may be much older than the configuration that the survivors knew. */
+  private boolean wentOnWithoutSurvivors(PendingRebuild pending) {
+    List<String> lost = pending.getLostList().stream().map(host -> host.getName()).toList();
+    return map.states().stream()
+        .map(ShardState::getOpen)
+        .anyMatch(open -> Terms.isShortHanded(open) && lost.containsAll(Terms.hosts(open)));
+  }
+
+  /** The shards whose older copies an operator has since agreed to. */
+  private List<ShardRebuilt> kept() {
+    return orders(state -> state.getMayBeOlder() && !isDoubted(table(state), 0));
+  }
+
+  private List<ShardRebuilt> orders(Predicate<ShardState> due) {
+    long version = group.configuration().getVersion();
+    return map.states().stream()
+        .filter(state -> state.getGivenUpIn() < version && due.test(state))
+        .map(
+            state ->
+                ShardRebuilt.newBuilder()
+                    .setShard(ShardId.of(state.getPlacement()).packed())
+                    .setVersion(version)
+                    .setMayBeOlder(
+                        isDoubted(table(state), state.getMayBeOlder() ? 0 : state.getGivenUpIn()))
+                    .build())
+        .toList();
+  }
+
+  private boolean isDoubted(int table, long sinceVersion) {
+    return group.configuration().getRebuildsList().stream()
+        .filter(rebuild -> rebuild.getClusterId() == controller.clusterId())
+        .filter(rebuild -> rebuild.getVersion() > sinceVersion)
+        .anyMatch(rebuild -> rebuild.getOlderTablesList().contains(table));
+  }
+
+  private static int table(ShardState state) {
+    return state.getPlacement().getTable();
+  }
+}

@@ -1,0 +1,67 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Release;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.PendingRebuild;
+import io.tenure.core.wire.RosterHost;
+import io.tenure.placement.Placer;
+import io.tenure.placement.Policy;
+import io.tenure.placement.Rule;
+import io.tenure.placement.Site;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The classes of which a rebuild's survivors may lack acknowledged writes. No survivor can tell
+ * whether the lost hosts worked on without it, so all that counts is whether they could have.
+ */
+final class OlderTables {
+  private OlderTables() {}
+
+  /** Their rules count both as the survivors knew them and as they are in {@code classes}. */
+  static List<Integer> of(String cluster, PendingRebuild rebuild, List<ObjectClass> classes) {
+    var lost = new TreeMap<String, RosterHost>();
+    rebuild.getLostList().forEach(host -> lost.putIfAbsent(host.getName(), host));
+    return Stream.concat(rebuild.getKnownClassesList().stream(), classes.stream())
+        .filter(type -> couldCommitAlone(cluster, lost.values(), Tables.Table.of(type).policy()))
+        .map(ObjectClass::getTable)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private static boolean couldCommitAlone(
+      String cluster, Collection<RosterHost> lost, Policy policy) {
+    // Earlier releases acknowledge a delete on two replicas.
+    if (lost.size() >= 2 && lost.stream().anyMatch(OlderTables::ranEarlierRelease)) {
+      return true;
+    }
+    if (lost.stream().anyMatch(OlderTables::isUnknown)) {
+      return lost.size() >= policy.replicas();
+    }
+    List<Rule> fixed = policy.rules().stream().filter(TermJudge::isStrictAndFixed).toList();
+    Placer placer =
+        Placer.over(
+            new Policy(policy.replicas(), fixed),
+            lost.stream().map(host -> site(cluster, host)).toList());
+    return placer.place(List.of()) != null || placer.gaveUp();
+  }
+
+  private static boolean isUnknown(RosterHost host) {
+    return host.getAddress().isEmpty();
+  }
+
+  private static boolean ranEarlierRelease(RosterHost host) {
+    return !isUnknown(host) && !new Release(host.getRelease()).atLeast(Release.V0_3_1);
+  }
+
+  private static Site site(String cluster, RosterHost host) {
+    var peer = new Peer(cluster, host.getName(), 0, new Address(host.getAddress()));
+    return Terrain.site(new Roster.Host(peer, host.getTagsMap(), false));
+  }
+}

@@ -1,0 +1,325 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.Outage;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.tenure.core.wire.ShardBatch;
+import java.util.Objects;
+import io.tenure.protocol.Ids;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.protocol.wire.Empty;
+
+/** One rack of cluster a is away while the others work on. They are destroyed, and it is rebuilt. */
+class RebuildTest {
+  private static final List<String> IDS = IntStream.range(0, 8).mapToObj(n -> "p" + n).toList();
+
+  private static final int ESCROW = 1;
+
+  @SuppressWarnings("NullAway.Init") // Each story begins by setting them.
+  private Stage stage;
+
+  @SuppressWarnings("NullAway.Init")
+  private Machine<Node> survivor;
+
+  @AfterEach
+  void noPromiseIsBroken() {
+    stage.group.check();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"inventory", "escrow"})
+  void anObjectThatLeftMeanwhileHasOneOwner(String type) {
+    begin(3, "a", "b", "c");
+    stage.put("a", type, "p", "old");
+    Holding minted = stage.await(stage.client("a").mint(type));
+    stage.await(stage.client("a").release(minted));
+    goAway();
+    Holding abroad = stage.hold("b", type, "p");
+    stage.await(stage.client("b").write(abroad, "new"));
+    stage.put("b", type, minted.id(), "roamed");
+    rebuild();
+
+    assertThat(stage.refusal(claim("a", type, "p"))).isEqualTo(ErrorCode.OWNED);
+    assertThat(stage.get("a", type, minted.id())).isEqualTo("roamed");
+    stage.await(stage.client("b").release(abroad));
+    assertThat(stage.get("a", type, "p")).isEqualTo("new");
+    stage.awaitHandover("a");
+  }
+
+  @Test
+  void aGroupOfOneKeepsEveryWriteRepeatsNoEpochAndCreatesNewNames() {
+    begin(3, "a");
+    IDS.forEach(id -> stage.put("a", "inventory", id, "sword of " + id));
+    goAway();
+    Holding forgotten = stage.hold("a", "inventory", "p0");
+    rebuild();
+
+    assertThat(stage.hold("a", "inventory", "p0").epoch()).isGreaterThan(forgotten.epoch());
+    assertThat(forgotten.isOwned()).isFalse();
+    assertThat(IDS.subList(1, IDS.size()))
+        .allMatch(id -> stage.get("a", "inventory", id).equals("sword of " + id));
+    stage.put("a", "inventory", "fresh", "bow");
+    stage.awaitHandover("a");
+  }
+
+  @Test
+  void noDeleteIsAcknowledgedThatTheSurvivorWouldUndo() {
+    begin(3, "a");
+    stage.put("a", "inventory", "p", "sword");
+    goAway();
+    Holding holding = stage.hold("a", "inventory", "p");
+
+    assertThat(stage.refusal(stage.client("a").delete(holding)))
+        .isIn(ErrorCode.RULES_UNMET, ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aSurvivorThatKnowsOfTheTermsThatLeftItOutStillHasEveryWrite() {
+    begin(3, "a");
+    IDS.forEach(id -> stage.put("a", "inventory", id, "sword"));
+    goAway();
+    // It follows the controller's log again, but joins no term.
+    SimNetwork.Fault unjoined =
+        stage.world.network().drop(f -> f.body() instanceof ShardBatch && f.to().name().equals(survivor.name()));
+    survivor.start();
+    stage.run(2);
+    destroyTheOthers();
+    unjoined.heal();
+    recover();
+
+    assertThat(IDS).allMatch(id -> stage.get("a", "inventory", id).equals("sword"));
+  }
+
+  @Test
+  void aNameThatItVotedOnMeanwhileIsNotCreatedAgain() {
+    begin(3, "a", "b", "c");
+    goAway();
+    SimNetwork.Fault untold = stage.drop(ClusterRequest.KindCase.DIRECTORY, (from, to) -> to.equals("c"));
+    IDS.forEach(id -> stage.hold("b", "inventory", id));
+    stage.run(10);
+    destroyTheOthers();
+    untold.heal();
+    survivor.start();
+    SimNetwork.Fault unshipped =
+        stage.drop(ClusterRequest.KindCase.DIRECTORY, (from, to) -> from.equals("b") || to.equals("b"));
+    SimNetwork.Fault unseen = stage.drop(ClusterRequest.KindCase.PEEK, (from, to) -> to.equals("b"));
+    recover();
+
+    assertThat(stage.refusal(stage.client("a").activate("inventory", "p0", Claim.FAIL.orCreate())))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    unshipped.heal();
+    unseen.heal();
+    assertThat(IDS).allMatch(id -> stage.refusal(claim("a", "inventory", id)) == ErrorCode.OWNED);
+  }
+
+  @Test
+  void asAStandbyItClosesEveryListThatItMayHaveSealed() {
+    begin(3, "a", "b", "c");
+    stage.put("c", "escrow", "trade", "offered");
+    goAway();
+    // The list stays unfinished, and its holder asks as one that has not heard of the rebuild.
+    stage.drop(ClusterRequest.KindCase.COPY, (from, to) -> true);
+    rebuild();
+    stage.run(5);
+
+    var copy =
+        ClusterRequest.newBuilder()
+            .setTable(ESCROW)
+            .setId("trade")
+            .setToSeat(1)
+            .setSubject(3)
+            .setVersion(1)
+            .setTimeoutMs(1_000)
+            .setCheckOpen(Empty.getDefaultInstance());
+    var answer =
+        stage.group.node("c").messenger().call(survivor.address(), copy.build(), ClusterAnswer.class, Duration.ofSeconds(1).toNanos());
+    assertThatThrownBy(() -> stage.await(answer)).hasMessageContaining("rebuilt");
+  }
+
+  @Test
+  void whereTheLostHostsCouldSaveAloneNothingIsServedUntilItIsGivenUp() {
+    begin(4, "a", "b");
+    writeWhileAway();
+    rebuild();
+
+    assertThat(survivor.get().shards().unavailable().stream().filter(o -> o.shard().table() > 0))
+        .hasSize(4)
+        .allMatch(Outage::lost);
+    assertThat(stage.refusal(claim("a", "inventory", "p0"))).isEqualTo(ErrorCode.UNAVAILABLE);
+    giveUp();
+    assertThat(IDS).allMatch(id -> stage.get("a", "escrow", id).equals("new"));
+    assertThat(IDS).allMatch(id -> stage.refusal(claim("a", "inventory", id)) == ErrorCode.LOST);
+  }
+
+  @Test
+  void orUntilAnOperatorKeepsTheOlderCopiesOfWhatHasNoStandby() {
+    begin(4, "a", "b");
+    IDS.forEach(id -> stage.put("a", "inventory", id, "sword"));
+    IDS.forEach(id -> stage.put("a", "inventory", "left" + id, "old"));
+    IDS.forEach(id -> stage.put("a", "escrow", id, "old"));
+    List<String> kept = IDS.stream().filter(id -> isOnSurvivor("inventory", id)).toList();
+    List<String> left = IDS.stream().filter(id -> isOnSurvivor("inventory", "left" + id)).toList();
+    goAway();
+    IDS.forEach(id -> stage.put("b", "inventory", "left" + id, "new"));
+    IDS.forEach(id -> stage.put("a", "escrow", id, "new"));
+    rebuild();
+    keepOlder();
+    giveUp();
+
+    assertThat(kept).isNotEmpty().allMatch(id -> stage.get("a", "inventory", id).equals("sword"));
+    assertThat(left).isNotEmpty().allMatch(id -> stage.get("a", "inventory", "left" + id).equals("new"));
+    assertThat(IDS).allMatch(id -> stage.get("a", "escrow", id).equals("new"));
+  }
+
+  @Test
+  void aClassThatTheSurvivorNeverHeardOfIsLostAndNotNew() {
+    begin(4, "a", "b");
+    goAway();
+    stage.group.change(
+        "a", new Change.ApplyClasses(List.of(new ClassSpec("mail", 3, true, List.of("at most 1 per rack")))));
+    IDS.forEach(id -> stage.put("a", "mail", id, "letter"));
+    rebuild();
+
+    assertThat(stage.refusal(claim("a", "mail", "p0"))).isEqualTo(ErrorCode.UNAVAILABLE);
+    giveUp();
+    assertThat(IDS).allMatch(id -> stage.get("a", "mail", id).equals("letter"));
+  }
+
+  @Test
+  void aCopyThatMayHaveLeftForALostClusterWaitsForTheOperatorsWord() {
+    begin(3, "a", "b", "c");
+    stage.put("a", "inventory", "p", "sword");
+    goAway();
+    stage.drop(ClusterRequest.KindCase.PEEK, (from, to) -> to.equals("c"));
+    rebuild();
+    stage.darken("c");
+    assertThat(stage.refusal(claim("a", "inventory", "p"))).isEqualTo(ErrorCode.UNAVAILABLE);
+    stage.retire("b", "c", "b");
+    stage.abandon("b", "c");
+    assertThat(stage.refusal(claim("a", "inventory", "p"))).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    keepOlder();
+    assertThat(stage.get("a", "inventory", "p")).isEqualTo("sword");
+  }
+
+  @Test
+  void hostsThatWereOnlyCutOffStopOnceTheyHearOfTheRebuild() {
+    begin(3, "a", "b", "c");
+    stage.put("a", "inventory", "p", "sword");
+    stage.world.network().cut(others(), List.of(survivor));
+    SimNetwork.Fault unheard = stage.world.network().cut(others(), stage.group.site("b", "c"));
+    stage.run(5);
+    stage.await(survivor.get().controller().recover(names(others()), true));
+    stage.run(40);
+    assertThat(stage.group.configurations().latest().getRebuildsCount()).isOne();
+    unheard.heal();
+    stage.run(20);
+
+    assertThat(others())
+        .noneMatch(host -> host.get().group().active() || host.get().controller().leading())
+        .allMatch(host -> host.get().controller().isLeftBehind());
+    assertThat(survivor.get().group().active()).isTrue();
+  }
+
+  @Test
+  void aClusterThatWasAbandonedBeforehandHoldsNothingUp() {
+    begin(3, "a", "b", "c");
+    stage.put("a", "inventory", "p", "sword");
+    stage.darken("c");
+    stage.retire("b", "c", "b");
+    stage.abandon("b", "c");
+    goAway();
+    rebuild();
+
+    assertThat(stage.get("a", "inventory", "p")).isEqualTo("sword");
+  }
+
+  private void begin(int racks, String... joined) {
+    stage = new Stage(racks, List.of(joined));
+    survivor = stage.group.host("a/" + stage.group.node("a").roster().voters().getFirst());
+  }
+
+  private void goAway() {
+    survivor.powerOff();
+    stage.run(4);
+  }
+
+  private void writeWhileAway() {
+    List<String> types = List.of("inventory", "escrow");
+    types.forEach(type -> IDS.forEach(id -> stage.put("a", type, id, "old")));
+    goAway();
+    types.forEach(type -> IDS.forEach(id -> stage.put("a", type, id, "new")));
+  }
+
+  private void rebuild() {
+    destroyTheOthers();
+    survivor.start();
+    recover();
+  }
+
+  private void destroyTheOthers() {
+    for (Machine<Node> host : others()) {
+      host.powerOff();
+      host.disk().wipe();
+    }
+  }
+
+  private void recover() {
+    stage.run(3);
+    List<String> lost = names(others());
+    stage.await(stage.group.persist(() -> survivor.get().controller().recover(lost, true)));
+    others().forEach(Machine::start);
+    stage.killClient("a");
+    stage.run(20);
+  }
+
+  private void giveUp() {
+    stage.group.change("a", survivor.get().layout().givingUpLostShards());
+    stage.client("a");
+    stage.killClient("a");
+    stage.run(80);
+  }
+
+  private void keepOlder() {
+    stage.group.change("a", new Change.KeepOlder("a", survivor.get().controller().clusterId()));
+    stage.world.runFor(Duration.ofSeconds(5));
+  }
+
+  private boolean isOnSurvivor(String type, String id) {
+    var classes = stage.group.configurations().latest().getClassesList();
+    int table = classes.stream().filter(c -> c.getName().equals(type)).findAny().orElseThrow().getTable();
+    var shard = new ShardId(table, Ids.shard(Ids.hash(id), 2));
+    return Objects.requireNonNull(survivor.get().shards().map().state(shard)).getCompleteList().contains(survivor.name());
+  }
+
+  private List<Machine<Node>> others() {
+    return stage.group.hosts("a").stream().filter(host -> !host.equals(survivor)).toList();
+  }
+
+  private static List<String> names(List<Machine<Node>> hosts) {
+    return hosts.stream().map(Machine::name).toList();
+  }
+
+  private Async<Holding> claim(String cluster, String type, String id) {
+    return stage.client(cluster).activate(type, id, Claim.FAIL);
+  }
+}
