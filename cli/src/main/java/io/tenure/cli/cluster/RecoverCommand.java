@@ -71,7 +71,8 @@ final class RecoverCommand implements Runnable {
     }
     ClusterRoutes.Kept kept =
         host.client()
-            .post("/v1/cluster/keep-older", new ClusterRoutes.KeepOlder(), ClusterRoutes.Kept.class);
+            .post(
+                "/v1/cluster/keep-older", new ClusterRoutes.KeepOlder(), ClusterRoutes.Kept.class);
     out.print(
         kept,
         () ->

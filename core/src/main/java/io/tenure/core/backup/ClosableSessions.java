@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * The sessions as game servers' calls meet them. During a restore none opens, renews or acts, so
  * each owner is told at its next call, and the restore goes on once all have run out.
  */
-public record ClosableSessions(Sessions sessions, Group group, Controller controller) implements Sessions {
+public record ClosableSessions(Sessions sessions, Group group, Controller controller)
+    implements Sessions {
   @Override
   public Async<Lease> open(String label, String principal) {
     // The session would be of the seat that the rebuild is about to end.
     if (controller.rebuild().pending() != null) {
       return Async.refused(
-          Refusals.unavailable("the cluster was just rebuilt, and has yet to open; see `tenure status`"));
+          Refusals.unavailable(
+              "the cluster was just rebuilt, and has yet to open; see `tenure status`"));
     }
     return isClosed() ? Async.refused(Refusals.restoring()) : sessions.open(label, principal);
   }

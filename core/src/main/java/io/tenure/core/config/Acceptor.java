@@ -32,7 +32,10 @@ final class Acceptor {
   Acceptor(Parts parts) {
     this.parts = parts;
     consentedNanos = parts.nowNanos();
-    machine = new VoteMachine(() -> parts.scheduler().soon(this::machineChanged), () -> consentedNanos = parts.nowNanos());
+    machine =
+        new VoteMachine(
+            () -> parts.scheduler().soon(this::machineChanged),
+            () -> consentedNanos = parts.nowNanos());
     commit =
         parts
             .controller()

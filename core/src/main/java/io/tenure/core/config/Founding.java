@@ -60,8 +60,7 @@ final class Founding {
     var named = new TreeSet<>(Set.of(parts.clusterId()));
     first.getSeatsList().stream().map(Seat::getClusterId).forEach(named::add);
     // Once beforehand too, so that a founding which has no chance binds nobody.
-    return explore(named, new TreeSet<>())
-        .then(all -> dryRun ? Async.DONE : bind(blank, all));
+    return explore(named, new TreeSet<>()).then(all -> dryRun ? Async.DONE : bind(blank, all));
   }
 
   private Async<Done> bind(Configuration blank, Set<Long> clusters) {
@@ -92,7 +91,8 @@ final class Founding {
       return Async.of(asked);
     }
     return Async.all(fresh.stream().map(this::inquire).toList())
-        .then(all -> explore(all.stream().flatMap(one -> one.getIdsList().stream()).toList(), asked));
+        .then(
+            all -> explore(all.stream().flatMap(one -> one.getIdsList().stream()).toList(), asked));
   }
 
   private Async<BlankClusters> inquire(long cluster) {
@@ -129,13 +129,15 @@ final class Founding {
               }
               if (waits == 0) {
                 // If the rival has won by now, the cluster has heard of it.
-                Refusal bound = tryAgain(name(cluster) + " belongs to another group, or is founding one");
+                Refusal bound =
+                    tryAgain(name(cluster) + " belongs to another group, or is founding one");
                 return inquire(cluster).then(_ -> Async.refused(bound));
               }
               return Delays.after(parts.scheduler(), RIVAL_NANOS)
                   .then(_ -> consent(cluster, blank, waits - 1));
             },
-            silence -> Async.refused(tryAgain(name(cluster) + " did not answer: " + silence.reason())));
+            silence ->
+                Async.refused(tryAgain(name(cluster) + " did not answer: " + silence.reason())));
   }
 
   private String name(long cluster) {

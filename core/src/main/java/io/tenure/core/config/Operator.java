@@ -153,7 +153,9 @@ public final class Operator {
     GroupRelease.requireNoneOlder(base, next, survey);
     GroupRelease.requireAbleToProtect(base, next, survey);
     Configuration grouped = base.toBuilder().setGroup(next.getGroup()).build();
-    return (base.getVersion() == 0 ? founding.clearTheWay(grouped, next, request.dryRun()) : settled(base, survey))
+    return (base.getVersion() == 0
+            ? founding.clearTheWay(grouped, next, request.dryRun())
+            : settled(base, survey))
         .then(settled -> request.dryRun() ? Async.DONE : decide(grouped, next));
   }
 

@@ -63,7 +63,9 @@ public interface Controller {
   /** Takes no further part in the controller as it was before the rebuild that began that era. */
   void leaveErasBefore(long era);
 
-  /** Whether this host knows of a rebuild that its copy of the controller's state is from before. */
+  /**
+   * Whether this host knows of a rebuild that its copy of the controller's state is from before.
+   */
   boolean isLeftBehind();
 
   /** The last position that this host has applied. */

@@ -42,7 +42,9 @@ public final class RebuildMachine
     listeners.add(listener);
   }
 
-  /** The configuration must be part of the controller's state, so that every host notes the same. */
+  /**
+   * The configuration must be part of the controller's state, so that every host notes the same.
+   */
   public void noteConfigurationFrom(Supplier<Configuration> inTheLog) {
     voted = inTheLog;
   }

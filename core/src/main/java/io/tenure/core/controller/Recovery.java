@@ -132,7 +132,8 @@ final class Recovery {
     return Stream.concat(Stream.of(asker), known.map(host -> host.peer().address())).toList();
   }
 
-  private ClusterRecoverReply plan(ClusterRecoverRequest request, Census.Result found, boolean rebuild) {
+  private ClusterRecoverReply plan(
+      ClusterRecoverRequest request, Census.Result found, boolean rebuild) {
     List<String> survivors = found.names();
     var plan =
         ClusterRecoverReply.newBuilder()

@@ -22,9 +22,9 @@ import org.slf4j.LoggerFactory;
  * Decides whether a host with an empty folder may join the cluster that would have it. An address
  * may have passed to another group's cluster of the same name, so one seed's word is not enough:
  * more of the seeds must speak for that cluster than against it. Nor is that enough if one is seen
- * to lead elsewhere, as several addresses may have passed on, unless the cluster knows this host. Seeds that are blank themselves
- * know nothing, but their own seeds may: where they could tip the vote, it must be won again with
- * those added.
+ * to lead elsewhere, as several addresses may have passed on, unless the cluster knows this host.
+ * Seeds that are blank themselves know nothing, but their own seeds may: where they could tip the
+ * vote, it must be won again with those added.
  */
 final class Vetting {
   private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);

@@ -76,7 +76,13 @@ public final class SeedPoll {
 
   /** Never refused. */
   public Async<Result> take() {
-    var result = new Result(new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>(), new TreeSet<>(), new TreeSet<>());
+    var result =
+        new Result(
+            new LinkedHashMap<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new TreeSet<>(),
+            new TreeSet<>());
     return gather(result.silentHosts())
         .then(seeds -> Async.all(seeds.stream().map(seed -> ask(seed, result)).toList()))
         .map(all -> result);

@@ -2,7 +2,6 @@ package io.tenure.core.handover;
 
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Rebuilds;
-import java.util.stream.Collectors;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -29,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Has a seat's present holder adopt the records of a superseded list. A retired holder sends its

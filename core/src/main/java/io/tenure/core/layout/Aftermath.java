@@ -43,11 +43,7 @@ public final class Aftermath {
   private String obstacle = "";
 
   public Aftermath(
-      Ports ports,
-      Controller controller,
-      GroupMember group,
-      ShardMap map,
-      Sessions sessions) {
+      Ports ports, Controller controller, GroupMember group, ShardMap map, Sessions sessions) {
     cluster = ports.self().cluster();
     this.controller = controller;
     this.group = group;
@@ -68,7 +64,8 @@ public final class Aftermath {
   }
 
   private void wake() {
-    // Hosts that were declared lost may only have been cut off, and have run on as a second cluster.
+    // Hosts that were declared lost may only have been cut off, and have run on as a second
+    // cluster.
     group.configuration().getRebuildsList().stream()
         .filter(rebuild -> rebuild.getClusterId() == controller.clusterId())
         .forEach(rebuild -> controller.leaveErasBefore(rebuild.getControllerEra()));
@@ -84,7 +81,9 @@ public final class Aftermath {
     PendingRebuild pending = controller.rebuild().pending();
     List<ShardRebuilt> kept = kept();
     if (pending != null || !kept.isEmpty()) {
-      step = Async.attempt(() -> (pending != null ? advance(pending) : map.noteRebuilt(kept)).map(_ -> ""));
+      step =
+          Async.attempt(
+              () -> (pending != null ? advance(pending) : map.noteRebuilt(kept)).map(_ -> ""));
       step.whenDone(done -> obstacle = "", refusal -> obstacle = ": " + refusal.reason());
       step.always(review::request);
     }
@@ -122,7 +121,8 @@ public final class Aftermath {
             .setClusterId(controller.clusterId())
             .setControllerEra(pending.getEra())
             .setKnownVersion(wentOnWithoutSurvivors(pending) ? 0 : pending.getKnownVersion());
-    if (base.getSeatsList().stream().anyMatch(seat -> seat.getClusterId() == facts.getClusterId())) {
+    if (base.getSeatsList().stream()
+        .anyMatch(seat -> seat.getClusterId() == facts.getClusterId())) {
       facts.addAllOlderTables(OlderTables.of(cluster, pending, base.getClassesList()));
     }
     var change = new Change.Rebuilt(cluster, controller.shardCount(), facts.build());

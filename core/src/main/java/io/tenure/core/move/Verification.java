@@ -45,9 +45,11 @@ public final class Verification implements Doubt.Judge {
     }
     requireAllSure(table, id, doubt.rebuild(), others.all());
     probe.count("rebuild_record_verified");
-    // Above the epoch of every grant that was forgotten.
+    // Inheriting raises it past every forgotten grant. An older copy may have missed whole moves.
     int era = configView.group().configuration().getEra();
-    return candidate.toBuilder().setGeneration(Epochs.generationOfEra(era)).build();
+    return doubt.rebuild().getTrusted()
+        ? candidate.toBuilder().setGeneration(Epochs.generationOfEra(era)).build()
+        : candidate;
   }
 
   /** A seat that has a pointer itself had the object at the generation before. */

@@ -26,7 +26,8 @@ final class Rebuilding {
     }
     List<Integer> all = IntStream.range(0, change.shardCount()).boxed().toList();
     var directory = new TreeMap<>(Map.of(ChainId.DIRECTORY, all));
-    GivingUp.apply(next, new Change.GiveUp(change.cluster(), change.shardCount(), directory), world);
+    GivingUp.apply(
+        next, new Change.GiveUp(change.cluster(), change.shardCount(), directory), world);
     next.addRebuilds(facts.toBuilder().setVersion(next.getVersion()));
     return "rebuild " + change.cluster();
   }
@@ -54,7 +55,8 @@ final class Rebuilding {
     return "keep the older copies of " + change.cluster();
   }
 
-  private static boolean hadStandbys(Configuration.Builder next, int table, Rebuild.Builder rebuild) {
+  private static boolean hadStandbys(
+      Configuration.Builder next, int table, Rebuild.Builder rebuild) {
     return next.getChainsList().stream()
         .filter(chain -> chain.getTable() == table)
         .flatMap(chain -> chain.getListsList().stream())

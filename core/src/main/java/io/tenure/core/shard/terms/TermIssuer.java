@@ -181,7 +181,9 @@ public final class TermIssuer implements Succession.Hosts {
     if (!controller.clusterRuns(Release.V0_3)) {
       return false;
     }
-    if (primary == null ? !state.hasOpen() && !state.getMayBeOlder() : !Terms.lacksCompleteMember(state)) {
+    if (primary == null
+        ? !state.hasOpen() && !state.getMayBeOlder()
+        : !Terms.lacksCompleteMember(state)) {
       return false;
     }
     var asked = new ArrayList<>(mayHaveLatestDisk(state));
