@@ -35,6 +35,7 @@ final class Compaction {
   private static final int HURRIED_RATIO = 8;
 
   private static final int MOST_HURRIED_BYTES = 4 << 20;
+  private static final int MOST_LEVEL_BYTES = 8 << 20;
 
   private final Scheduler scheduler;
   private final WorkScheduler work;
@@ -153,9 +154,12 @@ final class Compaction {
   private long stepBytes() {
     long othersNanos = behind ? scheduler.nowNanos() - restingSince : 0;
     long share = Math.min(owedBytes(), othersNanos / 2 / Budget.NANOS_PER_BYTE);
-    long lead = hurried ? HURRIED_RATIO * (log.appendedBytes() - appendedAtRest) : 0;
-    return Math.max(
-        Math.clamp(share, LEAST_STEP_BYTES, Budget.MOST_BYTES), Math.min(lead, MOST_HURRIED_BYTES));
+    long added = log.appendedBytes() - appendedAtRest;
+    long lead = hurried ? Math.min(HURRIED_RATIO * added, MOST_HURRIED_BYTES) : 0;
+    // A step may have to wait for a sync, and large states come many to one. Short steps would then
+    // let the clients add far more than the pass allows them.
+    long level = added > Batch.FULL_BYTES ? Math.min(added / 2, MOST_LEVEL_BYTES) : 0;
+    return Math.max(Math.clamp(share, LEAST_STEP_BYTES, Budget.MOST_BYTES), Math.max(lead, level));
   }
 
   /**

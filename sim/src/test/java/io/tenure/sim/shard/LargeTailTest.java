@@ -90,6 +90,14 @@ final class LargeTailTest extends OnSpareHosts {
   }
 
   @Test
+  void aLargeSaveLeavesTheBackupsTailsAtOnce() {
+    saveMany(1);
+    cluster.world.runFor(Duration.ofMillis(10));
+    Store.Replica disk = cluster.host(b).store.replica(SHARD.packed());
+    assertThat(disk.committed()).isEqualTo(disk.last());
+  }
+
+  @Test
   void aSlowDiskPutsOffTheStatesOfManyPrimaries() {
     List<String> others = cluster.machines.keySet().stream().filter(n -> !n.equals(d)).toList();
     var shards = new ArrayList<ShardId>();

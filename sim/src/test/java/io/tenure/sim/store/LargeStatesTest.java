@@ -58,7 +58,7 @@ class LargeStatesTest {
 
   @Test
   @ExpectedToFail(
-      value = "log-passes-its-bound: a compaction falls behind the largest states",
+      value = "log-passes-its-bound: files that are used again grow",
       withExceptions = AssertionError.class)
   void theLogKeepsItsBoundWhileSixOwnersSaveAtOnce() {
     int shards = 24;
@@ -69,10 +69,10 @@ class LargeStatesTest {
     long most = 0;
     for (int save = 1; save <= 300; save++) {
       Store.Replica replica = rig.replica(rig.random.nextInt(shards));
-      replica.commit(replica.last());
       append(replica.id(), 0, largestState());
       if (save % 6 == 0) {
         rig.sync();
+        rig.store().replicas().forEach(each -> each.commit(each.last()));
         most = Math.max(most, rig.machine.disk().usedBytes());
       }
     }

@@ -406,6 +406,10 @@ final class Primary {
       host.probe().count("shard_save_misplaced");
       endHandle(misplaced.reason());
     }
+    if (tail.peek() > SMALL_TAIL_BYTES) {
+      // Until a backup hears of the commit, each of its compactions writes the entry again.
+      backups.forEach(BackupProgress::wake);
+    }
     Async<Done> result = tail.commitFirst();
     replica.disk().commit(tail.committed());
     if (result != null) {
