@@ -5,6 +5,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.backup.Backups;
+import io.tenure.core.config.change.Change;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.SavedObject;
@@ -77,10 +78,41 @@ final class Archivist {
     if (taken.isEmpty()) {
       return;
     }
-    Keeper.Backup backup = dice.pick(taken).backup();
-    List<String> joined = ConfigurationWatch.joined(group.configurations().latest());
+    var serving = new ArrayList<>(ConfigurationWatch.joined(group.configurations().latest()));
     var keeper =
-        new Keeper(group, () -> dice.pick(group.hosts(dice.pick(joined))), Keeper.PATIENCE);
+        new Keeper(group, () -> dice.pick(group.hosts(dice.pick(serving))), Keeper.PATIENCE);
+    Keeper.Backup backup = dice.pick(taken).backup();
+    Map<String, Long> epochs = restore(keeper, backup);
+    world.runFor(Duration.ofSeconds(5));
+    visitAll(serving, backup, epochs);
+    restoreAmidLatecomers(keeper, serving);
+  }
+
+  private void restoreAmidLatecomers(Keeper keeper, List<String> serving) {
+    String home = dice.pick(serving);
+    var latecomers = new Latecomers(group, dice, serving, home);
+    Keeper.Backup backup = keeper.backup();
+    latecomers.setOut();
+    Map<String, Long> epochs = restore(keeper, backup);
+    world.runFor(dice.millis(1, 5_000));
+    latecomers.arrive();
+    world.runFor(Duration.ofSeconds(5));
+    group.awaitServing();
+    if (serving.size() >= 3 && !dice.oneIn(3)) {
+      // Only this shows what the standbys have.
+      world.count("retired_dark_after_restore");
+      serving.remove(home);
+      group.site(home).forEach(Machine::powerOff);
+      world.runFor(Duration.ofSeconds(10));
+      group.change(serving.getFirst(), new Change.Retire(List.of(home), true, null));
+      world.runFor(Duration.ofSeconds(30));
+      epochs.keySet().removeIf(object -> !object.startsWith(SimGroup.ESCROW.name() + "/"));
+    }
+    visitAll(serving, backup, epochs);
+  }
+
+  /** Gives every object that there has been, with its last epoch before the restore. */
+  private Map<String, Long> restore(Keeper keeper, Keeper.Backup backup) {
     var epochs = new TreeMap<String, Long>();
     group.history().stream()
         .filter(call -> call.outcome().equals(Call.OK))
@@ -89,8 +121,11 @@ final class Archivist {
     world.trace().note("restoring backup " + backup.name());
     keeper.restore(backup);
     world.count("backup_restored");
-    world.runFor(Duration.ofSeconds(5));
-    List<SimClient> clients = joined.stream().map(group::client).toList();
+    return epochs;
+  }
+
+  private void visitAll(List<String> serving, Keeper.Backup backup, Map<String, Long> epochs) {
+    List<SimClient> clients = serving.stream().map(group::client).toList();
     var visits = new ArrayList<Async<Boolean>>();
     for (Map.Entry<String, Long> each : epochs.entrySet()) {
       String[] parts = each.getKey().split("/", 2);
@@ -104,6 +139,7 @@ final class Archivist {
         refusal -> {
           throw new BrokenInvariant("RESTORE_IS_EXACT", refusal.reason());
         });
+    clients.forEach(SimClient::close);
   }
 
   private static Async<Boolean> visit(
