@@ -5,9 +5,13 @@ import io.tenure.core.move.Survey;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+import java.util.Objects;
 
 /** Looks an object up by asking every seat. It neither claims nor moves it. */
 public final class Inspector {
@@ -75,16 +79,37 @@ public final class Inspector {
         : info;
   }
 
-  /** Refuses unless the seat's having no such object can be believed. */
+  /** Refuses unless the seat's having no such object can be believed. Seat 0 is nobody's. */
   private void checkAnswered(int table, String id, int seat, Survey.Sightings sightings) {
-    for (Survey.Sighting sighting : sightings.all()) {
-      if (sighting.seat() == seat && sighting.refusal() != null) {
-        throw Survey.unlessInDoubt(sighting.refusal(), sightings.doubt());
-      }
+    boolean hasRecords = configView.findChain(table, seat) != null;
+    Survey.Sighting own =
+        sightings.all().stream().filter(each -> each.seat() == seat).findAny().orElse(null);
+    if (seat > configView.seatCount() || (hasRecords && own == null)) {
+      throw Refusals.superseded();
     }
-    if (configView.findChain(table, seat) != null
-        && configView.losses().mayHaveTaken(table, seat, id)) {
-      throw Refusals.lost();
+    if (own != null && own.refusal() != null) {
+      throw Survey.unlessInDoubt(own.refusal(), sightings.doubt());
     }
+    if (hasRecords && configView.losses().mayHaveTaken(table, seat, id)) {
+      throw lostUnlessElsewhere(sightings);
+    }
+  }
+
+  /** The object may have left before its home was lost, for any seat that has not said otherwise. */
+  private Refusal lostUnlessElsewhere(Survey.Sightings sightings) {
+    List<Refusal> refusals =
+        sightings.all().stream().map(Survey.Sighting::refusal).filter(Objects::nonNull).toList();
+    if (refusals.isEmpty()) {
+      long version = configView.version();
+      return sightings.all().stream().allMatch(each -> each.answer().getVersion() == version)
+          ? Refusals.lost()
+          : Refusals.superseded();
+    }
+    Refusal first = Objects.requireNonNullElse(sightings.doubt(), refusals.getFirst());
+    return first.code() == ErrorCode.STRANDED || first.code() == ErrorCode.OWNED
+        ? first
+        : Refusals.unavailable(
+            "the object may be lost, which is known only once every cluster has answered: "
+                + first.reason());
   }
 }

@@ -10,6 +10,7 @@ import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.ShardId;
@@ -228,7 +229,14 @@ public final class Survey {
         peek.getPlacement() && record.head().getKind() == Head.Kind.HELD
             ? placement.apply(record.served().primary().shard())
             : Async.of(List.of());
-    return (peek.getGlance() ? Async.DONE : record.served().confirm())
+    // A cluster that was cut off and retired still has its records. Only a standby can tell it.
+    Async<Done> current =
+        peek.getGlance()
+            ? Async.DONE
+            : record.head().getKind() == Head.Kind.NONE
+                ? record.served().confirm()
+                : record.confirm();
+    return current
         .then(confirmed -> notes)
         .map(all -> answer.addAllPlacement(all).build());
   }
