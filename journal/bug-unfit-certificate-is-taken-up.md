@@ -1,6 +1,6 @@
 # A host took up a certificate that did not name it
 
-**Found by** a tester, a model, as a lead from reading `CertificateWatch.look`; the test below showed it.
+**Found by** the clients tester, a model, from an earlier lead. The host stayed healthy, and game servers lost their sessions as they reconnected.
 
 **Cause.** The file was loaded first, and its names were checked afterwards, with only a warning. From then on every client's handshake failed.
 

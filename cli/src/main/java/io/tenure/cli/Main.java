@@ -4,7 +4,9 @@ import io.tenure.cli.file.Durations;
 import io.tenure.cli.file.Size;
 import io.tenure.core.rpc.Refusal;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -39,7 +41,9 @@ public final class Main {
   boolean version;
 
   public static void main(String[] args) {
-    System.exit(commandLine(args).execute(args));
+    // Picocli's own writer would not pass on the stream's failures.
+    var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+    System.exit(commandLine(args).setOut(out).execute(args));
   }
 
   /** The parser for these arguments. Tests give it their own streams before they execute it. */

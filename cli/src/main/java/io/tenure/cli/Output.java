@@ -26,7 +26,10 @@ public final class Output {
     PrintWriter out = command.commandLine().getOut();
     out.println(
         json ? Json.TOLERANT.writeValueAsString(value) : printable(text.get()).stripTrailing());
-    out.flush();
+    // It flushes too. A writer keeps its failures to itself, and a lost result must not exit 0.
+    if (out.checkError()) {
+      throw CommandFailure.refused("cannot write the result: the disk is full, or its reader gone");
+    }
   }
 
   /** A line about long work, on standard error so that the result can still be piped. */

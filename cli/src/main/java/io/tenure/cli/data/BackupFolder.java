@@ -9,15 +9,17 @@ import io.tenure.host.json.Json;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -77,7 +79,7 @@ final class BackupFolder {
     private final String className;
     private final String cluster;
     private final MessageDigest digest = sha256();
-    private final FileOutputStream file;
+    private final FileChannel file;
     private long objects;
     private long bytes;
     private long unsynced;
@@ -85,7 +87,7 @@ final class BackupFolder {
     Writer(String className, String cluster) throws IOException {
       this.className = className;
       this.cluster = cluster;
-      file = new FileOutputStream(folder.resolve(name(className, cluster)).toFile());
+      file = create(name(className, cluster));
     }
 
     /** Base64 needs no escapes, and the JDK's is many times faster than a JSON writer's. */
@@ -103,7 +105,7 @@ final class BackupFolder {
       byte[] block = text.toByteArray();
       try {
         if (write(block, lines)) {
-          file.getChannel().force(false);
+          file.force(false);
         }
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
@@ -112,7 +114,7 @@ final class BackupFolder {
 
     /** True if it is time for a sync. */
     private synchronized boolean write(byte[] block, List<SavedObject> lines) throws IOException {
-      file.write(block);
+      Channels.newOutputStream(file).write(block);
       digest.update(block);
       objects += lines.size();
       for (SavedObject line : lines) {
@@ -123,7 +125,7 @@ final class BackupFolder {
     }
 
     synchronized ClassSize finish() throws IOException {
-      file.getFD().sync();
+      file.force(true);
       sums.put(name(className, cluster), HexFormat.of().formatHex(digest.digest()));
       return new ClassSize(className, cluster, objects, bytes);
     }
@@ -221,9 +223,19 @@ final class BackupFolder {
   }
 
   private void writeSynced(String name, byte[] bytes) throws IOException {
-    try (var file = new FileOutputStream(folder.resolve(name).toFile())) {
-      file.write(bytes);
-      file.getFD().sync();
+    try (var file = create(name)) {
+      Channels.newOutputStream(file).write(bytes);
+      file.force(true);
+    }
+  }
+
+  /** Never over another's file: two backups that start together both find the folder empty. */
+  private FileChannel create(String name) throws IOException {
+    try {
+      return FileChannel.open(
+          folder.resolve(name), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    } catch (FileAlreadyExistsException taken) {
+      throw CommandFailure.refused("another backup has begun in " + folder + "; name a new folder");
     }
   }
 

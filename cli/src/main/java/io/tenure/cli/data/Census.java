@@ -6,10 +6,11 @@ import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.catalog.Pages;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -33,7 +34,7 @@ final class Census {
   private final boolean states;
   private final Consumer<ObjectInfo> found;
   private final Set<String> stranded = ConcurrentHashMap.newKeySet();
-  private final Map<String, String> unreachable = new ConcurrentSkipListMap<>();
+  private final Map<Pages.Source, String> unreachable = new ConcurrentHashMap<>();
   private final LongAdder shardsRead = new LongAdder();
   private final LongAdder characters = new LongAdder();
   private final AtomicInteger unreadable = new AtomicInteger();
@@ -58,14 +59,29 @@ final class Census {
   }
 
   /**
-   * Reads the class.
-   *
-   * @param withDirectory also look for names that only the directory knows, as stranded ones may be
+   * Hands out the stranded names in order, and returns their number. It fails afterwards if a
+   * cluster that may know of others did not answer.
    */
-  void run(boolean withDirectory, Consumer<String> progress) {
-    run(withDirectory, progress, () -> false);
+  static int listStranded(
+      HostClient host, String className, Consumer<String> progress, Consumer<String> each) {
+    var census = new Census(host, className, false, _ -> {});
+    census.run(true, progress, () -> false);
+    census.stranded.stream().sorted().forEach(each);
+    List<Pages.Quorum> needed = Objects.requireNonNullElse(census.sources().needed(), List.of());
+    var silent = census.unreachable.keySet().stream().map(Pages.Source::seat).toList();
+    if (census.unreadable.get() > 0 || !needed.stream().allMatch(q -> q.holdsWithout(silent))) {
+      throw census.incomplete();
+    }
+    return census.stranded.size();
   }
 
+  /** Reads the class, and fails at the end if part of it could not be read. */
+  void run(Consumer<String> progress) {
+    run(false, progress, () -> false);
+    requireWhole();
+  }
+
+  /** {@code withDirectory} also looks for names that only the directory knows. */
   private void run(boolean withDirectory, Consumer<String> progress, BooleanSupplier enough) {
     int shards = sources().shards();
     var workers = new Workers(RANGES_AT_ONCE);
@@ -96,21 +112,26 @@ final class Census {
     return Math.clamp(Math.min(fitting, 4 * read), 1, Pages.MOST_SHARDS_AT_ONCE);
   }
 
-  Set<String> stranded() {
-    return stranded;
-  }
-
-  /** Refuses to call the census whole if part of the class could not be read. */
-  void requireWhole() {
+  private void requireWhole() {
     if (!unreachable.isEmpty() || !stranded.isEmpty() || unreadable.get() > 0) {
-      throw CommandFailure.refused(
-          "incomplete: %d objects are stranded, %d others could not be read, and these clusters did not answer: %s"
-              .formatted(stranded.size(), unreadable.get(), unreachable));
+      throw incomplete();
     }
   }
 
+  private CommandFailure incomplete() {
+    return CommandFailure.refused(
+        "incomplete: %d objects are stranded, %d others could not be read, and these clusters did not answer: %s"
+            .formatted(
+                stranded.size(),
+                unreadable.get(),
+                unreachable.entrySet().stream()
+                    .map(each -> each.getKey().cluster() + " (" + each.getValue() + ")")
+                    .sorted()
+                    .toList()));
+  }
+
   private Pages.Sources sources() {
-    return host.get("/v1/catalog/" + className, Pages.Sources.class);
+    return Backoff.retrying(() -> host.get("/v1/catalog/" + className, Pages.Sources.class));
   }
 
   private void readRange(long from, long to) {
@@ -128,7 +149,11 @@ final class Census {
     String stamp;
     do {
       stamp = sources.stamp();
-      sideBySide(sources.objects(), source -> read(source, from, to, "&states=" + states, sort));
+      // An heir may be read before a record comes, and the old holder after it has dropped it.
+      // What one pass misses in that way is at the heir before the next begins.
+      for (int pass = sources.handingOver() ? 2 : 1; pass > 0; pass--) {
+        sideBySide(sources.objects(), source -> read(source, from, to, "&states=" + states, sort));
+      }
       sources = sources();
     } while (!sources.stamp().equals(stamp));
     named.removeAll(seen);
@@ -148,7 +173,7 @@ final class Census {
     String path =
         "/v1/catalog/%s/page?seat=%d&end=%d%s".formatted(className, source.seat(), to, options);
     try {
-      for (long hash = from; hash < to && !unreachable.containsKey(source.cluster()); ) {
+      for (long hash = from; hash < to && !unreachable.containsKey(source); ) {
         String shard = path + "&hash=" + hash;
         hash = Backoff.retrying(() -> readShard(shard, each));
       }
@@ -156,7 +181,7 @@ final class Census {
       if (!Backoff.isPassing(failure.code())) {
         throw failure;
       }
-      unreachable.put(source.cluster(), String.valueOf(failure.getMessage()));
+      unreachable.put(source, String.valueOf(failure.getMessage()));
     }
   }
 
@@ -184,9 +209,9 @@ final class Census {
   private void lookUp(String id, Consumer<ObjectInfo> each) {
     String path = "/v1/objects/%s/%s?state=%b".formatted(className, HostClient.encode(id), states);
     try {
-      // With a cluster known to be out of reach, waiting for each of its objects would take hours.
+      // Once one is missing the census has failed, and waiting for each other would take hours.
       each.accept(
-          unreachable.isEmpty()
+          unreadable.get() == 0
               ? Backoff.retrying(() -> host.get(path, ObjectInfo.class))
               : host.get(path, ObjectInfo.class));
     } catch (CommandFailure failure) {

@@ -33,8 +33,7 @@ public record ClassSize(String className, String cluster, long objects, long byt
                 var one = new ClassSize(name, Objects.requireNonNull(object.home()), 1, bytes);
                 byCluster.merge(one.cluster, one, ClassSize::plus);
               });
-      census.run(false, line -> ticker.accept(name + ": " + line));
-      census.requireWhole();
+      census.run(line -> ticker.accept(name + ": " + line));
       sizes.add(
           byCluster.values().stream().reduce(new ClassSize(name, "all", 0, 0), ClassSize::plus));
       sizes.addAll(byCluster.values());

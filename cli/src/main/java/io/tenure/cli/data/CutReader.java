@@ -1,5 +1,8 @@
 package io.tenure.cli.data;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.core.backup.Backups;
@@ -8,6 +11,7 @@ import io.tenure.host.api.BackupRoutes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,13 +61,18 @@ final class CutReader implements AutoCloseable {
     var writers = new ArrayList<BackupFolder.Writer>();
     var clusters = new Workers(cut.sources().size());
     try {
-      for (Source source : cut.sources()) {
+      // A retired cluster and the one rebuilt under its name are two sources, and share their
+      // files.
+      for (var namesakes :
+          cut.sources().stream()
+              .collect(groupingBy(Source::cluster, LinkedHashMap::new, toList()))
+              .entrySet()) {
         var byClass = new HashMap<String, BackupFolder.Writer>();
         for (String className : cut.classes().keySet()) {
-          writers.add(folder.new Writer(className, source.cluster()));
+          writers.add(folder.new Writer(className, namesakes.getKey()));
           byClass.put(className, writers.getLast());
         }
-        clusters.run(() -> readCluster(source, byClass));
+        namesakes.getValue().forEach(source -> clusters.run(() -> readCluster(source, byClass)));
       }
       clusters.finish();
       var parts = new ArrayList<ClassSize>();

@@ -49,9 +49,7 @@ record Differences(String className, long unchanged, long changed, long broughtB
             (!saved.containsKey(id) ? deleted : saved.get(id) == state ? unchanged : changed)
                 .increment();
           };
-      var census = new Census(host, className, true, compare);
-      census.run(false, _ -> {});
-      census.requireWhole();
+      new Census(host, className, true, compare).run(_ -> {});
     }
     long gone = saved.size() - unchanged.sum() - changed.sum();
     return new Differences(className, unchanged.sum(), changed.sum(), gone, deleted.sum());

@@ -5,16 +5,18 @@ import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.catalog.ObjectInfo;
-import io.tenure.host.api.CatalogRoutes.Saved;
 import io.tenure.host.json.Json;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -34,6 +36,9 @@ public final class ExportCommand implements Subcommand, Runnable {
 
   private long objects;
 
+  /** As {@code import} reads it, but without its checks: whatever is stored must come out. */
+  private record Line(String id, String state, long version, @Nullable String home) {}
+
   private record Report(long objects, String file) {}
 
   @Override
@@ -41,24 +46,40 @@ public final class ExportCommand implements Subcommand, Runnable {
     if (Files.exists(file)) {
       throw CommandFailure.badInput(file + " exists already; name a new file");
     }
-    Path partial = file.resolveSibling(file.getFileName() + ".partial");
     try {
+      Path partial = newPartial();
       write(partial);
       Files.move(partial, file);
+      try (var entries = FileChannel.open(file.toAbsolutePath().getParent())) {
+        entries.force(true);
+      }
     } catch (IOException | UncheckedIOException failure) {
       throw CommandFailure.refused("cannot write " + file + ": " + failure.getMessage());
     }
     out.print(new Report(objects, file.toString()), () -> objects + " objects saved to " + file);
   }
 
+  /** A file of this run's own. Another run may be writing one, or have left all that it read. */
+  private Path newPartial() throws IOException {
+    for (int n = 1; ; n++) {
+      try {
+        return Files.createFile(Path.of(file + ".partial" + (n == 1 ? "" : "-" + n)));
+      } catch (FileAlreadyExistsException anothers) {
+        // The next number may be free.
+      }
+    }
+  }
+
   private void write(Path partial) throws IOException {
     try (var disk = new FileOutputStream(partial.toFile());
         var lines = new BufferedOutputStream(disk, 1 << 20)) {
       var census = new Census(host.client(), className, true, object -> append(lines, object));
-      census.run(false, new Ticker(out::progress));
-      lines.flush();
-      disk.getFD().sync();
-      census.requireWhole();
+      try {
+        census.run(new Ticker(out::progress));
+      } finally {
+        lines.flush();
+        disk.getFD().sync();
+      }
     } catch (CommandFailure failure) {
       if (objects == 0) {
         Files.delete(partial);
@@ -72,7 +93,7 @@ public final class ExportCommand implements Subcommand, Runnable {
   private synchronized void append(OutputStream lines, ObjectInfo object) {
     String state = Objects.requireNonNull(object.state());
     try {
-      lines.write(Json.write(new Saved(object.id(), state, object.version(), object.home())));
+      lines.write(Json.write(new Line(object.id(), state, object.version(), object.home())));
       lines.write('\n');
       objects++;
     } catch (IOException failure) {

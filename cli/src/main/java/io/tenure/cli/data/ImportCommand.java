@@ -48,7 +48,8 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
   @Option(
       names = "--from-line",
       paramLabel = "N",
-      description = "Resume at this line, which a run that stopped has printed.")
+      description =
+          "Resume loading at this line, which a run that stopped has printed. All are verified.")
   long fromLine;
 
   private long total;
@@ -72,6 +73,7 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
             loaded.created(),
             Math.max(0, total - loaded.created() - verified.kept()),
             verified.kept(),
+            verified.minted(),
             verified.examples());
     out.print(report, () -> describe(report));
     return report.kept() == 0 ? 0 : CommandFailure.REFUSED;
@@ -83,10 +85,8 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
     BackupReader.read(
         file,
         (object, line) -> {
-          if (line >= fromLine) {
-            total++;
-            homes.requireJoined(homed(object).home(), file, line);
-          }
+          total++;
+          homes.requireJoined(homed(object).home(), file, line);
           progress.accept("checking line " + line);
         });
   }
@@ -99,7 +99,8 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
       BackupReader.read(
           file,
           (object, line) -> {
-            if (line >= fromLine) {
+            // The run that stopped reported nothing, so its lines are verified too.
+            if (verify || line >= fromLine) {
               loader.add(homed(object), line);
               progress.accept(doing + " " + total + " objects: at line " + loader.firstOpenLine());
             }
@@ -119,9 +120,14 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
     String summary =
         "%d created and verified, %d were there already"
             .formatted(tally.created(), tally.identical());
-    return tally.kept() == 0
+    if (tally.minted() > 0) {
+      summary +=
+          "\n%d were left alone, since this group minted their ids, and only a mint creates such an id; give them names"
+              .formatted(tally.minted());
+    }
+    return tally.kept() == tally.minted()
         ? summary
         : "%s\n%d were left alone, since they differ, were deleted or have moved: %s"
-            .formatted(summary, tally.kept(), String.join(", ", tally.examples()));
+            .formatted(summary, tally.kept() - tally.minted(), String.join(", ", tally.examples()));
   }
 }

@@ -56,15 +56,27 @@ final class Loader {
   private List<Hashed> window = new ArrayList<>();
   private long characters;
   private long lastLine;
+  private long minted;
   private long nextNanos = System.nanoTime();
 
-  /** {@code examples} names the first few objects that were kept. */
-  record Tally(long created, long identical, long kept, List<String> examples) {}
+  /**
+   * What became of the lines.
+   *
+   * @param minted those of the {@code kept} whose ids this group minted
+   * @param examples the first few of the others that were kept
+   */
+  record Tally(long created, long identical, long kept, long minted, List<String> examples) {}
 
   /** A batch that has yet to be sent. */
   private static final class Filling {
     final List<Saved> objects = new ArrayList<>();
     int characters;
+
+    /** A large state goes alone, as a request has room for little more than the largest. */
+    boolean hasRoomFor(Saved object) {
+      return objects.size() < BATCH_OBJECTS
+          && characters + object.state().length() <= BATCH_CHARACTERS;
+    }
   }
 
   private record Hashed(long hash, Saved object) {}
@@ -99,7 +111,11 @@ final class Loader {
 
   synchronized Tally tally() {
     return new Tally(
-        count(Result.CREATED), count(Result.IDENTICAL), count(Result.KEPT), List.copyOf(kept));
+        count(Result.CREATED),
+        count(Result.IDENTICAL),
+        count(Result.KEPT),
+        minted,
+        List.copyOf(kept));
   }
 
   /** Every line before this one is done. */
@@ -130,13 +146,16 @@ final class Loader {
     var byHome = new HashMap<@Nullable String, Filling>();
     for (Hashed line : lines) {
       Saved object = line.object();
-      Filling batch = byHome.computeIfAbsent(object.home(), _ -> new Filling());
+      Filling batch = byHome.get(object.home());
+      if (batch == null || !batch.hasRoomFor(object)) {
+        if (batch != null) {
+          flush(batch, firstLine);
+        }
+        batch = new Filling();
+        byHome.put(object.home(), batch);
+      }
       batch.objects.add(object);
       batch.characters += object.state().length();
-      if (batch.objects.size() == BATCH_OBJECTS || batch.characters >= BATCH_CHARACTERS) {
-        byHome.remove(object.home());
-        flush(batch, firstLine);
-      }
     }
     byHome.values().forEach(batch -> flush(batch, firstLine));
   }
@@ -159,7 +178,7 @@ final class Loader {
       for (int i = 0; i < left.size(); i++) {
         Outcome outcome = outcomes.get(i);
         if (outcome.error() == null) {
-          note(outcome.result(), left.get(i).id());
+          note(outcome, left.get(i).id());
         } else if (Backoff.isPassing(outcome.error()) && (!again.isEmpty() || backoff.pause())) {
           again.add(left.get(i));
         } else {
@@ -174,9 +193,11 @@ final class Loader {
     }
   }
 
-  private synchronized void note(Result result, String id) {
-    counts.merge(result, 1L, Long::sum);
-    if (result == Result.KEPT && kept.size() < EXAMPLES) {
+  private synchronized void note(Outcome outcome, String id) {
+    counts.merge(outcome.result(), 1L, Long::sum);
+    if (outcome.equals(Outcome.MINTED)) {
+      minted++;
+    } else if (outcome.result() == Result.KEPT && kept.size() < EXAMPLES) {
       kept.add(id);
     }
   }

@@ -9,7 +9,6 @@ import io.tenure.core.catalog.ObjectInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -97,17 +96,19 @@ public final class ObjectCommand implements Subcommand {
 
     @Override
     public void run() {
-      var census =
-          new Census(host.client(), className, false, stranded ? reachable -> {} : this::print);
-      census.run(stranded, new Ticker(out::progress));
+      var progress = new Ticker(out::progress);
       if (!stranded) {
-        census.requireWhole();
+        new Census(host.client(), className, false, this::print).run(progress);
         return;
       }
-      new TreeSet<>(census.stranded()).forEach(id -> out.print(new Stranded(id, true), () -> id));
+      int count =
+          Census.listStranded(
+              host.client(),
+              className,
+              progress,
+              id -> out.print(new Stranded(id, true), () -> id));
       out.progress(
-          census.stranded().size()
-              + " stranded objects are known. Minted ids that never left their cluster are not.");
+          count + " stranded objects are known. Minted ids that never left their cluster are not.");
     }
 
     private synchronized void print(ObjectInfo object) {

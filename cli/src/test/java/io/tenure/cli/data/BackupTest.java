@@ -3,18 +3,13 @@ package io.tenure.cli.data;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tenure.cli.Main;
 import io.tenure.cli.lab.Lab;
 import io.tenure.client.Tenure;
 import io.tenure.host.api.CatalogRoutes.Saved;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -32,8 +27,6 @@ class BackupTest {
       """;
 
   @TempDir Path folder;
-
-  private record Outcome(int status, String out, String err) {}
 
   @Test
   void aBackupRestoresIntoANewGroupAndNeverOverwrites() throws IOException {
@@ -70,7 +63,7 @@ class BackupTest {
         assertThat(escrow.state()).asString(StandardCharsets.UTF_8).isEqualTo("offer");
       }
 
-      Outcome stale = run(restored, "import", "inventory", players(1).toString());
+      Ran stale = run(restored, "import", "inventory", players(1).toString());
       assertThat(stale.status()).isEqualTo(1);
       assertThat(stale.out()).contains("left alone", "p0");
       Path again = folder.resolve("again.jsonl");
@@ -129,17 +122,7 @@ class BackupTest {
     return states;
   }
 
-  private static Outcome run(Lab lab, String... words) {
-    var all = new ArrayList<>(List.of(words));
-    all.addAll(List.of("--host", lab.host("use/h1").http()));
-    String[] line = all.toArray(String[]::new);
-    var out = new StringWriter();
-    var err = new StringWriter();
-    int status =
-        Main.commandLine(line)
-            .setOut(new PrintWriter(out))
-            .setErr(new PrintWriter(err))
-            .execute(line);
-    return new Outcome(status, out.toString(), err.toString());
+  private static Ran run(Lab lab, Object... words) {
+    return Ran.at(lab.host("use/h1").http(), words);
   }
 }

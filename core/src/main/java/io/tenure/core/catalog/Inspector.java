@@ -95,7 +95,9 @@ public final class Inspector {
     }
   }
 
-  /** The object may have left before its home was lost, for any seat that has not said otherwise. */
+  /**
+   * The object may have left before its home was lost, for any seat that has not said otherwise.
+   */
   private Refusal lostUnlessElsewhere(Survey.Sightings sightings) {
     List<Refusal> refusals =
         sightings.all().stream().map(Survey.Sighting::refusal).filter(Objects::nonNull).toList();

@@ -29,6 +29,7 @@ import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,10 +69,27 @@ public final class Pages {
   /**
    * Whom to read for a whole listing.
    *
-   * @param stamp changes when records may have been cleared from a source, so that what was read
-   *     under another stamp must be read again
+   * @param stamp the version, and the number of lists being handed over. What was read under
+   *     another stamp must be read again
+   * @param needed who must answer for a list of stranded names; null from a host before 0.3.1
    */
-  public record Sources(String stamp, int shards, List<Source> objects, List<Source> directory) {}
+  public record Sources(
+      String stamp,
+      int shards,
+      List<Source> objects,
+      List<Source> directory,
+      @Nullable List<Quorum> needed) {
+    public boolean handingOver() {
+      return !stamp.endsWith(".0");
+    }
+  }
+
+  /** Any {@code count} of these seats together know all that a list knows. */
+  public record Quorum(List<Integer> seats, int count) {
+    public boolean holdsWithout(List<Integer> silent) {
+      return seats.stream().filter(seat -> !silent.contains(seat)).count() >= count;
+    }
+  }
 
   /** One page. The next begins at the same hash with the cursor, or else at {@code nextHash}. */
   public record Page(List<ObjectInfo> objects, String cursor, long nextHash) {}
@@ -99,22 +117,18 @@ public final class Pages {
     for (ListChain chain : chains) {
       objects.computeIfAbsent(ConfigView.holder(ConfigView.current(chain)), this::source);
       for (KeeperList list : configView.unfinished(chain)) {
-        unfinished++;
         int holder = ConfigView.holder(list);
         boolean byStandbys =
             list.getMembersCount() > 1 && (rpc.seemsDark(holder) || gone.isAbandoned(holder));
         if (!list.getAbandoned()) {
+          unfinished++;
           (byStandbys ? ConfigView.standbys(list) : List.of(holder))
               .forEach(member -> objects.computeIfAbsent(member, this::source));
         }
       }
     }
     List<Source> directory =
-        configView.chains(ShardId.DIRECTORY).stream()
-            .flatMap(
-                c ->
-                    Stream.concat(
-                        Stream.of(ConfigView.current(c)), configView.unfinished(c).stream()))
+        directoryLists()
             .flatMap(list -> list.getMembersList().stream())
             .distinct()
             .filter(member -> !gone.isAbandoned(member))
@@ -124,7 +138,28 @@ public final class Pages {
         configView.version() + "." + unfinished,
         servedShards.shardCount(),
         List.copyOf(objects.values()),
-        directory);
+        directory,
+        needed());
+  }
+
+  /** Each joined cluster, and enough of each directory list to meet every majority of it. */
+  private List<Quorum> needed() {
+    var needed = new LinkedHashSet<Quorum>();
+    configView.joined().forEach(seat -> needed.add(new Quorum(List.of(seat.getId()), 1)));
+    Gone gone = configView.losses().gone();
+    for (KeeperList list : directoryLists().toList()) {
+      List<Integer> left =
+          list.getMembersList().stream().filter(member -> !gone.isAbandoned(member)).toList();
+      needed.add(new Quorum(left, Math.min(left.size(), (list.getMembersCount() + 1) / 2)));
+    }
+    return List.copyOf(needed);
+  }
+
+  private Stream<KeeperList> directoryLists() {
+    return configView.chains(ShardId.DIRECTORY).stream()
+        .flatMap(
+            c ->
+                Stream.concat(Stream.of(ConfigView.current(c)), configView.unfinished(c).stream()));
   }
 
   /**
@@ -172,6 +207,8 @@ public final class Pages {
     String cluster = configView.seat(seat).getCluster();
     return rpc.ask(seat, ClusterRequest.newBuilder().setTable(asked).setPage(request))
         .map(permit::keep)
+        // Then the next stamp from this host tells the reader of any change that the page shows.
+        .then(answer -> configView.group().catchUp(answer.getVersion()).map(caughtUp -> answer))
         .map(
             answer ->
                 new Page(
@@ -248,7 +285,11 @@ public final class Pages {
         cursors.pollFirstEntry();
       }
     }
-    return served.confirm().map(confirmed -> ClusterAnswer.newBuilder().setPage(page).build());
+    return served
+        .confirm()
+        .map(
+            confirmed ->
+                ClusterAnswer.newBuilder().setPage(page).setVersion(configView.version()).build());
   }
 
   /** True if the shard has more. */

@@ -236,8 +236,6 @@ public final class Survey {
             : record.head().getKind() == Head.Kind.NONE
                 ? record.served().confirm()
                 : record.confirm();
-    return current
-        .then(confirmed -> notes)
-        .map(all -> answer.addAllPlacement(all).build());
+    return current.then(confirmed -> notes).map(all -> answer.addAllPlacement(all).build());
   }
 }

@@ -14,11 +14,13 @@ import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Looking up, listing and importing objects. */
@@ -60,7 +62,10 @@ public final class CatalogRoutes implements RouteSet {
   }
 
   /** What became of one object of a batch; {@code error} and {@code message} go with a refusal. */
-  public record Outcome(Result result, @Nullable ErrorCode error, @Nullable String message) {}
+  public record Outcome(Result result, @Nullable ErrorCode error, @Nullable String message) {
+    public static final Outcome MINTED =
+        new Outcome(Result.KEPT, null, "this group minted the id, so it cannot be imported");
+  }
 
   /** {@code KEPT}: the name has or had another state, which was left alone. */
   public enum Result {
@@ -131,7 +136,21 @@ public final class CatalogRoutes implements RouteSet {
             batch.bytes(),
             WorkScheduler.NO_DEADLINE,
             () -> load(node.objects().importer(), call, batch.objects()))
-        .map(Outcomes::new);
+        .map(outcomes -> explainMinted(node, batch, outcomes));
+  }
+
+  /** Such a line is kept out without a look at what its id has, or whether it has anything. */
+  private static Outcomes explainMinted(Node node, Batch batch, List<Outcome> outcomes) {
+    long group = node.group().configuration().getGroup();
+    return new Outcomes(
+        IntStream.range(0, outcomes.size())
+            .mapToObj(
+                i ->
+                    outcomes.get(i).result() == Result.KEPT
+                            && Ids.minted(group, batch.objects().get(i).id()).isPresent()
+                        ? Outcome.MINTED
+                        : outcomes.get(i))
+            .toList());
   }
 
   private static Async<List<Outcome>> load(Importer importer, Call call, List<Saved> objects) {
