@@ -96,8 +96,8 @@ public final class ObjectService {
     var announcements = new Announcements(ports.scheduler());
     var waiters = new Waiters(ports.scheduler());
     var callers = new ClosableSessions(sessions, group, controller);
-    var grants = new Grants(configView, callers, records, owners, work.memory());
-    var ownerCalls = new OwnerCalls(configView, callers, records, waiters, work.memory());
+    var grants = new Grants(configView, callers, records, owners);
+    var ownerCalls = new OwnerCalls(configView, callers, records, waiters);
 
     directory = new Directory(ports, configView, rpc);
     new Acceptor(configView).serve(rpc);

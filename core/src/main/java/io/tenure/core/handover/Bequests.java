@@ -23,6 +23,7 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Parcel;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.HashSet;
 import java.util.List;
@@ -146,7 +147,7 @@ public final class Bequests {
     Head given = Predecessor.given(record);
     // An heir that has read the record most likely has it, so its state is not sent again.
     if (given.getReadByCount() > record.head().getReadByCount()) {
-      item.setHead(given).setBody(record.body());
+      item.setHead(given).setBody(record.body(Memory.Use.LEAVING));
       batch.changeAtHome(record, given);
     }
     parcel.addItems(item);

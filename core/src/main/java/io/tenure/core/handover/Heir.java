@@ -25,6 +25,7 @@ import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.Recall;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.Collections;
@@ -191,7 +192,10 @@ public final class Heir implements SeatRecords.Inheritance {
       doubtedFor = null;
       List<Async<ClusterAnswer>> copies =
           ConfigView.standbys(list).stream()
-              .map(standby -> rpc.ask(standby, request().setRecallCopy(recall)))
+              .map(
+                  standby ->
+                      rpc.ask(standby, request().setRecallCopy(recall))
+                          .map(record.permit(Memory.Use.ARRIVING)::keep))
               .toList();
       return Async.all(copies)
           .handle(

@@ -16,6 +16,7 @@ import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.IfOwned;
 import java.time.Duration;
@@ -31,7 +32,9 @@ public final class LooseEnds {
   /** Long enough that a mint sent before this one, by the same session, has arrived or given up. */
   private static final long DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
-  private static final int MAX_QUEUED = 500_000;
+  /** With the id of a minted object, as most are. */
+  private static final int END_BYTES = 140;
+
   private static final int MAX_AT_ONCE = 1024;
   private static final int MAX_TRIES = 5;
 
@@ -92,7 +95,9 @@ public final class LooseEnds {
   }
 
   private void enqueue(ServedShard served, int seat, String id, int tries) {
-    if (queue.size() < MAX_QUEUED && tries < MAX_TRIES && served.serving()) {
+    if (queue.size() < Memory.mostNotes(ports.heapBytes(), END_BYTES)
+        && tries < MAX_TRIES
+        && served.serving()) {
       queue.add(new End(served, seat, id, ports.scheduler().nowNanos() + DELAY_NANOS, tries));
       setTimer();
     }

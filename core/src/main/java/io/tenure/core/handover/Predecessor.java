@@ -20,6 +20,8 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Recall;
+import io.tenure.core.work.Memory;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.IfOwned;
 
 /** This cluster as a member of a superseded list, answering the {@link Heir}. */
@@ -36,7 +38,11 @@ public final class Predecessor {
 
   public void serve(ClusterRpc rpc) {
     rpc.serve(ClusterRequest.KindCase.RECALL, this::asHolder);
-    rpc.serve(ClusterRequest.KindCase.RECALL_COPY, this::asStandby);
+    rpc.serve(
+        ClusterRequest.KindCase.RECALL_COPY,
+        (served, request) ->
+            rpc.memory()
+                .withPermit(Memory.Use.LEAVING, permit -> asStandby(served, request, permit)));
   }
 
   private Async<ClusterAnswer> asHolder(ServedShard served, ClusterRequest request) {
@@ -58,7 +64,13 @@ public final class Predecessor {
                     key,
                     record ->
                         giveUp(record, request, recall)
-                            .map(done -> answer(served, request, record.head(), record.body()))));
+                            .map(
+                                done ->
+                                    answer(
+                                        served,
+                                        request,
+                                        record.head(),
+                                        served.primary().body(key.bytes(), Permit.WITHIN_STEP)))));
   }
 
   private Async<Done> giveUp(SeatRecord record, ClusterRequest request, Recall recall) {
@@ -90,7 +102,8 @@ public final class Predecessor {
     return given.build();
   }
 
-  private Async<ClusterAnswer> asStandby(ServedShard served, ClusterRequest request) {
+  private Async<ClusterAnswer> asStandby(
+      ServedShard served, ClusterRequest request, Permit permit) {
     Recall recall = request.getRecallCopy();
     int index = recalled(served, request, recall).getIndex();
     ByteString key = new Key(Key.Kind.COPY, request.getSubject(), index, request.getId()).bytes();
@@ -103,7 +116,7 @@ public final class Predecessor {
                       recalled(served, request, recall);
                       Head head = served.read(key, Head.getDefaultInstance());
                       ClusterAnswer answer =
-                          answer(served, request, head, served.primary().body(key));
+                          answer(served, request, head, served.primary().body(key, permit));
                       return served.confirm().map(confirmed -> answer);
                     }));
   }

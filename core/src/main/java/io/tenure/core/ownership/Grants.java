@@ -27,11 +27,8 @@ public final class Grants {
   private final SeatRecords records;
   private final Owners owners;
   private final EndedActivations endedActivations = new EndedActivations();
-  private final Memory memory;
 
-  public Grants(
-      ConfigView configView, Sessions sessions, SeatRecords records, Owners owners, Memory memory) {
-    this.memory = memory;
+  public Grants(ConfigView configView, Sessions sessions, SeatRecords records, Owners owners) {
     this.configView = configView;
     this.sessions = sessions;
     this.records = records;
@@ -109,20 +106,16 @@ public final class Grants {
 
   private Async<Grant.Builder> grantFree(SeatRecord record, Activate claim) {
     Head head = record.head();
-    ByteString state = record.body();
+    ByteString state = record.body(Memory.Use.GRANTING);
     boolean stray = head.getOwned() && mayReplace(head, claim);
     // Nobody was told that a stray grant created the object, so the one that replaces it says so.
     boolean created = stray && claim.getCreate() && head.getCreated() && head.getVersion() == 0;
     Head.Builder next = ownedBy(head.toBuilder(), claim).setCreated(created);
     rememberLast(record);
     Async<Done> commit =
-        memory.hold(
-            Memory.Use.GRANTING,
-            state.size(),
-            () ->
-                head.getGrant() < Epochs.LAST_GRANT
-                    ? record.changeAtHome(next.build())
-                    : record.changeHead(next.setGeneration(head.getGeneration() + 1).setGrant(1)));
+        head.getGrant() < Epochs.LAST_GRANT
+            ? record.changeAtHome(next.build())
+            : record.changeHead(next.setGeneration(head.getGeneration() + 1).setGrant(1));
     return commit.map(
         done -> describe(record.head(), state).setTakenOver(head.getOwned() && !stray));
   }
@@ -163,7 +156,7 @@ public final class Grants {
     if (!isRepeat(record.head(), claim) || owners.of(record) == null) {
       return record.served().refuse(ended());
     }
-    Grant.Builder same = describe(record.head(), record.body());
+    Grant.Builder same = describe(record.head(), record.body(Memory.Use.GRANTING));
     return record.served().confirm().map(confirmed -> same);
   }
 

@@ -29,15 +29,9 @@ public final class OwnerCalls {
   private final Sessions sessions;
   private final SeatRecords records;
   private final Waiters waiters;
-  private final Memory memory;
 
   public OwnerCalls(
-      ConfigView configView,
-      Sessions sessions,
-      SeatRecords records,
-      Waiters waiters,
-      Memory memory) {
-    this.memory = memory;
+      ConfigView configView, Sessions sessions, SeatRecords records, Waiters waiters) {
     this.configView = configView;
     this.sessions = sessions;
     this.records = records;
@@ -51,7 +45,7 @@ public final class OwnerCalls {
         record -> {
           long version = write.getVersion();
           long last = record.head().getVersion();
-          boolean repeat = version == last && record.body().equals(write.getState());
+          boolean repeat = version == last && record.hasBody(write.getState());
           if (!record.head().getOwned() && !(repeat && write.getRelease() && isAtRest(record))) {
             return served.refuse(stale());
           }
@@ -83,10 +77,10 @@ public final class OwnerCalls {
         record -> {
           requireMaySave();
           var contents =
-              Contents.newBuilder().setVersion(record.head().getVersion()).setState(record.body());
-          return memory
-              .hold(Memory.Use.READING, contents.getState().size(), record::confirm)
-              .map(confirmed -> contents.build());
+              Contents.newBuilder()
+                  .setVersion(record.head().getVersion())
+                  .setState(record.body(Memory.Use.READING));
+          return record.confirm().map(confirmed -> contents.build());
         });
   }
 

@@ -10,6 +10,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.Head;
+import io.tenure.core.work.Memory;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -33,7 +34,8 @@ public final class Owners {
   /** From its last use. A dispute is simply begun again if it is forgotten. */
   private static final long DISPUTE_NANOS = Duration.ofMinutes(2).toNanos();
 
-  private static final int MAX_DISPUTES = 100_000;
+  /** With a usual id. That leaves room for one dispute for every claim that can be open. */
+  private static final int DISPUTE_BYTES = 300;
 
   private final Ports ports;
   private final ConfigView configView;
@@ -141,7 +143,7 @@ public final class Owners {
 
   private Dispute dispute(Tenancy tenancy, long now) {
     while (!disputes.isEmpty()
-        && (disputes.size() > MAX_DISPUTES
+        && (disputes.size() > Memory.mostNotes(ports.heapBytes(), DISPUTE_BYTES)
             || now - disputes.firstEntry().getValue().usedNanos > DISPUTE_NANOS)) {
       disputes.pollFirstEntry();
     }

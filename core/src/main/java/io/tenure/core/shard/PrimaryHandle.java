@@ -42,10 +42,6 @@ public interface PrimaryHandle {
   /** Empty if there is no record. Throws {@code OVERLOADED}, unread, if the permit has no room. */
   ByteString body(ByteString key, Permit permit);
 
-  default ByteString body(ByteString key) {
-    return body(key, Permit.WITHIN_STEP);
-  }
-
   /** About how large the body is. It reads nothing. */
   int bodyBytes(ByteString key);
 

@@ -42,6 +42,7 @@ public final class Memory {
   /** More calls than this would only be late, however much room there is. */
   private static final long MOST_CALLS_BYTES = 200 << 20;
 
+  private static final int NOTES_PARTS = 32;
   private static final double UNSYNCED_SHARE = 0.05;
 
   /** Room for one write at the disk, and for what two other hosts have under way. */
@@ -114,6 +115,14 @@ public final class Memory {
   /** How much a host with that heap may keep before it is {@link Level#TIGHT}. */
   public static long roomyBytes(long heapBytes) {
     return (long) (usable(heapBytes) * KEPT_SHARE * Level.TIGHT.share);
+  }
+
+  /**
+   * How long a list of notes may grow that can be worked out again if they are dropped. The few
+   * such lists come out of the collector's part.
+   */
+  public static long mostNotes(long heapBytes, int bytesEach) {
+    return heapBytes / NOTES_PARTS / bytesEach;
   }
 
   private static long usable(long heapBytes) {

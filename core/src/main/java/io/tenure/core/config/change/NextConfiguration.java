@@ -224,6 +224,8 @@ public final class NextConfiguration {
         .setAuthor(entry.getAuthor())
         .setComment(entry.getComment())
         .addHistory(entry.setVersion(next.getVersion()).setTimestampMs(timestamp));
+    // All of them, since an older release may have written long ones.
+    next.getHistoryBuilderList().forEach(Summaries::shorten);
     Gate.openIfDue(next, world);
     WriteOffs.record(current, next);
     return Folding.fold(next.build());
