@@ -31,8 +31,9 @@ class Home:
         if not self._pinned:
             tally = self._tally()
             leading = {origin for origin in tally if tally[origin] == max(tally.values())}
-            # A tie with nameless hosts is a cluster that is being upgraded.
-            return not leading or {host} == (leading - {NAMELESS} or leading)
+            # Hosts that name no group lose a tie: they may be blank, or yet to be upgraded.
+            named = {origin for origin in leading if origin[0]}
+            return {host} == named if named else not leading or host in leading
         if host == NAMELESS:
             return not self._all_named
         return host[0] == self._pinned[0] and self._pinned[1] in ("", host[1])
@@ -48,5 +49,4 @@ class Home:
         return True
 
     def _tally(self) -> Counter[Origin]:
-        """A host that is in no group yet has no say."""
-        return Counter(v for v in self._votes.values() if v and (v[0] or v == NAMELESS))
+        return Counter(vote for vote in self._votes.values() if vote)

@@ -108,7 +108,8 @@ class Link:
             self._expect_answer()
             self._running = asyncio.create_task(self._run())
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._dialled.wait(), seconds)
+            async with asyncio.timeout(seconds):  # On 3.11, wait_for can swallow a cancellation.
+                await self._dialled.wait()
         return self._writer
 
     async def _run(self) -> None:
@@ -116,10 +117,13 @@ class Link:
         origin = writer = None
         try:
             host, _, port = self._address.rpartition(":")
-            opening = asyncio.open_connection(host.strip("[]"), port, ssl=self._tls)
-            reader, writer = await asyncio.wait_for(opening, CONNECT_SECONDS)
+            async with asyncio.timeout(CONNECT_SECONDS):
+                reader, writer = await asyncio.open_connection(
+                    host.strip("[]"), port, ssl=self._tls
+                )
             writer.write(b"TNC1" + frame(wire.Request(id=next(self._ids))))
-            greeting = await asyncio.wait_for(self._receive(reader), PING_SECONDS)
+            async with asyncio.timeout(PING_SECONDS):
+                greeting = await self._receive(reader)
             if greeting.HasField("failure"):
                 raise ConnectionError(greeting.failure.message)
             origin = greeting.origin.group, greeting.origin.cluster

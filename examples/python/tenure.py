@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator
 from typing import Self
 
 import client_pb2 as wire
@@ -166,7 +166,8 @@ class Tenure:
                 raise
             # No repeat can succeed if the object is gone. Ask afresh, after the withdrawal.
             try:
-                return await asyncio.wait_for(self._activate(*claim), unsure.seconds_left)
+                async with asyncio.timeout(unsure.seconds_left):
+                    return await self._activate(*claim)
             except (TenureError, TimeoutError) as error:
                 if isinstance(error, TenureError) and error.code in gone:
                     raise
@@ -189,9 +190,8 @@ class Tenure:
                 session.let_go(name, slot)
             if not slot.letting_go:
                 raise TenureError(wire.OWNED, f"this client holds or awaits {id}")
-            with self._in_time(f"{id} is still being released"):
-                left = began + self._timeout - time.monotonic()
-                await asyncio.wait_for(slot.vacated.wait(), left)
+            async with self._in_time(began, f"{id} is still being released"):
+                await slot.vacated.wait()
         # On the wire, zero is the longest wait.
         wait_ms = 0 if if_owned == wire.FAIL else max(1, round(min(wait, 60) * 1000))
         claim = wire.Activate(
@@ -264,18 +264,18 @@ class Tenure:
 
     async def _live_session(self) -> Session:
         """Each caller waits for one timeout at most, however many others wait."""
-        with self._in_time("no session could be opened"):
-            async with asyncio.timeout(self._timeout):
-                while self._session is None or not self._session.valid():
-                    error = await asyncio.shield(self._reopen())
-                    if error and error.code != wire.UNAVAILABLE:
-                        raise error
-        return self._session
+        async with self._in_time(time.monotonic(), "no session could be opened"):
+            while self._session is None or not self._session.valid():
+                error = await asyncio.shield(self._reopen())
+                if error and error.code != wire.UNAVAILABLE:
+                    raise error
+            return self._session
 
-    @contextlib.contextmanager
-    def _in_time(self, trouble: str) -> Iterator[None]:
+    @contextlib.asynccontextmanager
+    async def _in_time(self, began: float, trouble: str) -> AsyncIterator[None]:
         try:
-            yield
+            async with asyncio.timeout(began + self._timeout - time.monotonic()):
+                yield
         except TimeoutError:
             raise TenureError(wire.UNAVAILABLE, f"{trouble} ({self._hosts.trouble})") from None
 

@@ -66,7 +66,7 @@ final class Home {
     Origin ours = pinned;
     if (ours == null) {
       List<Origin> leading = leading();
-      if (leading.size() > 1) {
+      if (leading.size() > 1 && !leading.get(0).getGroup().isEmpty()) {
         return "as many seeds lead to %s as to %s; name hosts of one cluster"
             .formatted(describe(leading.get(0)), describe(leading.get(1)));
       }
@@ -100,26 +100,26 @@ final class Home {
         || tally().values().stream().anyMatch(count -> 2 * count > seeds.size());
   }
 
-  /** A host that is in no group yet has no say. */
   private Map<Origin, Integer> tally() {
     var tally = new LinkedHashMap<Origin, Integer>();
     for (Origin vote : votes.values()) {
-      if (vote != null && (vote.equals(NAMELESS) || !vote.getGroup().isEmpty())) {
+      if (vote != null) {
         tally.merge(vote, 1, Integer::sum);
       }
     }
     return tally;
   }
 
-  /** Those with the most votes. A tie with nameless hosts is a cluster that is being upgraded. */
+  /**
+   * Those with the most votes. Hosts that name no group lose a tie, as they may be the same
+   * cluster's: still blank, or yet to be upgraded.
+   */
   private List<Origin> leading() {
     Map<Origin, Integer> tally = tally();
     int most = tally.values().stream().max(Comparator.naturalOrder()).orElse(0);
     tally.values().removeIf(count -> count < most);
-    if (tally.size() > 1) {
-      tally.remove(NAMELESS);
-    }
-    return List.copyOf(tally.keySet());
+    List<Origin> named = tally.keySet().stream().filter(o -> !o.getGroup().isEmpty()).toList();
+    return named.isEmpty() ? List.copyOf(tally.keySet()) : named;
   }
 
   private static String stranger(Origin host, Origin ours) {

@@ -47,6 +47,14 @@ class StrangerTest {
   }
 
   @Test
+  void seedsThatAreInNoGroupYetOutvoteAStranger() {
+    Origin spare = origin("", "eu");
+    Rig rig = start(OTHER_GROUP, spare, spare);
+    rig.pass(1_000);
+    assertThat(rig.called).doesNotContain("a:1");
+  }
+
+  @Test
   void seedsThatAreEvenlySplitOpenNoSession() {
     Rig rig = start(OURS, OTHER_CLUSTER);
     rig.pass(20_000);

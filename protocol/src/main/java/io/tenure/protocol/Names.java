@@ -27,6 +27,9 @@ public final class Names {
   /** Every host dials a dead peer many times a second, which must not flood the resolver. */
   public static final long FRESH_NANOS = 500_000_000L;
 
+  /** A little more than the JVM remembers an answer for, unless it is told otherwise. */
+  private static final long CACHED_NANOS = 31_000_000_000L;
+
   private static final Pattern NUMERIC = Pattern.compile("[0-9.]+|.*:.*");
   private static final int MAX_NAMES = 16_384;
 
@@ -58,6 +61,14 @@ public final class Names {
   static <T> List<T> afresh(String name, long lookUps, Function<String, List<T>> resolver) {
     List<T> found = resolver.apply(spelling(name, lookUps));
     return found.isEmpty() ? resolver.apply(name) : found;
+  }
+
+  /** A name of few letters has few spellings, which must last until the JVM forgets the first. */
+  static long nanosBetweenLookUps(String name) {
+    long letters = name.toLowerCase(Locale.ROOT).chars().filter(c -> c >= 'a' && c <= 'z').count();
+    return letters == 0
+        ? FRESH_NANOS
+        : Math.max(FRESH_NANOS, CACHED_NANOS >> Math.min(letters, 16));
   }
 
   /** The name, with a capital for each bit that is set in the number. */
@@ -113,8 +124,9 @@ public final class Names {
     }
 
     synchronized List<InetAddress> addresses() {
-      if (lookUps == 0 || System.nanoTime() - askedNanos >= FRESH_NANOS) {
-        String file = System.getProperty("jdk.net.hosts.file");
+      String file = System.getProperty("jdk.net.hosts.file");
+      long gap = file == null ? nanosBetweenLookUps(name) : FRESH_NANOS;
+      if (lookUps == 0 || System.nanoTime() - askedNanos >= gap) {
         addresses =
             List.copyOf(
                 file == null

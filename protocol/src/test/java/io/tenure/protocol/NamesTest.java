@@ -14,6 +14,12 @@ class NamesTest {
   }
 
   @Test
+  void aShortNamesSpellingsOutlastTheJvmsCache() {
+    assertThat(4 * Names.nanosBetweenLookUps("eu-1")).isBetween(30_000_000_000L, 32_000_000_000L);
+    assertThat(Names.nanosBetweenLookUps("eu-1.example.com")).isEqualTo(Names.FRESH_NANOS);
+  }
+
+  @Test
   void aResolverThatMindsCapitalsStillFindsTheName() {
     for (long lookUps = 0; lookUps < 4; lookUps++) {
       assertThat(Names.afresh("Db", lookUps, spelt -> spelt.equals("Db") ? List.of(7) : List.of()))

@@ -49,7 +49,9 @@ public final class SimClient {
             object -> true,
             group.history()::add);
     var clientPorts = new SimClientPorts(group, machine, ports, () -> likeHttp);
-    return new Library(new ClientCore(clientPorts, options.withObserver(recorder)), recorder);
+    var core = new ClientCore(clientPorts, options.withObserver(recorder));
+    core.awaitSession(Callback.of(session -> clientPorts.meetStrangers(), none -> {}));
+    return new Library(core, recorder);
   }
 
   /**

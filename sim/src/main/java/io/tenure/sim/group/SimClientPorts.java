@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
+import io.tenure.core.Node;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
@@ -23,6 +24,7 @@ final class SimClientPorts implements ClientPorts, Network.Receiver {
   private final Ports ports;
   private final BooleanSupplier likeHttp;
   private final List<ClientSocket> sockets = new ArrayList<>();
+  private boolean meetsStrangers;
 
   SimClientPorts(SimGroup group, Machine<?> machine, Ports ports, BooleanSupplier likeHttp) {
     this.likeHttp = likeHttp;
@@ -30,6 +32,11 @@ final class SimClientPorts implements ClientPorts, Network.Receiver {
     this.machine = machine;
     this.ports = ports;
     ports.network().listen(this);
+  }
+
+  /** Not before its first session: until then a client must believe whichever seeds answer. */
+  void meetStrangers() {
+    meetsStrangers = true;
   }
 
   @Override
@@ -49,9 +56,9 @@ final class SimClientPorts implements ClientPorts, Network.Receiver {
 
   @Override
   public Connection connect(String address, Connection.Listener listener) {
-    var socket =
-        new ClientSocket(
-            group.world(), machine, group.at(new Address(address)), likeHttp, listener);
+    var at = new Address(address);
+    Machine<Node> host = meetsStrangers ? group.answering(at) : group.at(at);
+    var socket = new ClientSocket(group.world(), machine, host, likeHttp, listener);
     sockets.removeIf(earlier -> !earlier.open());
     sockets.add(socket);
     return socket;

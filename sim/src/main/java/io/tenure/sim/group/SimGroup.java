@@ -52,6 +52,7 @@ public final class SimGroup {
   private final List<Machine<Node>> hosts = new ArrayList<>();
   private final Map<Address, Machine<Node>> byAddress = new HashMap<>();
   private final Map<String, Map<String, String>> tags = new HashMap<>();
+  private final List<Machine<Node>> strangers = new ArrayList<>();
   private final List<SimClient> clients = new ArrayList<>();
   private final List<Call> history = new ArrayList<>();
   private final ConfigurationWatch configurations = new ConfigurationWatch(hosts);
@@ -261,6 +262,19 @@ public final class SimGroup {
 
   public Machine<Node> at(Address address) {
     return Objects.requireNonNull(byAddress.get(address), address.text());
+  }
+
+  /** While it runs, game servers that dial its address reach this host of another group. */
+  public void addStranger(Machine<Node> host) {
+    strangers.add(host);
+  }
+
+  /** Whom a game server reaches at an address. */
+  Machine<Node> answering(Address address) {
+    return strangers.stream()
+        .filter(host -> host.running() && host.address().equals(address))
+        .findAny()
+        .orElseGet(() -> at(address));
   }
 
   private Machine<Node> enlist(Machine<Node> host) {

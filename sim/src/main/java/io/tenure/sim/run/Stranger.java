@@ -1,6 +1,7 @@
 package io.tenure.sim.run;
 
 import io.tenure.core.Node;
+import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.port.Address;
 import io.tenure.sim.group.BrokenInvariant;
 import io.tenure.sim.group.SimGroup;
@@ -13,7 +14,7 @@ import java.util.Map;
 /**
  * The one host of another group. It turns up at our hosts' addresses, with our hosts as its seeds.
  *
- * <p>Its cluster mostly has the name of one of ours.
+ * <p>Its cluster mostly has the name of one of ours, and it would serve our game servers.
  */
 final class Stranger {
   private static final Address HOME = new Address("stranger:7400");
@@ -40,9 +41,13 @@ final class Stranger {
             });
     Node node = machine.start().get();
     world.await(group.persist(() -> node.controller().init(1)));
+    List<ClassSpec> classes =
+        plan.classes().stream()
+            .map(ours -> new ClassSpec(ours.name(), 1, false, List.of()))
+            .toList();
     world.await(
-        group.persist(
-            () -> node.group().operator().found(List.of(cluster), List.of(), "stranger")));
+        group.persist(() -> node.group().operator().found(List.of(cluster), classes, "stranger")));
+    group.addStranger(machine);
     machine.kill();
     plan.exposed().forEach(name -> seeds.add(group.hosts(name).getFirst().address()));
   }

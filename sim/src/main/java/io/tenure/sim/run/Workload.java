@@ -56,7 +56,7 @@ final class Workload {
 
   private void launch(String cluster) {
     SimClient server = group.client(cluster);
-    servers.add(server);
+    servers.add(servers.size() % 2 == 0 ? server : server.likeHttp());
     for (int count = dice.between(1, 3); count > 0; count--) {
       new Player(this, server).next();
     }

@@ -1,0 +1,155 @@
+"""What the conformance suite cannot ask of a client, against hosts that grant whatever is asked."""
+
+import asyncio
+import contextlib
+import time
+import unittest
+from unittest import mock
+
+import client_pb2 as wire
+
+from tenure import Tenure, TenureError
+
+
+class FakeHost:
+    def __init__(self) -> None:
+        self.address = ""
+        self.origin = wire.Origin(group="prod", cluster="eu")
+        self.routes = wire.Routes()
+        self.silent = False
+        self.calls: list[wire.Request] = []  # All but pings.
+        self._writers: list[asyncio.StreamWriter] = []
+
+    def count(self, kind: str) -> int:
+        return sum(call.WhichOneof("call") == kind for call in self.calls)
+
+    def hang_up(self) -> None:
+        for writer in self._writers:
+            writer.close()
+
+    async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._writers.append(writer)
+        with contextlib.suppress(OSError, EOFError, asyncio.CancelledError):
+            await reader.readexactly(4)
+            while True:
+                length = int.from_bytes(await reader.readexactly(4), "big")
+                request = wire.Request.FromString(await reader.readexactly(length))
+                if request.WhichOneof("call"):
+                    self.calls.append(request)
+                if not self.silent:
+                    body = self._answer(request).SerializeToString()
+                    writer.write(len(body).to_bytes(4, "big") + body)
+
+    def _answer(self, request: wire.Request) -> wire.Response:
+        match request.WhichOneof("call"):
+            case "open_session" | "renew":
+                lease = wire.Lease(session=1, ttl_ms=60_000, mint_prefix="~prod-1-", api_level=2)
+                return wire.Response(id=request.id, lease=lease)
+            case "activate":
+                return wire.Response(id=request.id, grant=wire.Grant(epoch=1))
+            case "routes":
+                return wire.Response(id=request.id, routes=self.routes)
+        return wire.Response(id=request.id, done=wire.Empty(), origin=self.origin)
+
+
+class ClientTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        self.hosts = [FakeHost() for _ in range(3)]
+        for host in self.hosts:
+            server = await asyncio.start_server(host.serve, "127.0.0.1", 0)
+            host.address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            self.addCleanup(server.close)
+            self.addCleanup(host.hang_up)
+        self.seeds = [host.address for host in self.hosts]
+
+    def route_to(self, primary: FakeHost) -> None:
+        for host in self.hosts:
+            host.routes = wire.Routes(hosts=self.seeds)
+            host.routes.classes.add(class_name="c", primaries=[self.hosts.index(primary)])
+
+    async def test_a_stranger_that_takes_over_an_address_is_sent_no_call(self) -> None:
+        stranger = self.hosts[0]
+        self.route_to(stranger)
+        async with Tenure(*self.seeds) as tenure:
+            owned = await tenure.activate("c", "p")
+            while not stranger.count("write"):
+                await owned.write(b"sword")
+            stranger.origin.group = "test"
+            stranger.hang_up()
+            stranger.calls.clear()
+            for _ in range(20):
+                await owned.write(b"shield")
+        self.assertEqual(stranger.calls, [])
+
+    async def test_most_of_the_seeds_say_which_cluster_is_meant(self) -> None:
+        self.hosts[0].origin.cluster = "us"
+        for _ in range(20):
+            async with Tenure(*self.seeds):
+                pass
+        self.assertEqual(self.hosts[0].calls, [])
+
+    async def test_no_renewal_goes_to_a_host_that_owes_an_answer(self) -> None:
+        async with Tenure(*self.seeds) as tenure:
+            silent = next(host for host in self.hosts if host.count("open_session"))
+            silent.silent = True
+            renew = wire.Request(renew=wire.SessionRef(session=1))
+            for _ in range(30):
+                await tenure._hosts.call(renew, None, 0.2)
+            silent.silent = False
+        self.assertLessEqual(silent.count("renew"), 1)
+
+    async def test_a_call_goes_round_a_primary_that_is_silent(self) -> None:
+        self.route_to(self.hosts[0])
+        async with Tenure(*self.seeds) as tenure:
+            owned = await tenure.activate("c", "p")
+            while not self.hosts[0].count("write"):
+                await owned.write(b"sword")
+            self.hosts[0].silent = True
+            await owned.write(b"shield")
+            self.hosts[0].silent = False
+        self.assertEqual(owned.state, b"shield")
+
+    async def test_callers_that_wait_for_a_session_share_one_timeout(self) -> None:
+        for host in self.hosts:
+            host.silent = True
+        tenure = Tenure(*self.seeds, timeout=0.5)
+        logins = [asyncio.create_task(tenure.activate("c", f"p{n}")) for n in range(100)]
+        _, open_still = await asyncio.wait(logins, timeout=20)
+        self.assertEqual(len(open_still), 0)
+        self.assertTrue(all(isinstance(each.exception(), TenureError) for each in logins))
+        await tenure.__aexit__()
+
+    async def test_a_state_that_fits_no_frame_is_refused_and_not_sent(self) -> None:
+        async with Tenure(*self.seeds) as tenure:
+            owned = await tenure.activate("c", "p")
+            with self.assertRaisesRegex(TenureError, "TOO_LARGE"):
+                await owned.write(bytes(5 << 20))
+            await owned.write(b"sword")
+        self.assertEqual(sum(host.count("write") for host in self.hosts), 1)
+
+    async def test_a_wait_of_nothing_is_not_sent_as_the_longest(self) -> None:
+        async with Tenure(*self.seeds) as tenure:
+            await tenure.activate("c", "p", wire.WAIT, wait=0)
+        calls = [call for host in self.hosts for call in host.calls if call.HasField("activate")]
+        self.assertEqual(calls[0].activate.wait_ms, 1)
+
+    async def test_an_activation_ends_at_whichever_turn_it_is_cancelled(self) -> None:
+        async with Tenure(*self.seeds) as tenure:
+            for turns in range(30):
+                claim = asyncio.create_task(tenure.activate("c", f"p{turns}"))
+                for _ in range(turns):
+                    await asyncio.sleep(0)
+                if claim.cancel():
+                    await asyncio.wait([claim])
+                    self.assertTrue(claim.cancelled())
+
+    async def test_a_lease_runs_out_while_the_machine_is_suspended(self) -> None:
+        async with Tenure(*self.seeds) as tenure:
+            owned = await tenure.activate("c", "p")
+            with mock.patch("time.time", side_effect=lambda real=time.time: real() + 61):
+                self.assertFalse(owned.is_owned())
+            self.assertFalse(owned.is_owned())
+
+
+if __name__ == "__main__":
+    unittest.main()
