@@ -7,9 +7,13 @@ installed nor passed on.
 
 **Cause.** The search checked its shard's rules before fetching, but not its standbys.
 
-**Fix.** `SeatRecords.requireRoom` makes both checks, before any fetch or scout. An object that is fetched before both standbys
-seem dark, or while both answer but cannot save, still waits for one of them.
+**Fix.** Before its first fetch or scout, and again after a wait, a search asks its standbys whether one could save the object
+(`SeatRecords.askForRoom`).
 
-**Cost.** None.
+**First try.** Only refusing while both standbys seemed dark. That missed the seconds before they do, and standbys that answer but
+cannot save.
 
-**Tests.** `TrapsTest.aClusterWithNoStandbyFetchesNothing`.
+**Cost.** A `survive: cluster` object that comes from another cluster, and was not prefetched, waits for one more round trip to the
+nearer standby. One optional field.
+
+**Tests.** `TrapsTest.aClusterWithNoStandbyFetchesNothing`, for all three.

@@ -122,7 +122,7 @@ final class Clearer {
 
   private Async<Done> clear(ServedShard served, int seat, String id, long restore) {
     return records
-        .inBackground(served, seat, id, record -> clear(record, restore).map(done -> record.head()))
+        .toRestore(served, seat, id, record -> clear(record, restore).map(done -> record.head()))
         .then(
             head ->
                 head.getCarrying() == Head.Kind.HELD

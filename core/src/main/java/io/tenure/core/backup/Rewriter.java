@@ -20,7 +20,6 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.Rewrite;
 import io.tenure.core.wire.SavedObject;
-import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 
@@ -166,7 +165,7 @@ final class Rewriter {
     return enter(served, rewrite.getRestore())
         .then(
             entered ->
-                records.inBackground(
+                records.toRestore(
                     served,
                     request.getSubject(),
                     request.getId(),
@@ -179,9 +178,8 @@ final class Rewriter {
     int first = firstHomeIfMinted(record.id());
     if (isRewritten(head)) {
       // The first try may have reached too few replicas to count.
-      return record
-          .change(head.toBuilder(), record.body(Memory.Use.LEAVING))
-          .map(done -> ClusterRpc.DONE);
+      ByteString state = rewrite.hasObject() ? rewrite.getObject().getState() : record.body();
+      return record.change(head.toBuilder(), state).map(done -> ClusterRpc.DONE);
     }
     if (first == 0
         && head.getKind() == Head.Kind.MOVED

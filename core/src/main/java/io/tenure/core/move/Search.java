@@ -9,6 +9,7 @@ import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Fetch;
@@ -50,6 +51,7 @@ final class Search {
   private Lead hint = Lead.firstHome(0);
   private @Nullable Async<Lead> hinted;
   private @Nullable Async<Scouts.Find> scouted;
+  private @Nullable Async<Done> room;
   private long furthest;
   private int hops;
 
@@ -161,14 +163,27 @@ final class Search {
     return Refusals.unavailable("the object keeps moving between clusters");
   }
 
-  /** The holder acts on each fetch as if the claimant were waiting, so that is checked first. */
   private Async<Grant.Builder> fetch(Lead lead) {
+    parts.records().requireRoom(served, seat);
+    // Within a cluster, the pointer itself waits for a standby.
+    return isHere(lead) ? ask(lead) : room().then(there -> ask(lead));
+  }
+
+  /** One answer serves for the whole way, but not for after a wait. */
+  private Async<Done> room() {
+    if (room == null) {
+      room = parts.records().askForRoom(served, seat, claim.getId());
+    }
+    return room;
+  }
+
+  /** The holder acts on each fetch as if the claimant were waiting, so that is checked first. */
+  private Async<Grant.Builder> ask(Lead lead) {
     fence.check();
     if (!Announcements.isPrefetch(claim)) {
       parts.grants().admit(claim.getSession());
       parts.grants().requireOpen(served, claim);
     }
-    parts.records().requireRoom(served, seat);
     var fetch =
         Fetch.newBuilder()
             .setForSeat(seat)
@@ -183,17 +198,19 @@ final class Search {
         parts.rpc().askHolder(request),
         lead.seat(),
         answer -> {
-          contended |= answer.getAskAgain();
-          return answer.getAskAgain()
-              ? fetch(lead)
-              : receive(answer.getSeat() != 0 ? answer.getSeat() : lead.seat(), answer);
+          if (!answer.getAskAgain()) {
+            return receive(answer.getSeat() != 0 ? answer.getSeat() : lead.seat(), answer);
+          }
+          contended = true;
+          room = null;
+          return fetch(lead);
         },
         refusal -> detour(lead, refusal));
   }
 
   private void sendScouts() {
     if (scouted == null && !Announcements.isPrefetch(claim)) {
-      scouted = parts.scouts().send(served, seat, claim.getId(), fence);
+      scouted = room().then(there -> parts.scouts().send(served, seat, claim.getId(), fence));
     }
   }
 

@@ -31,7 +31,9 @@ public final class SeatRecord {
     OWNER,
     OTHER_CALL,
     /** A sweep, whose cluster requests go in bundles. */
-    BACKGROUND
+    BACKGROUND,
+    /** A sweep that has no use for the state, so that it may be damaged. */
+    RESTORE
   }
 
   private final ConfigView configView;
@@ -61,7 +63,10 @@ public final class SeatRecord {
     this.key = key;
     this.keyBytes = keyBytes;
     this.purpose = purpose;
-    head = served.read(keyBytes, Head.getDefaultInstance());
+    head =
+        purpose == Purpose.RESTORE
+            ? served.readToReplace(keyBytes)
+            : served.read(keyBytes, Head.getDefaultInstance());
   }
 
   public ServedShard served() {
@@ -232,14 +237,18 @@ public final class SeatRecord {
   /** The start of a cluster request about this record, as urgent as the turn is. */
   public ClusterRequest.Builder request() {
     ClusterRequest.Builder request = ClusterRpc.request(served.table(), seat(), id());
-    return purpose == Purpose.BACKGROUND
+    return purpose == Purpose.BACKGROUND || purpose == Purpose.RESTORE
         ? request.setPriority(ClusterRequest.Priority.FOLLOW_UP)
         : request;
   }
 
   /** Finishes a change that was cut short before a standby had it. */
   Async<Done> settle() {
-    return head.getUnconfirmed() ? Refusals.harmless(changeHead(head.toBuilder())) : Async.DONE;
+    // A restore replaces any object that it meets, or commits it again.
+    boolean replaced = purpose == Purpose.RESTORE && head.getKind() == Head.Kind.HELD;
+    return head.getUnconfirmed() && !replaced
+        ? Refusals.harmless(changeHead(head.toBuilder()))
+        : Async.DONE;
   }
 
   boolean wasChanged() {

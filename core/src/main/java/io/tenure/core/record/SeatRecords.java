@@ -5,13 +5,16 @@ import io.tenure.core.record.SeatRecord.Purpose;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Parcel;
+import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -117,13 +120,38 @@ public final class SeatRecords {
     return current(served, seat, id, Terms.of(IfOwned.FAIL), Purpose.BACKGROUND, work);
   }
 
+  /** The true record, for a restore. An object's state may be damaged, or not yet at a standby. */
+  public <T> Async<T> toRestore(
+      ServedShard served, int seat, String id, Function<SeatRecord, Async<T>> work) {
+    return current(served, seat, id, Terms.of(IfOwned.FAIL), Purpose.RESTORE, work);
+  }
+
   /**
-   * Refuses unless the seat could save an object that arrived now. A move is never undone, so one
-   * that was sent all the same would be trapped.
+   * Refuses unless the seat could save an object that arrived now, as far as this host knows. A
+   * move is never undone, so one that was sent all the same would be trapped.
    */
   public void requireRoom(ServedShard served, int seat) {
     served.primary().requireRules();
     rpc.requireStandby(ConfigView.current(configView.chain(served.table(), seat)));
+  }
+
+  /** Completes once a standby of the seat, if it has any, has said that it could save it too. */
+  public Async<Done> askForRoom(ServedShard served, int seat, String id) {
+    KeeperList list = ConfigView.current(configView.chain(served.table(), seat));
+    ClusterRequest.Builder request =
+        ClusterRpc.request(served.table(), seat, id)
+            .setList(list.getIndex())
+            .setCheckOpen(Empty.getDefaultInstance())
+            .setForSaving(true);
+    List<Async<ClusterAnswer>> answers =
+        ConfigView.standbys(list).stream().map(standby -> rpc.ask(standby, request)).toList();
+    return Async.first(Math.min(1, answers.size()), answers)
+        .handle(
+            room -> Async.DONE,
+            refusal -> {
+              throw Refusals.unavailable(
+                  "no standby cluster could keep the object: " + refusal.reason());
+            });
   }
 
   /** One turn on many records of a seat, just as they lie here. */

@@ -101,6 +101,19 @@ public final class ServedShard {
     return parse(primary().head(key), absent);
   }
 
+  /** The head of a record that is about to be replaced, for which its state may be damaged. */
+  Head readToReplace(ByteString key) {
+    try {
+      return read(key, Head.getDefaultInstance());
+    } catch (Refusal unreadable) {
+      return primary().headsOfDamaged().stream()
+          .filter(entry -> entry.getKey().equals(key))
+          .map(entry -> parse(entry.getHead(), Head.getDefaultInstance()))
+          .findAny()
+          .orElseThrow(() -> unreadable);
+    }
+  }
+
   @SuppressWarnings("unchecked") // A message's parser yields its own type.
   public static <M extends Message> M parse(@Nullable ByteString head, M absent) {
     try {

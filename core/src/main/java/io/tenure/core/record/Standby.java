@@ -40,7 +40,12 @@ public final class Standby {
     rpc.serve(ClusterRequest.KindCase.PURGE, this::purge);
     rpc.serve(
         ClusterRequest.KindCase.CHECK_OPEN,
-        (served, request) -> served.confirm().map(done -> requireOpen(served, request)));
+        (served, request) -> {
+          if (request.getForSaving()) {
+            served.primary().requireRules();
+          }
+          return served.confirm().map(done -> requireOpen(served, request));
+        });
   }
 
   /** From now on the shard acknowledges no copy for this list of the seat, or an earlier one. */
@@ -57,7 +62,7 @@ public final class Standby {
         key,
         () -> {
           requireOpen(served, request);
-          Head kept = served.read(key, Head.getDefaultInstance());
+          Head kept = served.readToReplace(key);
           if (isOvertaken(served, request, request.getId(), kept, copy.getHead())) {
             throw Refusals.unavailable("the copy was overtaken on its way");
           }

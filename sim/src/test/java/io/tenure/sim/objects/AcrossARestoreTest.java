@@ -101,14 +101,14 @@ class AcrossARestoreTest {
     Keeper.Backup backup = keeper.backup();
     stage.hold("b", "inventory", id);
     SimNetwork.Fault outage = stage.darken("a");
-    assertThat(claimIn("c", id)).isEqualTo(ErrorCode.OWNED);
+    assertThat(claimIn("c", "inventory", id)).isEqualTo(ErrorCode.OWNED);
     outage.heal();
     stage.run(10);
 
     restore(backup);
     stage.darken("a");
 
-    assertThat(claimIn("c", id)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(claimIn("c", "inventory", id)).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test
@@ -180,6 +180,30 @@ class AcrossARestoreTest {
     assertThat(stage.records("b")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"inventory", "escrow"})
+  void statesThatAreDamagedEverywhereAreReplacedOrDeleted(String className) {
+    stage.put("a", className, "saved", "sword");
+    Keeper.Backup backup = keeper.backup();
+    stage.put("a", className, "saved", "damaged 1");
+    stage.put("a", className, "since", "damaged 2");
+    String minted = mint(className, "damaged 3");
+    stage.run(2);
+    for (String state : List.of("damaged 1", "damaged 2", "damaged 3")) {
+      (className.equals("escrow") ? stage.group.hosts() : stage.group.hosts("a"))
+          .forEach(host -> host.disk().corrupt(ByteString.copyFromUtf8(state)));
+    }
+    for (String id : List.of("saved", "since", minted)) {
+      assertThat(claimIn("a", className, id)).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    restore(backup);
+
+    assertThat(stage.get("a", className, "saved")).isEqualTo("sword");
+    assertThat(claimIn("a", className, "since")).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(claimIn("a", className, minted)).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
   private static Settings withSessionsOf(Duration ttl) {
     Settings usual = Settings.DEFAULTS;
     return new Settings(
@@ -201,8 +225,8 @@ class AcrossARestoreTest {
     return Async.attempt(() -> Imports.load(stage.group.node("a"), "inventory", Imports.ids(20)));
   }
 
-  private ErrorCode claimIn(String cluster, String id) {
-    return stage.refusal(stage.client(cluster).activate("inventory", id, Claim.FAIL));
+  private ErrorCode claimIn(String cluster, String className, String id) {
+    return stage.refusal(stage.client(cluster).activate(className, id, Claim.FAIL));
   }
 
   /** Holds back what is sent before the restore. */

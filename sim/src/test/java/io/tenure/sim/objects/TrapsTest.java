@@ -11,11 +11,21 @@ import io.tenure.sim.group.SimClient;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Moves must never leave an intact object where nobody can have it. */
 class TrapsTest {
-  @Test
-  void aClusterWithNoStandbyFetchesNothing() {
+  /** How a cluster's two standbys fail. */
+  enum Failure {
+    LONG_DARK,
+    JUST_DARK,
+    SHORT_OF_A_RACK
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aClusterWithNoStandbyFetchesNothing(Failure failure) {
     var others = new ArrayList<>(List.of("a", "b", "c", "d", "e"));
     var stage = new Stage(others);
     List<String> keepers = stage.keepers("a", "escrow");
@@ -28,8 +38,12 @@ class TrapsTest {
             .findFirst()
             .orElseThrow();
     stage.put(home, "escrow", "e", "terms");
-    stage.darken(keepers.get(1), keepers.get(2));
-    stage.run(10);
+    if (failure == Failure.SHORT_OF_A_RACK) {
+      keepers.subList(1, 3).forEach(standby -> stage.group.hosts(standby).getLast().powerOff());
+    } else {
+      stage.group.isolate(stage.group.site(keepers.get(1), keepers.get(2)));
+    }
+    stage.run(failure == Failure.JUST_DARK ? 0 : 18);
 
     stage.await(stage.client("a").prefetch("escrow", "e", false));
     assertThat(stage.refusal(stage.client("a").activate("escrow", "e", Claim.FAIL)))

@@ -31,15 +31,15 @@ class TripsTest {
 
   @ParameterizedTest
   @CsvSource({"inventory, 0", "escrow, 1"})
-  void aNameTakesOneTripWhereverItIsAndOneToAStandby(String className, int standby) {
+  void aNameTakesOneTripWhereverItIsAndOneToAStandbyAtEachEnd(String className, int standby) {
     for (String name : NAMES) {
       assertThat(visit("a", className, name)).as("new").isEqualTo(1 + standby);
       assertThat(visit("a", className, name)).as("local").isZero();
-      assertThat(visit("b", className, name)).as("at its first home").isEqualTo(1 + standby);
-      assertThat(visit("a", className, name)).as("by a pointer").isEqualTo(1 + standby);
-      assertThat(visit("c", className, name)).as("by a hint").isEqualTo(1 + standby);
-      assertThat(visit("d", className, name)).as("by a hint").isEqualTo(1 + standby);
-      assertThat(visit("b", className, name)).as("by a stale pointer").isEqualTo(1 + standby);
+      assertThat(visit("b", className, name)).as("at its first home").isEqualTo(1 + 2L * standby);
+      assertThat(visit("a", className, name)).as("by a pointer").isEqualTo(1 + 2L * standby);
+      assertThat(visit("c", className, name)).as("by a hint").isEqualTo(1 + 2L * standby);
+      assertThat(visit("d", className, name)).as("by a hint").isEqualTo(1 + 2L * standby);
+      assertThat(visit("b", className, name)).as("by a stale pointer").isEqualTo(1 + 2L * standby);
     }
   }
 
@@ -51,9 +51,9 @@ class TripsTest {
     assertThat(tripsSince(began)).isEqualTo(standby);
     stage.await(stage.client("a").release(minted));
 
-    assertThat(visit("b", className, minted.id())).isEqualTo(1 + standby);
+    assertThat(visit("b", className, minted.id())).isEqualTo(1 + 2L * standby);
     for (String cluster : List.of("c", "d", "e", "f")) {
-      assertThat(visit(cluster, className, minted.id())).isEqualTo(2 + standby);
+      assertThat(visit(cluster, className, minted.id())).isEqualTo(2 + 2L * standby);
     }
   }
 
