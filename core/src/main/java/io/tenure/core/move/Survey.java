@@ -21,6 +21,8 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.HostNote;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Peek;
+import io.tenure.core.work.Memory;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.ArrayList;
@@ -157,18 +159,27 @@ public final class Survey {
         batches.computeIfAbsent(batch, _ -> new ArrayList<>()).add(seat);
       }
     }
-    return Async.all(batches.values().stream().map(seats -> ask(table, id, peek, seats)).toList())
+    // A state waits here for the slowest seat.
+    return rpc.memory()
+        .withPermit(
+            Memory.Use.ARRIVING,
+            permit ->
+                Async.all(
+                    batches.values().stream()
+                        .map(seats -> ask(table, id, peek, seats, permit))
+                        .toList()))
         .map(parts -> new Sightings(parts.stream().flatMap(List::stream).toList()));
   }
 
-  private Async<List<Sighting>> ask(int table, String id, Peek peek, List<Integer> seats) {
+  private Async<List<Sighting>> ask(
+      int table, String id, Peek peek, List<Integer> seats, Permit permit) {
     ClusterRequest.Builder request = ClusterRpc.request(table, seats.getFirst(), id).setPeek(peek);
     if (seats.size() > 1) {
       request.getPeekBuilder().addAllSeats(seats);
     }
     return rpc.askHolder(request)
         .handle(
-            answer -> Async.of(sightings(seats, answer)),
+            answer -> Async.of(sightings(seats, permit.keep(answer))),
             refusal ->
                 Async.of(
                     seats.stream()
@@ -223,7 +234,7 @@ public final class Survey {
             .setOwnerLabel(owner == null ? "" : owner.label())
             .setVersion(configView.version());
     if (peek.getState()) {
-      answer.setBody(record.body());
+      answer.setBody(record.body(Memory.Use.READING));
     }
     Async<List<HostNote>> notes =
         peek.getPlacement() && record.head().getKind() == Head.Kind.HELD

@@ -39,7 +39,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Calls on more of the largest states than a heap holds, all at once. Each cluster is one host. The
@@ -107,9 +106,6 @@ final class LargeBurstTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "lookup-burst-oom: states wait uncounted for the slowest seat",
-      withExceptions = AssertionError.class)
   void lookUpsThatWaitForAFarCluster() {
     burst(
         n ->
