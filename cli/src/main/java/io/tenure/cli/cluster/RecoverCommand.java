@@ -7,6 +7,7 @@ import io.tenure.core.controller.ClusterController.RecoveryPlan;
 import io.tenure.host.api.ClusterRoutes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,10 +42,29 @@ final class RecoverCommand implements Runnable {
           "After a rebuild: go on from the survivors' copies, though they may lack later writes.")
   boolean keepOlder;
 
+  @Option(
+      names = "--ignore-silent",
+      description =
+          "After a rebuild: the spare and retired clusters that are silent are off for good.")
+  boolean ignoreSilent;
+
   @Override
   public void run() {
+    if (Stream.of(keepOlder, ignoreSilent, rebuild || !lose.isEmpty()).filter(on -> on).count()
+        > 1) {
+      throw CommandFailure.refused(
+          "nothing was changed; give --keep-older or --ignore-silent by itself, after a rebuild, when `tenure status` names it");
+    }
     if (keepOlder) {
       keepOlder();
+      return;
+    }
+    if (ignoreSilent) {
+      var word = new ClusterRoutes.Consent();
+      out.print(
+          host.client().post("/v1/cluster/ignore-silent", word, ClusterRoutes.Consent.class),
+          () ->
+              "The rebuild goes on without them. `tenure status` shows when the cluster is open.");
       return;
     }
     if (rebuild || !lose.isEmpty()) {
@@ -64,15 +84,9 @@ final class RecoverCommand implements Runnable {
   }
 
   private void keepOlder() {
-    if (rebuild || !lose.isEmpty()) {
-      throw CommandFailure.refused(
-          "nothing was changed; give --keep-older by itself, once `tenure status` shows what the"
-              + " rebuild has left in doubt");
-    }
     ClusterRoutes.Kept kept =
         host.client()
-            .post(
-                "/v1/cluster/keep-older", new ClusterRoutes.KeepOlder(), ClusterRoutes.Kept.class);
+            .post("/v1/cluster/keep-older", new ClusterRoutes.Consent(), ClusterRoutes.Kept.class);
     out.print(
         kept,
         () ->

@@ -96,6 +96,16 @@ public final class GroupMember implements Group {
     return operator;
   }
 
+  /** On a rebuilt controller's leader: what it waits for before it votes again; null if nothing. */
+  public @Nullable String whyAbstaining() {
+    return relearning.obstacle();
+  }
+
+  /** Has a rebuilt controller vote again though spare or retired clusters do not answer. */
+  public Async<Done> ignoreSilentClusters() {
+    return Async.attempt(relearning::ignoreSilent);
+  }
+
   /** Whether no host is active with a version before this host's, as far as this host knows. */
   public boolean settled() {
     return settlement.settled();

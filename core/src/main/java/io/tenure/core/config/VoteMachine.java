@@ -38,6 +38,7 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
           case ACCEPT -> accept(command.getAccept());
           case RELEARN -> relearn(command.getRelearn());
           case WITHDRAW -> withdraw(command.getWithdraw());
+          case IGNORE_SILENT -> ignoreSilent();
           case STEP_NOT_SET -> Outcome.ABSTAINS;
         };
     if (!state.equals(before)) {
@@ -65,7 +66,7 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
 
   @Override
   public void recovered(long position) {
-    restore(state.toBuilder().setDoubtful(true).clearRelearned().build());
+    restore(state.toBuilder().setDoubtful(true).clearRelearned().clearIgnoresSilent().build());
   }
 
   boolean abstains() {
@@ -135,6 +136,11 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
       next.setVote(others.getVote());
     }
     state = next.setDoubtful(others.hasVote()).setRelearned(others.getVersion()).build();
+    return Outcome.AGREED;
+  }
+
+  private Outcome ignoreSilent() {
+    state = state.toBuilder().setIgnoresSilent(state.getDoubtful()).build();
     return Outcome.AGREED;
   }
 

@@ -12,11 +12,16 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.HostIdentity;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Whose data folder this is, and which cluster and era it belongs to. */
 final class Identity {
   private static final String FILE = "controller.identity";
+
+  /** Without an identity, the folder's shards would pass for any cluster's. */
+  private static final String COPY = FILE + ".copy";
+
   private static final int LEADERS_KEPT = 5;
 
   private final Ports ports;
@@ -24,12 +29,20 @@ final class Identity {
   private HostIdentity stored;
   private Async<Done> joined = Async.DONE;
 
-  /** Refuses another host's folder. */
+  /** Refuses another host's folder, and one that can no longer say whose it is. */
   Identity(Ports ports, Messenger messenger) {
     this.ports = ports;
     this.messenger = messenger;
     Peer self = ports.self();
-    ByteString bytes = ports.disk().load(FILE);
+    ByteString first = ports.disk().load(FILE);
+    ByteString second = ports.disk().load(COPY);
+    ByteString bytes = first != null ? first : second;
+    if (bytes == null && ports.disk().list().contains(FILE)) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "%s is damaged and has no sound copy, so it is not known whose data folder this is; move the folder away and start with an empty one"
+              .formatted(FILE));
+    }
     stored =
         bytes != null
             ? Formats.parse(HostIdentity.parser(), bytes)
@@ -47,6 +60,9 @@ final class Identity {
               .formatted(stored.getCluster(), stored.getName(), self));
     }
     messenger.stampCluster(clusterId());
+    if (!Objects.equals(first, second)) {
+      save(stored.toBuilder());
+    }
   }
 
   long clusterId() {
@@ -100,8 +116,12 @@ final class Identity {
 
   private Async<Done> save(HostIdentity.Builder changed) {
     stored = changed.build();
+    return Async.all(List.of(write(FILE), write(COPY))).map(both -> Done.DONE);
+  }
+
+  private Async<Done> write(String name) {
     var synced = new Async<Done>();
-    ports.disk().save(FILE, stored.toByteString(), () -> synced.complete(Done.DONE));
+    ports.disk().save(name, stored.toByteString(), () -> synced.complete(Done.DONE));
     return synced;
   }
 }

@@ -84,8 +84,12 @@ final class Recovery {
     if (members.isEmpty()) {
       throw new Refusal(
           ErrorCode.UNAVAILABLE,
-          "no running host has the controller's state; start one of the cluster's voters, or use"
-              + " `cluster init` if the cluster was never formed");
+          found.hosts().stream().allMatch(host -> host.getClusterId() == 0)
+              ? "no running host belongs to a cluster; start one of its voters, or use `cluster init`"
+                  + " if it was never formed"
+              : "no running host has the controller's state; start one of the cluster's voters. If"
+                  + " that state is lost on all of them, start every host with an empty folder, run"
+                  + " `cluster init`, and restore a backup or add the new cluster to its group");
     }
     if (members.stream().map(HostReport::getClusterId).distinct().count() > 1) {
       throw new Refusal(

@@ -22,6 +22,7 @@ import io.tenure.core.wire.ShardState;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -57,10 +58,15 @@ public final class Aftermath {
 
   /** Why the cluster serves nothing yet, for an operator; null unless that is due to a rebuild. */
   public @Nullable String problem() {
-    return controller.rebuild().pending() == null
-        ? null
-        : "cluster %s was rebuilt, and opens once earlier leases have ended and a majority of the clusters has recorded that%s"
-            .formatted(cluster, obstacle);
+    if (controller.rebuild().pending() == null) {
+      return null;
+    }
+    String why =
+        controller.leading()
+            ? Objects.requireNonNullElse(group.whyAbstaining(), obstacle)
+            : "if that lasts, see `tenure status` at its controller's leader";
+    return "cluster %s was rebuilt, and opens once earlier leases have ended and a majority of the clusters has recorded that%s"
+        .formatted(cluster, why.isEmpty() ? "" : "; " + why);
   }
 
   private void wake() {
@@ -84,7 +90,7 @@ public final class Aftermath {
       step =
           Async.attempt(
               () -> (pending != null ? advance(pending) : map.noteRebuilt(kept)).map(_ -> ""));
-      step.whenDone(done -> obstacle = "", refusal -> obstacle = ": " + refusal.reason());
+      step.whenDone(done -> obstacle = "", refusal -> obstacle = refusal.reason());
       step.always(review::request);
     }
   }

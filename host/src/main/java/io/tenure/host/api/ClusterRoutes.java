@@ -20,10 +20,10 @@ public final class ClusterRoutes implements RouteSet {
   /** The body of {@code POST /v1/cluster/recover}: the parts of the plan that were agreed to. */
   public record Recover(List<String> lost, boolean rebuild) {}
 
-  /** The body of {@code POST /v1/cluster/keep-older}. */
-  public record KeepOlder() {}
+  /** The body of a call that only gives an operator's word. */
+  public record Consent() {}
 
-  /** Its answer: the configuration that says so. */
+  /** The answer to {@code POST /v1/cluster/keep-older}: the configuration that says so. */
   public record Kept(long version, String summary) {}
 
   @Override
@@ -46,8 +46,13 @@ public final class ClusterRoutes implements RouteSet {
     router.post(
         "/v1/cluster/keep-older",
         Role.OPERATOR,
-        KeepOlder.class,
+        Consent.class,
         (call, body) -> keepOlder(node, call.principal()));
+    router.post(
+        "/v1/cluster/ignore-silent",
+        Role.OPERATOR,
+        Consent.class,
+        (call, body) -> node.group().ignoreSilentClusters().map(_ -> body));
   }
 
   private static Async<Kept> keepOlder(Node node, String author) {

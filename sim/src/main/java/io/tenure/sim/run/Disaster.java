@@ -10,8 +10,9 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Two of a cluster's three racks are destroyed. An operator recovers the cluster from the third,
- * and then brings the lost hosts back with empty disks.
+ * Two of a cluster's three racks are destroyed, often after working on without the third. An
+ * operator recovers the cluster from the third, and then brings the lost hosts back with empty
+ * disks.
  */
 final class Disaster {
   private final SimGroup group;
@@ -32,10 +33,13 @@ final class Disaster {
             .filter(host -> !group.tags(host).equals(group.tags(survivor)))
             .toList();
     world.count("fault_disaster");
+    Runnable comeBack =
+        keepAway(group.hosts(cluster).stream().filter(host -> !lost.contains(host)).toList());
     for (Machine<Node> host : lost) {
       host.powerOff();
       host.disk().wipe();
     }
+    comeBack.run();
     world.runFor(dice.millis(1000, 30_000));
     world.trace().note("an operator recovers " + cluster + " at " + survivor);
     var controller = survivor.get().controller();
@@ -53,5 +57,24 @@ final class Disaster {
         });
     world.runFor(dice.millis(100, 10_000));
     lost.forEach(Machine::start);
+  }
+
+  /** Has the rack miss a while of the cluster's work, or not. Gives what ends its absence. */
+  private Runnable keepAway(List<Machine<Node>> rack) {
+    if (dice.oneIn(4)) {
+      return () -> {};
+    }
+    world.count("fault_survivors_away");
+    Runnable comeBack;
+    // Only a voter keeps the controller's state through a restart.
+    List<String> voters = rack.getFirst().get().roster().voters();
+    if (dice.oneIn(2) && rack.stream().anyMatch(host -> voters.contains(host.name()))) {
+      rack.forEach(Machine::powerOff);
+      comeBack = () -> rack.forEach(Machine::start);
+    } else {
+      comeBack = group.isolate(rack)::heal;
+    }
+    world.runFor(dice.millis(500, 20_000));
+    return comeBack;
   }
 }

@@ -159,7 +159,10 @@ final class Succession {
             .toList();
     boolean everyone = answers.keySet().containsAll(asked);
     long sound = reached.stream().filter(answer -> !answer.getValue().getInDoubt()).count();
-    if (!everyone && (state.getRecovering() || sound < 2)) {
+    // Two disks may have been rolled back as well as one, so none that can answer is passed over.
+    boolean moreToCome =
+        asked.stream().anyMatch(host -> !answers.containsKey(host) && hosts.usable(host) != null);
+    if (!everyone && (state.getRecovering() || sound < 2 || moreToCome)) {
       return null;
     }
     if (open == 0 && reached.isEmpty()) {

@@ -69,7 +69,15 @@ class SuccessionTest implements Succession.Hosts {
   }
 
   @Test
+  void aThirdDiskThatIsUpIsWaitedForSinceBothOthersMayHaveBeenRolledBack() {
+    assertThat(latest(Map.of("a", disk(OPEN, 9), "b", disk(OPEN, 9)))).isNull();
+    assertThat(latest(Map.of("a", disk(OPEN, 9), "b", disk(OPEN, 9), "c", disk(OPEN, 10))))
+        .isEqualTo("c");
+  }
+
+  @Test
   void twoDisksOfTheOpenTermReopenItAtTheLater() {
+    runs.remove("c");
     assertThat(latest(Map.of("a", disk(OPEN, 9)))).isNull();
     assertThat(latest(Map.of("a", disk(OPEN, 9), "b", disk(OPEN, 10)))).isEqualTo("b");
     assertThat(latest(Map.of("a", disk(OPEN + 1, 9), "b", disk(OPEN, 10)))).isEqualTo("a");
@@ -77,6 +85,7 @@ class SuccessionTest implements Succession.Hosts {
 
   @Test
   void anOlderOrEmptyDiskIsNotOneOfTheTwo() {
+    runs.remove("c");
     assertThat(latest(Map.of("a", disk(OPEN, 9), "b", disk(OPEN - 1, 99)))).isNull();
     assertThat(latest(Map.of("a", disk(OPEN, 9), "b", disk(OPEN - 1, 99), "c", disk(0, 0))))
         .isEqualTo("a");
@@ -85,6 +94,7 @@ class SuccessionTest implements Succession.Hosts {
 
   @Test
   void norIsADiskInDoubtThoughItMayBeTheLatest() {
+    runs.remove("c");
     DiskReport doubted = disk(OPEN, 10).toBuilder().setInDoubt(true).build();
     assertThat(latest(Map.of("a", disk(OPEN, 9), "b", doubted))).isNull();
     assertThat(latest(Map.of("a", disk(OPEN, 9), "b", doubted, "c", disk(OPEN, 9)))).isEqualTo("b");
@@ -92,9 +102,19 @@ class SuccessionTest implements Succession.Hosts {
 
   @Test
   void afterARecoveryNoMemberIsTrustedAndEveryDiskIsAsked() {
+    runs.remove("c");
     shard.setRecovering(true);
     assertThat(survivor()).isNull();
     assertThat(latest(Map.of("a", disk(OPEN, 9), "b", disk(OPEN, 9)))).isNull();
+  }
+
+  @Test
+  void aShardThatMayBeOlderOpensOnlyIfNoLostHostWasAMemberOrJoinedLater() {
+    shard.setRecovering(true).setMayBeOlder(true);
+    DiskReport known = disk(OPEN, 9);
+    assertThat(latest(Map.of("a", known, "b", known, "c", known))).isNotNull();
+    assertThat(latest(Map.of("a", known, "b", known, "c", disk(0, 0)))).isNull();
+    assertThat(latest(Map.of("a", known, "b", known, "c", disk(OPEN + 1, 9)))).isNull();
   }
 
   @Test
@@ -108,6 +128,7 @@ class SuccessionTest implements Succession.Hosts {
   void norIsItAWitnessBesideADiskFromBeforeThatTerm() {
     earlyTermWithoutC();
     List.of("a", "b", "d").forEach(this::restart);
+    runs.remove("b");
     assertThat(latest(Map.of("a", disk(OPEN, 9), "c", disk(OPEN, 9)))).isNull();
     assertThat(latest(Map.of("a", disk(OPEN, 9), "c", disk(OPEN, 9), "d", disk(OPEN + 1, 10))))
         .isEqualTo("d");

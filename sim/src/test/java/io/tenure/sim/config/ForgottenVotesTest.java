@@ -1,0 +1,91 @@
+package io.tenure.sim.config;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.config.change.Change;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Everyone who voted for version 2 is rebuilt from a host that was away. Spare z has heard it. */
+class ForgottenVotesTest {
+  @ParameterizedTest
+  @CsvSource({"a,a", "ab,ab", "abc,ab"})
+  void noOtherValueIsChosenWhileTheSpareIsSilent(String joined, String voters) {
+    Rig rig = Rig.of(joined, "z");
+    SimNetwork.Fault silence = decideAndForget(rig, voters);
+
+    rig.assertRefused("a", sameAgain(joined), ErrorCode.UNAVAILABLE, "nothing was changed");
+    assertThat(rig.leader("a").get().group().whyAbstaining()).contains("[z]", "--ignore-silent");
+    silence.heal();
+    rig.converge();
+    assertThat(rig.group("a").configuration()).isEqualTo(rig.group("z").configuration());
+  }
+
+  @Test
+  void anOperatorMaySayThatItIsOffForGood() {
+    Rig rig = Rig.of("a", "z");
+    rig.hosts("z").forEach(Machine::powerOff);
+    rebuildFrom(rig, away(rig, "a"));
+    rig.assertRefused("a", sameAgain("a"), ErrorCode.UNAVAILABLE, "nothing was changed");
+
+    rig.world.await(rig.group("a").ignoreSilentClusters());
+    rig.world.runFor(ofSeconds(25));
+    assertThat(rig.change("a", sameAgain("a")).getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two-values-one-version: an operator's wrong word lets a version be decided twice",
+      withExceptions = AssertionError.class)
+  void notEvenAfterAnOperatorSaysSoWrongly() {
+    Rig rig = Rig.of("a", "z");
+    decideAndForget(rig, "a");
+    rig.world.await(rig.group("a").ignoreSilentClusters());
+    rig.world.runFor(ofSeconds(25));
+
+    rig.assertRefused("a", sameAgain("a"), ErrorCode.UNAVAILABLE, "");
+  }
+
+  private static SimNetwork.Fault decideAndForget(Rig rig, String voters) {
+    List<String> joined = rig.joined("a");
+    String unaware = String.join("", joined).substring(voters.length());
+    List<Machine<Rig.Host>> survivors = away(rig, voters);
+    SimNetwork.Fault unheard = rig.isolate(unaware);
+    rig.world.runFor(ofSeconds(5));
+    rig.change("a", new Change.Inject(joined, false, null));
+    rig.world.runUntil(() -> rig.group("z").configuration().getVersion() == 2);
+    SimNetwork.Fault silence = rig.isolate("z");
+    rig.hosts(voters).forEach(Machine::powerOff);
+    unheard.heal();
+    rebuildFrom(rig, survivors);
+    return silence;
+  }
+
+  private static List<Machine<Rig.Host>> away(Rig rig, String clusters) {
+    List<Machine<Rig.Host>> hosts = Rig.names(clusters).stream().map(rig::follower).toList();
+    hosts.forEach(Machine::powerOff);
+    return hosts;
+  }
+
+  private static void rebuildFrom(Rig rig, List<Machine<Rig.Host>> survivors) {
+    survivors.forEach(survivor -> rig.hosts(survivor.cluster()).forEach(Machine::powerOff));
+    survivors.forEach(Machine::start);
+    rig.world.runFor(ofSeconds(5));
+    for (Machine<Rig.Host> survivor : survivors) {
+      var controller = survivor.get().controller();
+      rig.world.await(controller.recover(rig.world.await(controller.planRecovery()).lost(), true));
+    }
+    rig.world.runFor(ofSeconds(25));
+  }
+
+  private static Change sameAgain(String joined) {
+    return new Change.Inject(Rig.names(joined), false, null);
+  }
+}
