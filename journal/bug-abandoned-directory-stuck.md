@@ -1,0 +1,15 @@
+# An abandoned keeper held the directory up for good
+
+**Found by** the testers of moves, configuration and combinations, all models.
+
+**How it showed.** After the abandonment of one of a slot's two earlier keepers, 32 lists stayed unfinished and new names were
+refused.
+
+**Cause.** As in [directory-waits-for-ever](bug-directory-waits-for-ever.md).
+
+**Fix.** The same. The surviving keeper finishes the list before anything is retired, so the tester's script had to stall the
+newcomer to reach the state at all.
+
+**Cost.** None of its own.
+
+**Test.** `GoneKeepersTest.eitherOfTwoKeepersHandsTheirSlotOver`.
