@@ -12,6 +12,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.shard.service.ShardService;
+import io.tenure.core.shard.terms.GiveUps;
 import io.tenure.core.shard.terms.Reopener;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.work.WorkScheduler;
@@ -28,6 +29,7 @@ public final class Node {
   private final GroupMember group;
   private final ClusterSessions sessions;
   private final ShardService shards;
+  private final GiveUps giveUps;
   private final Layout layout;
   private final Aftermath aftermath;
   private final ObjectService objects;
@@ -49,6 +51,7 @@ public final class Node {
     var store = new LogStore(ports, work);
     shards = new ShardService(ports, messenger, work, controller, roster, store);
     new Reopener(ports.scheduler(), controller, group, shards.map()).listen();
+    giveUps = new GiveUps(ports.self().cluster(), controller, group, shards.map());
     layout =
         new Layout(
             ports,
@@ -120,6 +123,10 @@ public final class Node {
 
   public ShardService shards() {
     return shards;
+  }
+
+  public GiveUps giveUps() {
+    return giveUps;
   }
 
   public Layout layout() {

@@ -1,7 +1,6 @@
 package io.tenure.core.layout;
 
 import io.tenure.core.config.Group;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.LayoutStatus.RepairPace;
@@ -13,7 +12,6 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.HostPolicy;
-import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
@@ -24,9 +22,7 @@ import io.tenure.core.wire.ShardState;
 import io.tenure.core.work.Memory;
 import io.tenure.placement.Site;
 import io.tenure.protocol.wire.ErrorCode;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +36,6 @@ public final class Layout {
   private static final long MIN_BYTES_PER_SECOND = 1024;
 
   private final String cluster;
-  private final Controller controller;
   private final Roster roster;
   private final Shards shards;
   private final ShardMap map;
@@ -62,7 +57,6 @@ public final class Layout {
       Shards shards,
       ShardMap map,
       HostHealth health) {
-    this.controller = controller;
     this.roster = roster;
     this.shards = shards;
     this.map = map;
@@ -104,18 +98,6 @@ public final class Layout {
                         cluster,
                         pace(),
                         orders.drained().stream().map(target -> progress(now, target)).toList()));
-  }
-
-  /** The change that would give up the shards that this host knows to be lost. */
-  public Change.GiveUp givingUpLostShards() {
-    var lost = new TreeMap<Integer, List<Integer>>();
-    for (Outage outage : shards.unavailable()) {
-      if (outage.lost()) {
-        lost.computeIfAbsent(outage.shard().table(), _ -> new ArrayList<>())
-            .add(outage.shard().index());
-      }
-    }
-    return new Change.GiveUp(cluster, controller.shardCount(), lost);
   }
 
   public Async<ShardExplanation> explain(ShardId shard) {

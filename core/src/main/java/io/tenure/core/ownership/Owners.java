@@ -93,6 +93,19 @@ public final class Owners {
   }
 
   /**
+   * Whether the object may have an owner that only a lost shard could name. The cluster that lost
+   * it sees its sessions; a later heir sees the seat's first list finish once they have ended.
+   */
+  public boolean mayHaveLost(SeatRecord record) {
+    int seat = record.seat();
+    return configView.losses().forgot(seat, record.served().table(), record.id())
+        && !configView.losses().gone().isAbandoned(seat)
+        && configView.unfinished(record.chain()).stream()
+            .anyMatch(list -> list.getHolderSince() == 0)
+        && (!configView.isOurs(seat) || sessions.mayHaveOwners(each -> each == seat));
+  }
+
+  /**
    * Serves a claim on a free object, or refuses it as {@code OWNED}. Only a claimant that fails is
    * shown the refusal, so only its refusal is confirmed; the others go on waiting.
    */

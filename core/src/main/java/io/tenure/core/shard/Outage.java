@@ -17,6 +17,10 @@ public record Outage(ShardId shard, boolean lost, String reason) {
     if (state == null) {
       return "this host has not yet heard from its controller where the shard is";
     }
+    if (state.getClosedFor() != 0) {
+      return "it is LOST, and `tenure config give-up` has begun to give it up. Run that again; or"
+          + " make any other change of configuration, and a disk that is put back counts again";
+    }
     if (state.getLost() && state.getMayBeOlder()) {
       return "it is LOST: the hosts that a rebuild gave up may have saved writes that no surviving"
           + " disk has. See `tenure cluster recover --keep-older` and `tenure config give-up`";

@@ -37,6 +37,15 @@ public interface ShardMap {
   /** Places shards, and issues the terms that come with them in the same commit. */
   Async<Done> move(List<Move> moves);
 
+  /** Completes once this host's map has all that was committed before the call. */
+  Async<Done> catchUp();
+
+  /** Keeps the shards that are lost from reopening until that configuration version is decided. */
+  Async<Done> closeLostFor(long version);
+
+  /** Lets the shards reopen that were closed for this version or an earlier one. */
+  Async<Done> noteDecided(long version);
+
   /** Has lost shards start again, empty. Each order counts once, however often it is given. */
   Async<Done> giveUp(List<ShardGivenUp> shards);
 

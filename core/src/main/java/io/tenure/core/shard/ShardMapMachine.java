@@ -101,6 +101,21 @@ public final class ShardMapMachine
   }
 
   @Override
+  public Async<Done> catchUp() {
+    return submit(ShardMapCommand.newBuilder());
+  }
+
+  @Override
+  public Async<Done> closeLostFor(long version) {
+    return submit(ShardMapCommand.newBuilder().setCloseLostFor(version));
+  }
+
+  @Override
+  public Async<Done> noteDecided(long version) {
+    return submit(ShardMapCommand.newBuilder().setDecided(version));
+  }
+
+  @Override
   public Async<Done> giveUp(List<ShardGivenUp> shards) {
     return submit(shards, part -> ShardMapCommand.newBuilder().addAllGivenUp(part));
   }
@@ -151,6 +166,11 @@ public final class ShardMapMachine
         put(shard, givenUp(state, order.getVersion()), changed);
       }
     }
+    if (command.getCloseLostFor() != 0 || command.getDecided() != 0) {
+      for (ShardState state : List.copyOf(states.values())) {
+        put(ShardId.of(state.getPlacement()), closedOrNot(state, command), changed);
+      }
+    }
     for (ShardRebuilt order : command.getRebuiltList()) {
       ShardId shard = ShardId.unpack(order.getShard());
       ShardState state = states.get(shard);
@@ -163,14 +183,14 @@ public final class ShardMapMachine
         Stream.concat(command.getIssueList().stream(), command.getLostList().stream()).toList()) {
       ShardId shard = ShardId.unpack(issue.getShard());
       ShardState state = states.get(shard);
-      if (state != null && issue.getChosenAt() >= recoveredAt) {
+      if (state != null && state.getClosedFor() == 0 && issue.getChosenAt() >= recoveredAt) {
         put(shard, issued(state, issue, position), changed);
       }
     }
     for (TermProgress progress : command.getProgressList()) {
       ShardId shard = ShardId.unpack(progress.getShard());
       ShardState state = states.get(shard);
-      if (state != null && progress.getTerm() > recoveredAt) {
+      if (state != null && state.getClosedFor() == 0 && progress.getTerm() > recoveredAt) {
         put(
             shard,
             progress.getDeclined() ? declined(state, progress) : progressed(state, progress),
@@ -204,7 +224,12 @@ public final class ShardMapMachine
     recoveredAt = position;
     states.replaceAll(
         (shard, state) ->
-            state.toBuilder().clearNext().clearEarly().clearLost().setRecovering(true).build());
+            state.toBuilder()
+                .clearNext()
+                .clearEarly()
+                .setLost(state.getClosedFor() != 0)
+                .setRecovering(true)
+                .build());
     announce(List.copyOf(states.keySet()));
   }
 
@@ -227,7 +252,12 @@ public final class ShardMapMachine
         .build();
   }
 
-  /** A shard whose disk has turned up meanwhile may have taken new writes, so it stays as it is. */
+  private static ShardState closedOrNot(ShardState state, ShardMapCommand command) {
+    long version = Math.max(state.getClosedFor(), state.getLost() ? command.getCloseLostFor() : 0);
+    return state.toBuilder().setClosedFor(version > command.getDecided() ? version : 0).build();
+  }
+
+  /** A shard that is not lost may have taken new writes, so it stays as it is. */
   private static ShardState givenUp(ShardState state, long version) {
     ShardState.Builder result =
         state.getLost()
@@ -291,6 +321,10 @@ public final class ShardMapMachine
     if (!changed.isEmpty()) {
       listeners.forEach(listener -> listener.accept(changed));
     }
+  }
+
+  private Async<Done> submit(ShardMapCommand.Builder command) {
+    return commit.apply(command.build()).map(result -> Done.DONE);
   }
 
   private <T> Async<Done> submit(List<T> items, Function<List<T>, ShardMapCommand.Builder> wrap) {

@@ -32,7 +32,10 @@ record Forgetting(Stage stage) {
     stage.run(1);
     erase(cluster, new ShardId(table, shard));
     var shards = new TreeMap<>(Map.of(table, List.of(shard)));
-    stage.group.change(cluster, new Change.GiveUp(cluster, SHARDS, shards));
+    stage.group.change(
+        cluster,
+        new Change.GiveUp(
+            cluster, stage.group.node(cluster).controller().clusterId(), SHARDS, shards));
     stage.run(2);
   }
 

@@ -18,8 +18,11 @@ import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Response;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -33,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -238,6 +242,68 @@ class LostShardsTest {
     assertThat(get("a", "inventory", id)).isEqualTo("stick");
   }
 
+  @Test
+  void aHostWithAnOldMapGivesUpNothingThatHasReopened() {
+    found(INVENTORY, "a");
+    String id = idIn(victim, "p");
+    wipe();
+    Machine<Node> stale = bystander();
+    SimNetwork.Fault cut = group.isolate(List.of(stale));
+    putDisksBack();
+    put("a", "inventory", id, "sword");
+
+    Async<ChangeOutcome> outcome = giveUpAt(stale);
+    world.runFor(Duration.ofMillis(200));
+    cut.heal();
+
+    assertThatThrownBy(() -> world.await(outcome)).isInstanceOf(Refusal.class);
+    assertThat(get("a", "inventory", id)).isEqualTo("sword");
+  }
+
+  @Test
+  void aDiskThatReturnsDuringTheVoteReopensNothing() {
+    found(INVENTORY, "a", "b", "c");
+    String id = idIn(victim, "p");
+    put("a", "inventory", id, "sword");
+    wipe();
+    SimNetwork.Fault stalled = world.network().drop(flight -> flight.body() instanceof VoteCommand);
+    Async<ChangeOutcome> outcome = giveUpAt(bystander());
+    world.runFor(Duration.ofSeconds(1));
+
+    putDisksBack();
+    assertThat(node().shards().whyUnavailable(victim)).contains("give-up` has begun");
+
+    assertThatThrownBy(() -> world.await(outcome)).isInstanceOf(Refusal.class);
+    stalled.heal();
+    group.change("a", new Change.Inject(List.of("a", "b", "c"), false, null));
+    assertThat(get("a", "inventory", id)).isEqualTo("sword");
+  }
+
+  @Test
+  void hostsThatAreCutFromTheirControllerStopSaving() {
+    found(INVENTORY, "a");
+    String id = idIn(victim, "p");
+    SimClient server = client("a");
+    Holding owner = world.await(server.activate("inventory", id, Claim.FAIL.orCreate()));
+    var proof =
+        Hold.newBuilder()
+            .setClassName("inventory")
+            .setId(id)
+            .setSession(world.await(server.session()))
+            .setEpoch(owner.epoch())
+            .build();
+    var sides =
+        group.hosts("a").stream()
+            .collect(Collectors.groupingBy(host -> hostsOf(victim).contains(host.name())));
+    List<Machine<Node>> cutOff = Objects.requireNonNull(sides.get(true));
+    world.network().cut(cutOff, Objects.requireNonNull(sides.get(false)));
+
+    world.runFor(Duration.ofSeconds(20));
+
+    Response answer = world.await(server.raw(cutOff.getFirst(), Stage.write(proof, 1, "unseen")));
+    assertThat(answer.getFailure().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
   /** Picks a shard of the table whose hosts can go without taking the controller with them. */
   private void found(int table, String... clusters) {
     for (String cluster : clusters) {
@@ -300,7 +366,20 @@ class LostShardsTest {
   }
 
   private ChangeOutcome giveUp() {
-    return group.change("a", node().layout().givingUpLostShards());
+    return world.await(group.persist(() -> giveUpAt(bystander())));
+  }
+
+  private static Async<ChangeOutcome> giveUpAt(Machine<Node> host) {
+    return host.get().giveUps().giveUp(null, "", "test", false);
+  }
+
+  /** A host that has no copy of the victim, and does not lead. */
+  private Machine<Node> bystander() {
+    return group.hosts("a").stream()
+        .filter(
+            host -> !hostsOf(victim).contains(host.name()) && !host.get().controller().leading())
+        .toList()
+        .getLast();
   }
 
   private void assertRefused(String cluster, String id, ErrorCode code) {

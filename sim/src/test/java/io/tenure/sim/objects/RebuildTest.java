@@ -316,7 +316,8 @@ class RebuildTest {
   }
 
   private void giveUp() {
-    stage.group.change("a", survivor.get().layout().givingUpLostShards());
+    stage.await(
+        stage.group.persist(() -> survivor.get().giveUps().giveUp(null, "", "test", false)));
     stage.client("a");
     stage.killClient("a");
     stage.run(80);

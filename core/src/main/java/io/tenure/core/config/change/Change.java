@@ -38,10 +38,12 @@ public sealed interface Change {
   /**
    * Gives up the shards that a cluster has lost.
    *
+   * @param clusterId tells it from an earlier or later cluster of that name
    * @param shardCount how many shards each of its tables has
    * @param shards the indexes of those that are lost, by table
    */
-  record GiveUp(String cluster, int shardCount, SortedMap<Integer, List<Integer>> shards)
+  record GiveUp(
+      String cluster, long clusterId, int shardCount, SortedMap<Integer, List<Integer>> shards)
       implements Change {
     @Override
     public List<String> clusters() {

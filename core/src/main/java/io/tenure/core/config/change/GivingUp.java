@@ -23,14 +23,14 @@ final class GivingUp {
   private GivingUp() {}
 
   /** Returns the change's summary. The next configuration's chains have been pruned. */
-  static String apply(Configuration.Builder next, Change.GiveUp change, Surroundings world) {
+  static String apply(Configuration.Builder next, Change.GiveUp change) {
     if (change.shards().isEmpty()) {
       throw invalid(
           "%s has no lost shard. A shard is lost only once each of its hosts has come back without"
               + " it, or was declared lost with 'tenure cluster recover'",
           change.cluster());
     }
-    long cluster = world.identify(change.cluster());
+    long cluster = change.clusterId();
     ShardLoss.Builder loss =
         ShardLoss.newBuilder()
             .setVersion(next.getVersion())

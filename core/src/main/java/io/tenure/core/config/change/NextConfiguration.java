@@ -108,7 +108,7 @@ public final class NextConfiguration {
       case Change.Add(var clusters) -> add(clusters);
       case Change.Retire(var leaving, var _, var heir) -> retire(leaving, heir);
       case Change.ApplyClasses(var classes) -> Classes.apply(next, classes);
-      case Change.GiveUp shards -> GivingUp.apply(next, shards, world);
+      case Change.GiveUp shards -> GivingUp.apply(next, shards);
       case Change.Rebuilt rebuilt -> Rebuilding.apply(next, rebuilt, world);
       case Change.KeepOlder kept -> Rebuilding.keepOlder(next, kept);
       case Change.BeginRestore restore -> Restoring.begin(next, restore);

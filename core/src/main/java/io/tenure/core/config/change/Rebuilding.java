@@ -27,7 +27,8 @@ final class Rebuilding {
     List<Integer> all = IntStream.range(0, change.shardCount()).boxed().toList();
     var directory = new TreeMap<>(Map.of(ChainId.DIRECTORY, all));
     GivingUp.apply(
-        next, new Change.GiveUp(change.cluster(), change.shardCount(), directory), world);
+        next,
+        new Change.GiveUp(change.cluster(), facts.getClusterId(), change.shardCount(), directory));
     next.addRebuilds(facts.toBuilder().setVersion(next.getVersion()));
     return "rebuild " + change.cluster();
   }

@@ -359,7 +359,8 @@ final class Primary {
     boolean known =
         !state.hasNext()
             && state.getCompleteList().equals(progress.getCompleteList())
-            && state.getPrimaryFilling() == progress.getPrimaryFilling();
+            && state.getPrimaryFilling() == progress.getPrimaryFilling()
+            && (!state.getLost() || progress.getPrimaryFilling());
     return known ? null : progress.build();
   }
 

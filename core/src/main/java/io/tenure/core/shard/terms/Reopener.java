@@ -3,6 +3,8 @@ package io.tenure.core.shard.terms;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.wire.LostShards;
@@ -11,8 +13,12 @@ import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.wire.ShardState;
 import java.time.Duration;
 import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 
-/** On the controller's leader: has each shard that the configuration gave up start again, empty. */
+/**
+ * On the controller's leader: has each shard that the configuration gave up start again, empty, and
+ * releases those that were closed for a version that did not.
+ */
 public final class Reopener {
   private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -32,6 +38,12 @@ public final class Reopener {
   public void listen() {
     group.onChange(this::review);
     controller.onLeadership(this::review);
+    map.onChange(
+        shards -> {
+          if (shards.stream().map(map::state).anyMatch(this::isClosedInVain)) {
+            scheduler.soon(this::review);
+          }
+        });
   }
 
   private void review() {
@@ -57,9 +69,21 @@ public final class Reopener {
       }
     }
     if (!due.isEmpty()) {
-      committing = true;
-      map.giveUp(due).always(() -> scheduler.after(RETRY_NANOS, this::reviewAgain));
+      await(map.giveUp(due));
+    } else if (map.states().stream().anyMatch(this::isClosedInVain)) {
+      await(map.noteDecided(group.configuration().getVersion()));
     }
+  }
+
+  private boolean isClosedInVain(@Nullable ShardState state) {
+    return state != null
+        && state.getClosedFor() != 0
+        && state.getClosedFor() <= group.configuration().getVersion();
+  }
+
+  private void await(Async<Done> commit) {
+    committing = true;
+    commit.always(() -> scheduler.after(RETRY_NANOS, this::reviewAgain));
   }
 
   private void reviewAgain() {

@@ -5,7 +5,6 @@ import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.Change;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Call;
@@ -56,29 +55,28 @@ public final class ConfigRoutes implements RouteSet {
         "/v1/config/give-up",
         Role.OPERATOR,
         ChangeBodies.Abandon.class,
-        (call, body) -> answer(group, call, body, givingUp(node, body.cluster())));
+        (call, body) -> giveUp(node, call, body));
   }
 
-  private static Change givingUp(Node node, String cluster) {
-    Change.GiveUp change = node.layout().givingUpLostShards();
-    if (!change.cluster().equals(cluster)) {
+  private static Async<ConfigDocument> giveUp(Node node, Call call, ChangeBodies.Abandon body) {
+    String own = node.ports().self().cluster();
+    if (!own.equals(body.cluster())) {
       throw new Refusal(
           ErrorCode.INVALID,
           "this host is of cluster %s; only a host of %s knows which shards that has lost"
-              .formatted(change.cluster(), cluster));
+              .formatted(own, body.cluster()));
     }
-    // An earlier release would take an emptied shard's word that its objects never existed.
-    if (!node.group().groupRuns(Release.V0_3)) {
-      throw new Refusal(
-          ErrorCode.CHANGE_PENDING,
-          "shards can be given up only once every host of the group runs release 0.3 or later");
-    }
-    return change;
+    return node.giveUps()
+        .giveUp(body.after(), comment(body), call.principal(), body.dryRun())
+        .map(outcome -> view(node.group(), outcome, body.dryRun()));
+  }
+
+  private static String comment(ChangeBodies.Body body) {
+    return Objects.requireNonNullElse(body.comment(), "");
   }
 
   static ChangeRequest request(Call call, ChangeBodies.Body body, Change change, boolean dryRun) {
-    String comment = Objects.requireNonNullElse(body.comment(), "");
-    return new ChangeRequest(change, body.after(), comment, call.principal(), dryRun);
+    return new ChangeRequest(change, body.after(), comment(body), call.principal(), dryRun);
   }
 
   static ConfigDocument view(GroupMember group, ChangeOutcome outcome, boolean dryRun) {

@@ -1,0 +1,99 @@
+package io.tenure.core.shard.terms;
+
+import io.tenure.core.config.ChangeOutcome;
+import io.tenure.core.config.ChangeRequest;
+import io.tenure.core.config.GroupMember;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.ShardMap;
+import io.tenure.core.wire.ShardState;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code config give-up}. A disk may come back at any moment, so the controller first closes the
+ * shards that are still lost, and only those go to the vote. The {@link Reopener} acts on its
+ * outcome.
+ */
+public final class GiveUps {
+  private final String cluster;
+  private final Controller controller;
+  private final GroupMember group;
+  private final ShardMap map;
+
+  public GiveUps(String cluster, Controller controller, GroupMember group, ShardMap map) {
+    this.cluster = cluster;
+    this.controller = controller;
+    this.group = group;
+    this.map = map;
+  }
+
+  /** Gives up this cluster's lost shards. The arguments are those of a {@link ChangeRequest}. */
+  public Async<ChangeOutcome> giveUp(
+      @Nullable Long after, String comment, String author, boolean dryRun) {
+    // A change that would be refused closes nothing.
+    Async<ChangeOutcome> rehearsed =
+        map.catchUp()
+            .recover(GiveUps::asHarmless)
+            .then(
+                current -> {
+                  requireUpgraded();
+                  return group
+                      .operator()
+                      .change(
+                          new ChangeRequest(of(ShardState::getLost), after, comment, author, true));
+                });
+    return dryRun
+        ? rehearsed
+        : rehearsed.then(planned -> decide(planned.configuration().getVersion(), comment, author));
+  }
+
+  private Async<ChangeOutcome> decide(long version, String comment, String author) {
+    return map.closeLostFor(version)
+        .then(
+            closed -> {
+              Change change = of(state -> state.getClosedFor() >= version);
+              return group
+                  .operator()
+                  .change(new ChangeRequest(change, version - 1, comment, author, false));
+            });
+  }
+
+  private Change of(Predicate<ShardState> chosen) {
+    var shards = new TreeMap<Integer, List<Integer>>();
+    map.states().stream()
+        .filter(chosen)
+        .map(ShardState::getPlacement)
+        .forEach(
+            shard ->
+                shards
+                    .computeIfAbsent(shard.getTable(), _ -> new ArrayList<>())
+                    .add(shard.getIndex()));
+    return new Change.GiveUp(cluster, controller.clusterId(), controller.shardCount(), shards);
+  }
+
+  private void requireUpgraded() {
+    // Release 0.2 would take an emptied shard's word that its objects never existed.
+    if (!group.groupRuns(Release.V0_3) || !controller.clusterRuns(Release.V0_3_1)) {
+      throw new Refusal(
+          ErrorCode.CHANGE_PENDING,
+          "shards can be given up only once every host of %s runs release %s, and every other host of the group %s or later"
+              .formatted(cluster, Release.V0_3_1, Release.V0_3));
+    }
+  }
+
+  private static <T> Async<T> asHarmless(Refusal refusal) {
+    return Async.refused(
+        new Refusal(
+            ErrorCode.UNAVAILABLE,
+            "only the cluster's controller knows which shards are lost: " + refusal.reason(),
+            1_000));
+  }
+}
