@@ -20,6 +20,7 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.Rewrite;
 import io.tenure.core.wire.SavedObject;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 
@@ -178,7 +179,8 @@ final class Rewriter {
     int first = firstHomeIfMinted(record.id());
     if (isRewritten(head)) {
       // The first try may have reached too few replicas to count.
-      ByteString state = rewrite.hasObject() ? rewrite.getObject().getState() : record.body();
+      ByteString state =
+          rewrite.hasObject() ? rewrite.getObject().getState() : record.body(Memory.Use.LEAVING);
       return record.change(head.toBuilder(), state).map(done -> ClusterRpc.DONE);
     }
     if (first == 0

@@ -98,10 +98,6 @@ public final class SeatRecord {
     return heldBody;
   }
 
-  public ByteString body() {
-    return body(Memory.Use.LEAVING);
-  }
-
   public int bodyBytes() {
     return served.primary().bodyBytes(keyBytes);
   }

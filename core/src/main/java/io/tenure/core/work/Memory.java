@@ -171,6 +171,11 @@ public final class Memory {
     return callsBytes + statesBytes;
   }
 
+  /** The part of that which is large states. */
+  public long statesBytes() {
+    return statesBytes;
+  }
+
   /**
    * Counts a call and its state until the work ends, or throws {@code OVERLOADED} without starting
    * it. Only owners may have the last third of the room, since claims can stay open for a minute.

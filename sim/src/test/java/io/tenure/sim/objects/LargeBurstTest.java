@@ -84,8 +84,7 @@ final class LargeBurstTest {
     world.network().heal();
     world.runFor(Duration.ofSeconds(15));
     assertThat(group.hosts())
-        .allSatisfy(
-            host -> assertThat(host.get().work().memory().passingBytes()).isLessThan(1 << 16));
+        .allSatisfy(host -> assertThat(host.get().work().memory().statesBytes()).isZero());
   }
 
   @Test
