@@ -14,3 +14,6 @@ object alone.
 **Cost.** A `fail` claim can wait up to 2.5 s behind a claimant from another cluster that has just died.
 
 **Tests.** `RemoteClaimsTest.aTakeIsNotRobbedByAServerThatKeepsAsking` and `aClaimantFromAfarKeepsItsPlaceInLine`.
+
+**Replacing one's own grant** looked at no line either, so an owner that activated again at each revocation kept a take off for ever. If others wait, such a
+stray grant is released and not replaced. `TakeTest.anOwnerThatActivatesAgainDoesNotPassTheTaker` shows it.

@@ -18,22 +18,30 @@ class FakeHost:
         self.routes = wire.Routes()
         self.silent = False
         self.calls: list[wire.Request] = []  # All but pings.
-        self._writers: list[asyncio.StreamWriter] = []
+        self.writers: list[asyncio.StreamWriter] = []
+        self._dead: list[asyncio.StreamWriter] = []
 
     def count(self, kind: str) -> int:
         return sum(call.WhichOneof("call") == kind for call in self.calls)
 
     def hang_up(self) -> None:
-        for writer in self._writers:
+        for writer in *self.writers, *self._dead:
             writer.close()
 
+    def move_away(self) -> None:
+        """Its present connections are neither answered nor reset. New ones reach it."""
+        self.writers, self._dead = [], [*self._dead, *self.writers]
+        self.calls.clear()
+
     async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._writers.append(writer)
+        self.writers.append(writer)
         with contextlib.suppress(OSError, EOFError, asyncio.CancelledError):
             await reader.readexactly(4)
             while True:
                 length = int.from_bytes(await reader.readexactly(4), "big")
                 request = wire.Request.FromString(await reader.readexactly(length))
+                if writer in self._dead:
+                    continue
                 if request.WhichOneof("call"):
                     self.calls.append(request)
                 if not self.silent:
@@ -108,6 +116,43 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             await owned.write(b"shield")
             self.hosts[0].silent = False
         self.assertEqual(owned.state, b"shield")
+
+    async def test_a_connection_that_stays_silent_is_dialled_again(self) -> None:
+        primary = self.hosts[0]
+        self.route_to(primary)
+        async with Tenure(*self.seeds) as tenure:
+            owned = await tenure.activate("c", "p")
+            while not primary.count("write"):
+                await owned.write(b"sword")
+            primary.move_away()
+            with mock.patch("link.GIVE_UP_SECONDS", 1):
+                async with asyncio.timeout(60):
+                    while not primary.count("write"):
+                        await owned.write(b"shield")
+                        await asyncio.sleep(0.1)
+
+    async def test_no_call_is_written_to_a_connection_that_has_been_closed(self) -> None:
+        """Over TLS that raises."""
+        write = asyncio.StreamWriter.write
+        late: list[bytes] = []
+
+        def note_late(writer: asyncio.StreamWriter, data: bytes) -> None:
+            if writer.is_closing() and not any(writer in host.writers for host in self.hosts):
+                late.append(data)
+            write(writer, data)
+
+        async with Tenure(*self.seeds) as tenure:
+            with mock.patch.object(asyncio.StreamWriter, "write", note_late):
+                for round in range(5):
+                    claims = []
+                    for turn in range(100):
+                        claims.append(asyncio.create_task(tenure.activate("c", f"{round}.{turn}")))
+                        await asyncio.sleep(0)
+                        if turn == 50:
+                            for host in self.hosts:
+                                host.hang_up()
+                    await asyncio.gather(*claims)
+        self.assertEqual(late, [])
 
     async def test_callers_that_wait_for_a_session_share_one_timeout(self) -> None:
         for host in self.hosts:

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 
 /** More states at once than the link carries within a lease. */
 class BurstTest {
-  private final Rig rig = new Rig();
+  private final Rig rig =
+      new Rig(Options.of(List.of("a:1")), both -> both.routes.getClassesBuilder(0).addPrimaries(0));
 
   @Test
   void renewalsDoNotQueueBehindSavesOrGrants() {
@@ -25,11 +26,11 @@ class BurstTest {
   }
 
   @Test
-  void smallStatesWaitInTheClientOnceAWindowOfThemIsOnItsWay() {
-    hold(100).forEach(holding -> rig.write(holding, "x".repeat(60_000)));
+  void smallStatesWaitInTheClientOnceAWindowOfThemIsOnItsWayToEachHost() {
+    hold(200).forEach(holding -> rig.write(holding, "x".repeat(60_000)));
     rig.pass(1);
     int sent = rig.unanswered.stream().mapToInt(each -> Requests.stateBytes(each.request())).sum();
-    assertThat(sent).isBetween(4 << 20, (4 << 20) + 60_000);
+    assertThat(sent).isBetween(2 * (4 << 20), 2 * ((4 << 20) + 60_000));
   }
 
   private List<Holding> hold(int count) {

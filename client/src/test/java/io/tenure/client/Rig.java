@@ -117,8 +117,8 @@ final class Rig implements ClientPorts {
   }
 
   Rig(Options options, Consumer<Rig> setUp) {
-    setUp.accept(this);
     routes.addClasses(Routes.ClassRoutes.newBuilder().setClassName("c").addPrimaries(1));
+    setUp.accept(this);
     client = new ClientCore(this, options);
     pass(1);
   }
