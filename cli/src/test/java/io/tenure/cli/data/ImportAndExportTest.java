@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cli.lab.Lab;
 import io.tenure.client.Tenure;
+import io.tenure.protocol.Ids;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -48,10 +50,11 @@ class ImportAndExportTest {
 
   @Test
   void theLargestStateMayFollowSmallerOnes() throws IOException {
-    var lines =
-        IntStream.range(0, 8).mapToObj(n -> line("p" + n, n % 2 == 0 ? 4 << 20 : 700_000)).toList();
+    // Lines are sent in the order of their ids' hashes.
+    var ids = Stream.of("p", "q").sorted(Comparator.comparingLong(Ids::hash)).toList();
+    Path file = file(List.of(line(ids.get(0), 700_000), line(ids.get(1), 4 << 20)));
 
-    assertThat(run("import", "large", file(lines)).out()).contains("8 created and verified");
+    assertThat(run("import", "large", file).out()).contains("2 created and verified");
   }
 
   @Test

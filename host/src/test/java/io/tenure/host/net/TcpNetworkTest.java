@@ -380,6 +380,7 @@ class TcpNetworkTest {
     var other = new End();
     other.send(end, packet(1));
     assertThat(end.events.take()).isEqualTo(new Got(other.self, packet(1)));
+    assertThat(end.counted).doesNotContain("connection_refused_at_limit");
     for (Socket socket : strangers) {
       socket.close();
     }
