@@ -1,19 +1,18 @@
 package io.tenure.sim.objects;
 
-import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.Ids;
-import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Steps for stories in which clusters give shards up. A {@link Stage} has two shards to a table,
@@ -30,7 +29,8 @@ record Forgetting(Stage stage) {
 
   void giveUp(String cluster, int table, int shard) {
     stage.run(1);
-    erase(cluster, new ShardId(table, shard));
+    PrimaryHandle doomed = primary(cluster, new ShardId(table, shard));
+    doomed.scan().next(1_000).forEach(key -> stage.await(doomed.remove(key)));
     var shards = new TreeMap<>(Map.of(table, List.of(shard)));
     stage.group.change(
         cluster,
@@ -67,13 +67,11 @@ record Forgetting(Stage stage) {
     stage.abandon(heir, cluster);
   }
 
-  private void erase(String cluster, ShardId shard) {
-    for (Machine<Node> host : stage.group.hosts(cluster)) {
-      PrimaryHandle primary = host.get().shards().primary(shard);
-      if (primary != null) {
-        primary.scan().next(1_000).forEach(key -> stage.await(primary.remove(key)));
-      }
-    }
+  PrimaryHandle primary(String cluster, ShardId shard) {
+    return stage.group.hosts(cluster).stream()
+        .flatMap(host -> Stream.ofNullable(host.get().shards().primary(shard)))
+        .findAny()
+        .orElseThrow();
   }
 
   private static int shardOf(String key) {

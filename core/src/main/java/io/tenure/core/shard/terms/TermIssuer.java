@@ -148,7 +148,7 @@ public final class TermIssuer implements Succession.Hosts {
   }
 
   private @Nullable TermIssue plan(ShardId shard, ShardState state) {
-    if (awaitsSubstitute(state)) {
+    if (state.getClosedFor() != 0 || awaitsSubstitute(state)) {
       return null;
     }
     Succession.Hosts hosts = Succession.withoutSick(state, this);

@@ -1,0 +1,13 @@
+# Records that were sent to an heir are written off with it (open)
+
+**Found by** the journal, which admitted it.
+
+**How it shows.** A retired cluster sends a parcel, and its heir is destroyed before the parcel arrives. After the heir's
+abandonment those objects are `LOST`, though the sender's copies are whole.
+
+**Why it cannot be fixed.** Take two runs. In one the heir dies just before the parcel comes. In the other it takes the parcel,
+grants an object, saves a write, and dies with its answer lost. Every cluster that is left has seen the same. Believing the copy
+would, in the second run, hand out an older state as if nothing had happened. More rounds only move the last message that may be
+lost. The loss is bounded: once a parcel goes unanswered, only empty ones follow.
+
+**Test.** `OpenLossesTest.aRecordThatNeverReachedItsHeirOutlivesIt`, expected to fail.
