@@ -10,6 +10,12 @@ did a whole restore.
 **Fix.** A restore's turns, and a standby that is sent a new copy, read the head alone (`ServedShard.readToReplace`). So a restore is
 also the remedy for a `survive: rack` object that is damaged everywhere.
 
-**Cost.** None.
+A record whose head is damaged too cannot be replaced: it may have been the pointer that leads to the object. So a restore
+refuses its class before it closes the group.
 
-**Tests.** `AcrossARestoreTest.statesThatAreDamagedEverywhereAreReplacedOrDeleted`.
+**Still open.** A head that no read or scrub has found damaged by then still stops the restore, with the group closed.
+
+**Cost.** Until such a head is dealt with, no other object of its class can be restored. One optional field.
+
+**Tests.** `AcrossARestoreTest.statesThatAreDamagedEverywhereAreReplacedOrDeleted` and `aHeadThatIsKnownToBeDamaged…`.
+`aHeadThatIsDamagedOnceTheGroupIsClosed…` is expected to fail.

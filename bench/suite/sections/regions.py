@@ -54,9 +54,9 @@ def recipes(bench: Bench) -> Json:
     def between(lab: Lab, home: str, away: str) -> Json:
         hosts = (lab.hosts(at)[0].address for at in (home, away))
         waits = bench.java_tool("RecipeBench", *hosts)
-        fetch = trips[home][away] + standby[home]
+        fetch = standby[away] + trips[home][away] + standby[home]
         # docs/trades.md counts them.
-        trade = 5 * standby[home] + 6 * standby[away] + trips[home][away]
+        trade = 7 * standby[home] + 6 * standby[away] + trips[home][away]
         needed = {
             "trade": trade + fetch,
             "tradeAnnounced": trade,

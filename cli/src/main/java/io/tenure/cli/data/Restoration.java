@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a restore. Each is safe to repeat, from any machine. */
@@ -50,17 +51,26 @@ final class Restoration {
   /** Refuses as {@link #close} would, and changes nothing. */
   void check(String name, int savedEra, @Nullable String replacing) {
     if (era != null) {
-      var begin = new Restores.Begin(name, savedEra, replacing, era);
+      Restores.Begin begin = begin(name, savedEra, replacing);
       Pending.begin(progress, () -> named.post("/v1/restore/check", begin, Map.class));
     }
   }
 
   /** Closes the group to game servers. */
   void close(String name, int savedEra, @Nullable String replacing) {
-    var begin = new Restores.Begin(name, savedEra, replacing, era);
+    Restores.Begin begin = begin(name, savedEra, replacing);
     era =
         Pending.begin(progress, () -> named.post("/v1/restore", begin, BackupRoutes.Begun.class))
             .era();
+  }
+
+  private Restores.Begin begin(String name, int savedEra, @Nullable String replacing) {
+    List<String> only =
+        era == null || selection.isAll()
+            ? null
+            : Stream.concat(selection.classes().stream(), selection.ids().keySet().stream())
+                .toList();
+    return new Restores.Begin(name, savedEra, replacing, era, only);
   }
 
   /** Returns once every owner must have stopped. */

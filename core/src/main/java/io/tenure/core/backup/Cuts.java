@@ -60,7 +60,10 @@ final class Cuts {
     var answer = MusterAnswer.newBuilder().setSessions(sessions.getAsInt());
     Cut own = cuts.get(muster.getCut());
     switch (muster.getStep()) {
-      case COUNT -> served(muster);
+      case COUNT ->
+          served(muster).stream()
+              .filter(shard -> muster.getToRewriteList().contains(shard.table()))
+              .forEach(this::requireReadable);
       case PREPARE -> {
         served(muster);
         requireIdle();
@@ -82,6 +85,17 @@ final class Cuts {
       case UNRECOGNIZED -> throw new Refusal(ErrorCode.INVALID, "the step is of a later release");
     }
     return Async.of(answer.build());
+  }
+
+  /** A restore can neither replace such a record nor pass it by, and could not open the group. */
+  private void requireReadable(ServedShard served) {
+    if (served.primary().hasUnreadable()) {
+      throw Refusals.unavailable(
+          ("shard %d of class %s has a record whose head is damaged. Unless another replica mends"
+                  + " it, see \"A record damaged on every replica\" in the runbooks, or restore"
+                  + " the other classes with --class")
+              .formatted(served.index(), configView.objectClass(served.table()).getName()));
+    }
   }
 
   private Cut mark(Muster muster) {

@@ -49,9 +49,14 @@ public final class Restores {
    * @param era the backup's own, which the group's will exceed
    * @param replacing the unfinished restore that this one takes the place of
    * @param seenEra the group's, when it was found fit to be restored
+   * @param classes those that it touches; null for all
    */
   public record Begin(
-      String backup, int era, @Nullable String replacing, @Nullable Integer seenEra) {}
+      String backup,
+      int era,
+      @Nullable String replacing,
+      @Nullable Integer seenEra,
+      @Nullable List<String> classes) {}
 
   /**
    * What is left to do.
@@ -129,7 +134,13 @@ public final class Restores {
       throw conflict("the restore of backup " + unfinished + " has begun meanwhile");
     }
     musters.requireAtRest();
-    return count().map(all -> Done.DONE);
+    List<String> only = begin.classes();
+    List<Integer> tables =
+        present.getClassesList().stream()
+            .filter(type -> only == null || only.contains(type.getName()))
+            .map(ObjectClass::getTable)
+            .toList();
+    return count(tables).map(all -> Done.DONE);
   }
 
   /**
@@ -166,7 +177,7 @@ public final class Restores {
       throw new Refusal(ErrorCode.CHANGE_PENDING, "waiting for every host to close");
     }
     List<String> classes = present.getClassesList().stream().map(ObjectClass::getName).toList();
-    return count()
+    return count(List.of())
         .map(
             all -> {
               int sessions = all.stream().mapToInt(each -> each.answer().getSessions()).sum();
@@ -272,10 +283,14 @@ public final class Restores {
         : refusal;
   }
 
-  private Async<List<Musters.Present>> count() {
+  private Async<List<Musters.Present>> count(List<Integer> toRewrite) {
     return musters.askAll(
         configView.joined(),
-        Muster.newBuilder().setStep(Muster.Step.COUNT).setVersion(configView.version()).build());
+        Muster.newBuilder()
+            .setStep(Muster.Step.COUNT)
+            .addAllToRewrite(toRewrite)
+            .setVersion(configView.version())
+            .build());
   }
 
   private static Refusal conflict(String why) {

@@ -102,6 +102,9 @@ public interface PrimaryHandle {
   /** The keys and heads of the records whose body is damaged on this host. */
   List<ShardEntry> headsOfDamaged();
 
+  /** Whether this host knows of a record that has lost its key and head too. */
+  boolean hasUnreadable();
+
   /** Runs the listener once, as soon as this host's copy has a damaged record. */
   void onDamage(Runnable listener);
 

@@ -94,7 +94,7 @@ public final class Keeper {
   }
 
   private int begin(Backup backup) {
-    var begin = new Restores.Begin(backup.name(), backup.era(), null, null);
+    var begin = new Restores.Begin(backup.name(), backup.era(), null, null, null);
     return call(service -> service.restores().begin(begin, "keeper"));
   }
 

@@ -1,6 +1,8 @@
 package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
@@ -8,6 +10,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
@@ -26,6 +29,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing that began before a restore may land after it, or keep it from ending. */
 class AcrossARestoreTest {
@@ -202,6 +206,48 @@ class AcrossARestoreTest {
     assertThat(stage.get("a", className, "saved")).isEqualTo("sword");
     assertThat(claimIn("a", className, "since")).isEqualTo(ErrorCode.NOT_FOUND);
     assertThat(claimIn("a", className, minted)).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void aHeadThatIsKnownToBeDamagedKeepsTheGroupFromClosing() {
+    Keeper.Backup backup = keeper.backup();
+    stage.put("a", "inventory", "unlucky", "sword");
+    ruinHead();
+    stage.run(80);
+
+    assertThatThrownBy(() -> keeper.restore(backup)).hasMessageContaining("head is damaged");
+    assertThat(stage.group.configurations().latest().hasRestore()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "restore-meets-damaged-head: a head that is found damaged on every replica only after the closing keeps the restore from ending",
+      withExceptions = AssertionError.class)
+  void aHeadThatIsDamagedOnceTheGroupIsClosedDoesNotKeepItSo() {
+    stage.put("a", "inventory", "unlucky", "sword");
+    Keeper.Backup backup = keeper.backup();
+    keeper.close(backup);
+    ruinHead();
+    stage.run(80);
+
+    assertThatCode(() -> keeper.restore(backup)).doesNotThrowAnyException();
+  }
+
+  /** In two bits, which no checksum can mend. */
+  private void ruinHead() {
+    stage.run(2);
+    ByteString key =
+        stage.records("a").stream()
+            .filter(each -> each.kind() == Key.Kind.HOME && each.id().equals("unlucky"))
+            .findAny()
+            .orElseThrow()
+            .bytes();
+
+    for (Machine<Node> host : stage.group.hosts("a")) {
+      host.disk().corrupt(key);
+      host.disk().corrupt(ByteString.copyFromUtf8("lucky"));
+    }
   }
 
   private static Settings withSessionsOf(Duration ttl) {

@@ -204,6 +204,11 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public boolean hasUnreadable() {
+    return headsOfDamaged().size() < disk().damaged().size();
+  }
+
+  @Override
   public void onDamage(Runnable listener) {
     damageListeners.add(listener);
     checkDamage();
