@@ -15,6 +15,7 @@ import io.tenure.sim.group.SimGroup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Demands full service from a healed group. The checker then judges what the objects held. */
 final class Audit {
@@ -48,6 +49,7 @@ final class Audit {
     }
     demand("FULL_SERVICE", Async.all(visits));
     requireHandoverDone();
+    requireNoStatesHeld();
     var classes = new ArrayList<ClassSpec>();
     for (ObjectClass form : group.configurations().latest().getClassesList()) {
       classes.add(
@@ -89,6 +91,17 @@ final class Audit {
   private void requireHandoverDone() {
     if (!group.world().pollWithin(HANDOVER, () -> unfinished().isEmpty())) {
       throw new BrokenInvariant("HANDOVER_FINISHES", "unfinished: " + unfinished());
+    }
+  }
+
+  /** A permit that some fault kept from being closed would shrink the host's room for good. */
+  private void requireNoStatesHeld() {
+    for (var host : group.hosts()) {
+      BooleanSupplier clear =
+          () -> !host.running() || host.get().work().memory().statesBytes() == 0;
+      if (!group.world().pollWithin(HANDOVER, clear)) {
+        throw new BrokenInvariant("MEMORY_IS_RETURNED", host + " still counts a large state");
+      }
     }
   }
 
