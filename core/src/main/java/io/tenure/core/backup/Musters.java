@@ -102,7 +102,7 @@ final class Musters {
         boolean doubtful = false;
         for (KeeperList list : Chains.superseded(chain).reversed()) {
           Seat holder = configView.seat(ConfigView.holder(list));
-          doubtful |= Rebuilds.of(configView.group().configuration(), holder.getId()) != null;
+          doubtful |= !Rebuilds.alongHeirs(configView.group().configuration(), holder.getId()).isEmpty();
           doubtful |= configView.losses().gone().isGoneForAny(holder.getId(), type.getTable());
           if (list.getAbandoned() || !configView.unfinished(chain).contains(list)) {
             continue;

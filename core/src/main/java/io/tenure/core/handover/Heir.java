@@ -74,7 +74,7 @@ public final class Heir implements SeatRecords.Inheritance {
   boolean accept(RecordBatch batch, SeatRecord missing, int holderSince, Parcel.Item sent) {
     var reading = new Reading(missing, SeatRecords.Terms.of(IfOwned.FAIL));
     KeeperList first = reading.nextList();
-    if (first == null || first.getHolderSince() != holderSince || reading.followsLoss(first)) {
+    if (first == null || first.getHolderSince() != holderSince || reading.followsLoss(first) || !reading.rebuildsSince(ConfigView.holder(first)).isEmpty()) {
       return false;
     }
     batch.change(missing, inherited(sent.getHead()), sent.getBody());
@@ -101,9 +101,6 @@ public final class Heir implements SeatRecords.Inheritance {
     /** Holders, by their first lists, that have said that they have no record. */
     private final Set<Integer> without = new HashSet<>();
 
-    /** The rebuild that whoever gave the last answer has been through, if any. */
-    private @Nullable Rebuild doubtedFor;
-
     private int finishedBelow;
     private boolean skippedLost;
 
@@ -119,7 +116,7 @@ public final class Heir implements SeatRecords.Inheritance {
 
     Async<Done> next() {
       KeeperList list = nextList();
-      return list == null ? Async.DONE : read(list).then(answer -> take(list, answer));
+      return list == null ? adopt(record.seat(), ClusterRpc.DONE) : read(list).then(answer -> take(list, answer));
     }
 
     @Nullable KeeperList nextList() {
@@ -151,8 +148,8 @@ public final class Heir implements SeatRecords.Inheritance {
       return skippedLost || (loss != null && loss.getVersion() > retiredIn);
     }
 
-    private @Nullable Rebuild rebuildOf(KeeperList list) {
-      return Rebuilds.of(configView.group().configuration(), ConfigView.holder(list));
+    List<Rebuild> rebuildsSince(int holder) {
+      return Rebuilds.alongHeirs(configView.group().configuration(), holder);
     }
 
     private Async<ClusterAnswer> read(KeeperList list) {
@@ -165,12 +162,11 @@ public final class Heir implements SeatRecords.Inheritance {
               .setIndex(list.getIndex())
               .setIfOwned(terms.ifOwned())
               .setOutwaited(leftNanos == 0)
-              .setWillVerify(rebuildOf(list) != null);
+              .setWillVerify(!rebuildsSince(holder.getId()).isEmpty());
       return rpc.ask(holder.getId(), request().setRecall(recall))
           .handle(
               answer -> {
                 without.add(list.getHolderSince());
-                doubtedFor = rebuildOf(list);
                 return Async.of(answer);
               },
               refusal -> {
@@ -189,7 +185,6 @@ public final class Heir implements SeatRecords.Inheritance {
 
     private Async<ClusterAnswer> readStandbys(KeeperList list, Recall recall) {
       probe.count("handover_from_standbys");
-      doubtedFor = null;
       List<Async<ClusterAnswer>> copies =
           ConfigView.standbys(list).stream()
               .map(
@@ -227,15 +222,22 @@ public final class Heir implements SeatRecords.Inheritance {
         probe.count("handover_outdated_by_abandoned_list");
         return Async.DONE;
       }
-      // A pointer is true however old it is.
-      Head judged =
-          doubtedFor == null || found.getKind() == Head.Kind.MOVED
-              ? found
-              : terms.verdict().on(new Doubt(found, doubtedFor));
+      return adopt(ConfigView.holder(list), answer);
+    }
+
+    /** Commits what that holder had, which may be nothing, unless a rebuild hides something later. */
+    private Async<Done> adopt(int holder, ClusterAnswer answer) {
+      Head found = answer.getHead();
+      List<Rebuild> rebuilds = rebuildsSince(holder);
+      Head judged = rebuilds.isEmpty() ? found : terms.verdict().on(new Doubt(found, rebuilds));
+      if (judged.getKind() == Head.Kind.NONE) {
+        return Async.DONE;
+      }
       probe.count("handover_inherited");
+      boolean hasState = judged.getKind() == Head.Kind.HELD || judged.equals(found);
       return record.change(
           terms.onward().apply(inherited(judged).build()).toBuilder(),
-          judged.getKind() == found.getKind() ? answer.getBody() : ByteString.EMPTY);
+          hasState ? answer.getBody() : ByteString.EMPTY);
     }
 
     private ClusterRequest.Builder request() {

@@ -220,10 +220,7 @@ public final class Survey {
                 ? request.getVersion()
                 : configView.losses().entryLostIn(Directory.name(served.table(), id)))
         .then(
-            pinned ->
-                request.getPeek().getCandidates()
-                    ? records.orCandidate(served, seat, id, show, asItIs)
-                    : records.current(served, seat, id, IfOwned.FAIL, show));
+            pinned -> records.surveyed(served, seat, id, show, request.getPeek().getCandidates() ? asItIs : null));
   }
 
   private Async<ClusterAnswer> answer(SeatRecord record, Peek peek) {

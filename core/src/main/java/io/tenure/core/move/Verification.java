@@ -9,7 +9,7 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
-import io.tenure.core.wire.Rebuild;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Seat;
 import java.util.List;
 
@@ -38,18 +38,35 @@ public final class Verification implements Doubt.Judge {
 
   private Head verdict(int table, String id, Doubt doubt, Survey.Sightings others) {
     Head candidate = doubt.candidate();
-    Survey.Sighting latest = others.latest().orElse(null);
-    if (latest != null && latest.head().getGeneration() > candidate.getGeneration()) {
-      probe.count("rebuild_record_outdated");
-      return pointerTo(latest);
+    Survey.Sighting later =
+        others.latest().filter(each -> each.head().getGeneration() > candidate.getGeneration()).orElse(null);
+    // A later pointer may lead back here, and the object may have gone on again.
+    if (later == null || later.head().getKind() == Head.Kind.MOVED) {
+      requireAllAnswered(doubt, others.all());
     }
-    requireAllSure(table, id, doubt.rebuild(), others.all());
+    if (later != null) {
+      probe.count("rebuild_record_outdated");
+      Head pointer = pointerTo(later);
+      boolean isNews = pointer.getGeneration() > candidate.getGeneration() || holds(candidate);
+      return isNews ? pointer : candidate;
+    }
+    if (!holds(candidate)) {
+      return candidate;
+    }
     probe.count("rebuild_record_verified");
-    // Inheriting raises it past every forgotten grant. An older copy may have missed whole moves.
+    if (!doubt.isTrusted()) {
+      requireNoneLost(table, id, doubt, others.all());
+      // Inheriting raises it past every forgotten grant.
+      return candidate;
+    }
+    // An older copy may have missed whole moves.
     int era = configView.group().configuration().getEra();
-    return doubt.rebuild().getTrusted()
-        ? candidate.toBuilder().setGeneration(Epochs.generationOfEra(era)).build()
-        : candidate;
+    return candidate.toBuilder().setGeneration(Epochs.generationOfEra(era)).build();
+  }
+
+  /** Whether it says that the object, alive or deleted, is here. */
+  private static boolean holds(Head head) {
+    return head.getKind() == Head.Kind.HELD || head.getKind() == Head.Kind.DELETED;
   }
 
   /** A seat that has a pointer itself had the object at the generation before. */
@@ -62,24 +79,35 @@ public final class Verification implements Doubt.Judge {
         .build();
   }
 
-  private void requireAllSure(int table, String id, Rebuild rebuild, List<Survey.Sighting> others) {
+  private void requireAllAnswered(Doubt doubt, List<Survey.Sighting> others) {
     for (Survey.Sighting other : others) {
-      Seat seat = configView.seat(other.seat());
-      if (!Rebuilds.mayHaveSentTo(rebuild, seat)) {
-        continue;
-      }
-      if (other.refusal() != null) {
-        throw Refusals.unavailable(
-            "the object's cluster was rebuilt, and may have forgotten sending it to %s, which must answer first, or be retired and abandoned: %s"
-                .formatted(seat.getCluster(), other.refusal().reason()));
-      }
-      if (!rebuild.getTrusted()
-          && other.head().getKind() == Head.Kind.NONE
-          && configView.losses().mayHaveTaken(table, other.seat(), id)) {
-        throw Refusals.unavailable(
-            "the object's cluster was rebuilt, and may have forgotten sending it to %s, whose records were lost since; `tenure cluster recover --keep-older` there goes on from its copy"
-                .formatted(seat.getCluster()));
+      if (other.refusal() != null && mayHaveGoneTo(doubt, other)) {
+        throw inDoubt(
+            other,
+            "which must answer first, or be retired and abandoned: " + other.refusal().reason());
       }
     }
+  }
+
+  private void requireNoneLost(int table, String id, Doubt doubt, List<Survey.Sighting> others) {
+    for (Survey.Sighting other : others) {
+      if (mayHaveGoneTo(doubt, other) && configView.losses().wroteOff(table, other.seat(), id)) {
+        throw inDoubt(
+            other,
+            "whose records have been lost; `tenure cluster recover --keep-older`, at a host of the"
+                + " rebuilt cluster, goes on from the copy that it has");
+      }
+    }
+  }
+
+  private boolean mayHaveGoneTo(Doubt doubt, Survey.Sighting other) {
+    Seat seat = configView.seat(other.seat());
+    return doubt.rebuilds().stream().anyMatch(rebuild -> Rebuilds.mayHaveSentTo(rebuild, seat));
+  }
+
+  private Refusal inDoubt(Survey.Sighting other, String why) {
+    return Refusals.unavailable(
+        "the object's cluster was rebuilt, and may have forgotten sending it to %s, %s"
+            .formatted(configView.seat(other.seat()).getCluster(), why));
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Custody;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
@@ -90,11 +91,11 @@ public final class Grants {
   /** Grants a held object, unless it has an owner. */
   public Async<Grant.Builder> grant(SeatRecord record, Activate claim, IfOwned ifOwned) {
     if (isRepeat(record.head(), claim)) {
-      return repeat(record, claim);
+      return repeat(record, claim).then(grant -> secured(record, grant));
     }
     requireOpen(record.served(), claim);
     if (mayReplace(record.head(), claim)) {
-      return follows(record.head(), claim) ? grantFree(record, claim) : Async.refused(ended());
+      return follows(record.head(), claim) ? grantFree(record, claim).then(grant -> secured(record, grant)) : Async.refused(ended());
     }
     return owners.ifFree(record, ifOwned, () -> grantFree(record, claim));
   }
@@ -158,6 +159,11 @@ public final class Grants {
     }
     Grant.Builder same = describe(record.head(), record.body(Memory.Use.GRANTING));
     return record.served().confirm().map(confirmed -> same);
+  }
+
+  /** A creation whose outcome was unknown may have reached too few replicas to be told of. */
+  static Async<Grant.Builder> secured(SeatRecord record, Grant.Builder grant) {
+    return grant.getCreated() ? Custody.secure(record).map(_ -> grant) : Async.of(grant);
   }
 
   private static boolean isRepeat(Head head, Activate claim) {

@@ -89,7 +89,7 @@ public record Mints(SeatRecords records, Grants grants) {
             grant ->
                 call.hasState() && grant.getVersion() == 1
                     ? record.change(record.head().toBuilder(), grant.getState()).map(saved -> grant)
-                    : Async.of(grant));
+                    : Grants.secured(record, grant));
   }
 
   private static void requireNotForgotten(SeatRecord record, Mint call) {

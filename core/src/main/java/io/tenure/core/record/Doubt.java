@@ -3,12 +3,16 @@ package io.tenure.core.record;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Rebuild;
+import java.util.List;
 
 /**
- * A record that is about to be inherited from a rebuilt cluster. That may have forgotten granting
- * the object, or sending it away, so the record is only a candidate.
+ * A record, or the lack of one, that an heir has found where a rebuilt cluster has been holder. That
+ * may have forgotten granting the object and sending it on, so this is only a candidate. It may
+ * even have forgotten that the object came, if the outcome of that was unknown.
+ *
+ * @param rebuilds each that may have forgotten something later; at least one
  */
-public record Doubt(Head candidate, Rebuild rebuild) {
+public record Doubt(Head candidate, List<Rebuild> rebuilds) {
   /** Says what to inherit in a candidate's place, or refuses. */
   public interface Verdict {
     Head on(Doubt doubt);
@@ -17,5 +21,10 @@ public record Doubt(Head candidate, Rebuild rebuild) {
   /** Reaches a verdict by asking other seats, so it runs outside the record's turn. */
   public interface Judge {
     Async<Verdict> hear(int table, int seat, String id);
+  }
+
+  /** Whether an operator has said to go on from the survivors' copies. */
+  public boolean isTrusted() {
+    return rebuilds.stream().allMatch(Rebuild::getTrusted);
   }
 }

@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Gives work its turn on a {@link SeatRecord}. */
 public final class SeatRecords {
@@ -101,17 +103,26 @@ public final class SeatRecords {
     return current(served, seat, id, terms, Purpose.OTHER_CALL, work);
   }
 
-  /** For a judge, who would wait for itself: a record in doubt is only shown, and not inherited. */
-  public <T> Async<T> orCandidate(
+  /**
+   * For a survey, which sees for itself whatever a seat's lack of a record may hide.
+   *
+   * @param asItIs for a judge, who would wait for itself: shows a record in doubt, which is then not
+   *     inherited. Null to have the verdict
+   */
+  public <T> Async<T> surveyed(
       ServedShard served,
       int seat,
       String id,
       Function<SeatRecord, Async<T>> work,
-      Function<Head, T> inDoubt) {
+      @Nullable Function<Head, T> asItIs) {
+    Terms terms = Terms.of(IfOwned.FAIL);
     return unlessInDoubt(
-        Terms.of(IfOwned.FAIL),
-        terms -> inherited(served, seat, id, terms, Purpose.OTHER_CALL, work),
-        doubt -> Async.of(inDoubt.apply(doubt.candidate())));
+        doubt -> doubt.candidate().getKind() != Head.Kind.NONE,
+        verdict -> inherited(served, seat, id, terms.with(verdict), Purpose.OTHER_CALL, work),
+        doubt ->
+            asItIs != null
+                ? Async.of(asItIs.apply(doubt.candidate()))
+                : current(served, seat, id, terms, work));
   }
 
   /** The true record, for a sweep. */
@@ -200,23 +211,26 @@ public final class SeatRecords {
     if (configView.group().configuration().getRebuildsCount() == 0) {
       return inherited(served, seat, id, terms, purpose, work);
     }
-    Function<Terms, Async<T>> turn = given -> inherited(served, seat, id, given, purpose, work);
-    return unlessInDoubt(
-        terms,
-        turn,
-        _ -> judge.hear(served.table(), seat, id).then(verdict -> turn.apply(terms.with(verdict))));
+    Function<Doubt.Verdict, Async<T>> turn =
+        verdict -> inherited(served, seat, id, terms.with(verdict), purpose, work);
+    return unlessInDoubt(_ -> true, turn, _ -> judge.hear(served.table(), seat, id).then(turn));
   }
 
-  /** Takes a turn that ends, having changed nothing, if it meets a record in doubt. */
+  /** Takes a turn that ends, having changed nothing, if it meets a doubt that matters. */
   private static <T> Async<T> unlessInDoubt(
-      Terms terms, Function<Terms, Async<T>> turn, Function<Doubt, Async<T>> instead) {
+      Predicate<Doubt> matters,
+      Function<Doubt.Verdict, Async<T>> turn,
+      Function<Doubt, Async<T>> instead) {
     var met = new ArrayList<Doubt>(0);
     Doubt.Verdict none =
         doubt -> {
+          if (!matters.test(doubt)) {
+            return doubt.candidate();
+          }
           met.add(doubt);
           throw Refusals.superseded();
         };
-    return turn.apply(terms.with(none))
+    return turn.apply(none)
         .recover(refusal -> met.isEmpty() ? Async.refused(refusal) : instead.apply(met.getFirst()));
   }
 

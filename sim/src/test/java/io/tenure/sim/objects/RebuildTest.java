@@ -20,6 +20,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -92,6 +93,48 @@ class RebuildTest {
 
     assertThat(stage.refusal(stage.client("a").delete(holding)))
         .isIn(ErrorCode.RULES_UNMET, ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void norIsACreationThatWasUnderWayAsItLeft() {
+    begin(3, "a");
+    stage.await(stage.client("a").session());
+    deafenTheSurvivor();
+    List<Async<Holding>> mints = IDS.stream().map(_ -> stage.client("a").mint("inventory")).toList();
+    stage.world.runFor(Duration.ofMillis(20));
+    goAway();
+    stage.run(45);
+    List<Holding> told = new ArrayList<>();
+    mints.forEach(mint -> mint.whenDone(told::add, refusal -> {}));
+    rebuild();
+
+    assertThat(stage.world.probe("shard_save_misplaced")).isPositive();
+    assertThat(told).allMatch(each -> stage.get("a", "inventory", each.id()).isEmpty());
+  }
+
+  @Test
+  void anObjectThatArrivedAsItLeftAndThenWentOnLivesOnce() {
+    begin(3, "a", "b", "c");
+    IDS.forEach(id -> stage.put("b", "inventory", id, "old"));
+    // The state stays at b for whoever comes to collect it, and no hint leads past the rebuilt seat.
+    stage.world.network().drop(flight -> flight.body() instanceof ClusterRequest request && request.getDirectory().getEntry().getHintSeat() != 0);
+    stage.drop(ClusterRequest.KindCase.SCOUT, (from, to) -> true);
+    stage.drop(ClusterRequest.KindCase.COLLECT_FROM, (from, to) -> true);
+    deafenTheSurvivor();
+    List<Async<Holding>> claims = IDS.stream().map(id -> claim("a", "inventory", id)).toList();
+    stage.world.runFor(Duration.ofMillis(200));
+    goAway();
+    List<Holding> arrived = new ArrayList<>();
+    claims.forEach(claim -> claim.whenDone(arrived::add, refusal -> {}));
+    assertThat(arrived).isNotEmpty();
+    for (Holding holding : arrived) {
+      stage.await(stage.client("a").release(holding));
+      stage.await(stage.client("c").write(stage.hold("c", "inventory", holding.id()), "new"));
+    }
+    rebuild();
+
+    assertThat(arrived)
+        .allMatch(each -> stage.refusal(claim("b", "inventory", each.id())) == ErrorCode.OWNED);
   }
 
   @Test
@@ -279,6 +322,13 @@ class RebuildTest {
   private void begin(int racks, String... joined) {
     stage = new Stage(racks, List.of(joined));
     survivor = stage.group.host("a/" + stage.group.node("a").roster().voters().getFirst());
+  }
+
+  /** What is sent to it from now on waits for it, and so commits only once it has been left out. */
+  private void deafenTheSurvivor() {
+    SimNetwork.Fault deaf =
+        stage.world.network().drop(flight -> flight.body() instanceof ShardBatch && flight.to().equals(survivor));
+    stage.world.after(Duration.ofSeconds(1), deaf::heal);
   }
 
   private void goAway() {

@@ -4,6 +4,8 @@ import io.tenure.core.wire.ConfigurationOrBuilder;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.RebuildOrBuilder;
 import io.tenure.core.wire.Seat;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Questions about the clusters that were rebuilt from survivors, which may have been away. */
@@ -29,17 +31,25 @@ public final class Rebuilds {
     return null;
   }
 
-  /** Whether the seat's records were once with a cluster that went on from older copies. */
-  public static boolean keptOlder(ConfigurationOrBuilder configuration, int table, int seat) {
+  /** Those of the seat's cluster, and of every cluster that has held its records since. */
+  public static List<Rebuild> alongHeirs(ConfigurationOrBuilder configuration, int seat) {
+    var along = new ArrayList<Rebuild>(0);
     for (Rebuild rebuild : configuration.getRebuildsList()) {
-      int holder = rebuild.getKeptTablesList().contains(table) ? seat : 0;
-      for (; holder != 0; holder = Seats.byId(configuration, holder).getHeir()) {
-        if (concerns(rebuild, Seats.byId(configuration, holder))) {
-          return true;
-        }
+      int holder = seat;
+      while (holder != 0 && !concerns(rebuild, Seats.byId(configuration, holder))) {
+        holder = Seats.byId(configuration, holder).getHeir();
+      }
+      if (holder != 0) {
+        along.add(rebuild);
       }
     }
-    return false;
+    return along;
+  }
+
+  /** Whether the seat's records were once with a cluster that went on from older copies. */
+  public static boolean keptOlder(ConfigurationOrBuilder configuration, int table, int seat) {
+    return alongHeirs(configuration, seat).stream()
+        .anyMatch(rebuild -> rebuild.getKeptTablesList().contains(table));
   }
 
   /** Whether an object may have left for that seat while the survivors were away. */
