@@ -102,7 +102,8 @@ final class Musters {
         boolean doubtful = false;
         for (KeeperList list : Chains.superseded(chain).reversed()) {
           Seat holder = configView.seat(ConfigView.holder(list));
-          doubtful |= !Rebuilds.alongHeirs(configView.group().configuration(), holder.getId()).isEmpty();
+          doubtful |=
+              !Rebuilds.alongHeirs(configView.group().configuration(), holder.getId()).isEmpty();
           doubtful |= configView.losses().gone().isGoneForAny(holder.getId(), type.getTable());
           if (list.getAbandoned() || !configView.unfinished(chain).contains(list)) {
             continue;

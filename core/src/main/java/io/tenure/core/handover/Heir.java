@@ -74,7 +74,10 @@ public final class Heir implements SeatRecords.Inheritance {
   boolean accept(RecordBatch batch, SeatRecord missing, int holderSince, Parcel.Item sent) {
     var reading = new Reading(missing, SeatRecords.Terms.of(IfOwned.FAIL));
     KeeperList first = reading.nextList();
-    if (first == null || first.getHolderSince() != holderSince || reading.followsLoss(first) || !reading.rebuildsSince(ConfigView.holder(first)).isEmpty()) {
+    if (first == null
+        || first.getHolderSince() != holderSince
+        || reading.followsLoss(first)
+        || !reading.rebuildsSince(ConfigView.holder(first)).isEmpty()) {
       return false;
     }
     batch.change(missing, inherited(sent.getHead()), sent.getBody());
@@ -116,7 +119,9 @@ public final class Heir implements SeatRecords.Inheritance {
 
     Async<Done> next() {
       KeeperList list = nextList();
-      return list == null ? adopt(record.seat(), ClusterRpc.DONE) : read(list).then(answer -> take(list, answer));
+      return list == null
+          ? adopt(record.seat(), ClusterRpc.DONE)
+          : read(list).then(answer -> take(list, answer));
     }
 
     @Nullable KeeperList nextList() {
@@ -225,7 +230,9 @@ public final class Heir implements SeatRecords.Inheritance {
       return adopt(ConfigView.holder(list), answer);
     }
 
-    /** Commits what that holder had, which may be nothing, unless a rebuild hides something later. */
+    /**
+     * Commits what that holder had, which may be nothing, unless a rebuild hides something later.
+     */
     private Async<Done> adopt(int holder, ClusterAnswer answer) {
       Head found = answer.getHead();
       List<Rebuild> rebuilds = rebuildsSince(holder);

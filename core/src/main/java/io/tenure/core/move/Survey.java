@@ -24,7 +24,6 @@ import io.tenure.core.wire.Peek;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.ErrorCode;
-import io.tenure.protocol.wire.IfOwned;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -220,14 +219,21 @@ public final class Survey {
                 ? request.getVersion()
                 : configView.losses().entryLostIn(Directory.name(served.table(), id)))
         .then(
-            pinned -> records.surveyed(served, seat, id, show, request.getPeek().getCandidates() ? asItIs : null));
+            pinned ->
+                records.surveyed(
+                    served, seat, id, show, request.getPeek().getCandidates() ? asItIs : null));
   }
 
   private Async<ClusterAnswer> answer(SeatRecord record, Peek peek) {
     Sessions.Session owner = owners.of(record);
     var answer =
         ClusterAnswer.newBuilder()
-            .setHead(record.head().toBuilder().setOwned(owner != null))
+            .setHead(
+                record.head().toBuilder()
+                    .setOwned(
+                        owner != null
+                            || (record.head().getKind() == Head.Kind.NONE
+                                && owners.mayHaveLost(record))))
             .setOwnerLabel(owner == null ? "" : owner.label())
             .setVersion(configView.version());
     if (peek.getState()) {

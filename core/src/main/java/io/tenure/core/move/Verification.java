@@ -7,9 +7,9 @@ import io.tenure.core.record.Doubt;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Seat;
 import java.util.List;
 
@@ -39,7 +39,10 @@ public final class Verification implements Doubt.Judge {
   private Head verdict(int table, String id, Doubt doubt, Survey.Sightings others) {
     Head candidate = doubt.candidate();
     Survey.Sighting later =
-        others.latest().filter(each -> each.head().getGeneration() > candidate.getGeneration()).orElse(null);
+        others
+            .latest()
+            .filter(each -> each.head().getGeneration() > candidate.getGeneration())
+            .orElse(null);
     // A later pointer may lead back here, and the object may have gone on again.
     if (later == null || later.head().getKind() == Head.Kind.MOVED) {
       requireAllAnswered(doubt, others.all());

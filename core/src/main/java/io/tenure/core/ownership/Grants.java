@@ -95,7 +95,9 @@ public final class Grants {
     }
     requireOpen(record.served(), claim);
     if (mayReplace(record.head(), claim)) {
-      return follows(record.head(), claim) ? grantFree(record, claim).then(grant -> secured(record, grant)) : Async.refused(ended());
+      return follows(record.head(), claim)
+          ? grantFree(record, claim).then(grant -> secured(record, grant))
+          : Async.refused(ended());
     }
     return owners.ifFree(record, ifOwned, () -> grantFree(record, claim));
   }

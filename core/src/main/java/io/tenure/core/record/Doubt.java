@@ -6,9 +6,9 @@ import io.tenure.core.wire.Rebuild;
 import java.util.List;
 
 /**
- * A record, or the lack of one, that an heir has found where a rebuilt cluster has been holder. That
- * may have forgotten granting the object and sending it on, so this is only a candidate. It may
- * even have forgotten that the object came, if the outcome of that was unknown.
+ * A record, or the lack of one, that an heir has found where a rebuilt cluster has been holder.
+ * That may have forgotten granting the object and sending it on, so this is only a candidate. It
+ * may even have forgotten that the object came, if the outcome of that was unknown.
  *
  * @param rebuilds each that may have forgotten something later; at least one
  */

@@ -106,8 +106,8 @@ public final class SeatRecords {
   /**
    * For a survey, which sees for itself whatever a seat's lack of a record may hide.
    *
-   * @param asItIs for a judge, who would wait for itself: shows a record in doubt, which is then not
-   *     inherited. Null to have the verdict
+   * @param asItIs for a judge, who would wait for itself: shows a record in doubt, which is then
+   *     not inherited. Null to have the verdict
    */
   public <T> Async<T> surveyed(
       ServedShard served,

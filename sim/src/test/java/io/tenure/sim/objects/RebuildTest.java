@@ -100,7 +100,8 @@ class RebuildTest {
     begin(3, "a");
     stage.await(stage.client("a").session());
     deafenTheSurvivor();
-    List<Async<Holding>> mints = IDS.stream().map(_ -> stage.client("a").mint("inventory")).toList();
+    List<Async<Holding>> mints =
+        IDS.stream().map(_ -> stage.client("a").mint("inventory")).toList();
     stage.world.runFor(Duration.ofMillis(20));
     goAway();
     stage.run(45);
@@ -116,8 +117,15 @@ class RebuildTest {
   void anObjectThatArrivedAsItLeftAndThenWentOnLivesOnce() {
     begin(3, "a", "b", "c");
     IDS.forEach(id -> stage.put("b", "inventory", id, "old"));
-    // The state stays at b for whoever comes to collect it, and no hint leads past the rebuilt seat.
-    stage.world.network().drop(flight -> flight.body() instanceof ClusterRequest request && request.getDirectory().getEntry().getHintSeat() != 0);
+    // The state stays at b for whoever comes to collect it, and no hint leads past the rebuilt
+    // seat.
+    stage
+        .world
+        .network()
+        .drop(
+            flight ->
+                flight.body() instanceof ClusterRequest request
+                    && request.getDirectory().getEntry().getHintSeat() != 0);
     stage.drop(ClusterRequest.KindCase.SCOUT, (from, to) -> true);
     stage.drop(ClusterRequest.KindCase.COLLECT_FROM, (from, to) -> true);
     deafenTheSurvivor();
@@ -327,7 +335,10 @@ class RebuildTest {
   /** What is sent to it from now on waits for it, and so commits only once it has been left out. */
   private void deafenTheSurvivor() {
     SimNetwork.Fault deaf =
-        stage.world.network().drop(flight -> flight.body() instanceof ShardBatch && flight.to().equals(survivor));
+        stage
+            .world
+            .network()
+            .drop(flight -> flight.body() instanceof ShardBatch && flight.to().equals(survivor));
     stage.world.after(Duration.ofSeconds(1), deaf::heal);
   }
 
