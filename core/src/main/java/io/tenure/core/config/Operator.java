@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Casualties;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.NextConfiguration;
@@ -126,10 +127,6 @@ public final class Operator {
             .setComment(request.comment())
             .build();
     var frozen = new FrozenSurvey(survey, request.change().clusters());
-    List<String> abandoned =
-        request.change() instanceof Change.Abandon(var cluster)
-            ? new StatusReport(survey, parts.clusterId()).stillAt(cluster)
-            : null;
     // Choosing keepers and standbys takes tens of milliseconds, for which clients would wait.
     return Delays.elsewhere(
             parts.scheduler(),
@@ -138,7 +135,7 @@ public final class Operator {
               return new ChangeOutcome(
                   next,
                   NextConfiguration.newlyStranded(next, frozen),
-                  abandoned != null ? abandoned : NextConfiguration.newlyGivenUp(next),
+                  Casualties.of(next),
                   appended(base, next));
             })
         .then(

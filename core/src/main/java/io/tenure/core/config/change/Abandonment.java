@@ -38,19 +38,12 @@ final class Abandonment {
       boolean lost = false;
       for (KeeperList.Builder list : chain.getListsBuilderList()) {
         list.setAfterLoss(list.getAfterLoss() || lost);
-        if (!ChainId.isDirectory(chain) && isLeftWithoutReaders(list.getMembersList(), next)) {
+        if (!ChainId.isDirectory(chain) && Gone.in(next).abandons(list.getMembersList())) {
           list.setAbandoned(true);
           lost = true;
         }
       }
     }
-  }
-
-  /** While all its standbys are left, even dark ones, they can hand a list over. */
-  private static boolean isLeftWithoutReaders(List<Integer> members, Configuration.Builder next) {
-    Gone gone = Gone.in(next);
-    return gone.isAbandoned(members.getFirst())
-        && members.stream().filter(gone::isAbandoned).count() >= Math.min(2, members.size());
   }
 
   /** An object that starts again after a loss must outrank every epoch that it may have had. */

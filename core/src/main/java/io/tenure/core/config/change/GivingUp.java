@@ -2,13 +2,11 @@ package io.tenure.core.config.change;
 
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
-import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.LostShards;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -50,26 +48,6 @@ final class GivingUp {
     int count = change.shards().values().stream().mapToInt(List::size).sum();
     return "give up %d lost shard%s of %s"
         .formatted(count, count == 1 ? "" : "s", change.cluster());
-  }
-
-  /** What the configuration's own change gave up that no other cluster has, in words. */
-  static List<String> lostForGood(Configuration configuration) {
-    var lost = new ArrayList<String>();
-    for (ShardLoss loss : configuration.getLossesList()) {
-      for (LostShards shards : loss.getTablesList()) {
-        if (loss.getVersion() == configuration.getVersion()
-            && shards.getTable() != ChainId.DIRECTORY
-            && shards.getKeptAloneCount() > 0) {
-          lost.add(
-              "the %s objects in %d of the cluster's %d shards"
-                  .formatted(
-                      configuration.getClasses(shards.getTable() - 1).getName(),
-                      shards.getIndexesCount(),
-                      loss.getShardCount()));
-        }
-      }
-    }
-    return lost;
   }
 
   private static LostShards lost(

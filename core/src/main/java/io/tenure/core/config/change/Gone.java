@@ -59,6 +59,12 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
         : isGone(members.getFirst(), table, hash) && gone >= Math.min(2, members.size());
   }
 
+  /** Whether abandonments alone write a class's list off, and so for every name. */
+  public boolean abandons(List<Integer> members) {
+    return isAbandoned(members.getFirst())
+        && members.stream().filter(this::isAbandoned).count() >= Math.min(2, members.size());
+  }
+
   /** Shards are ranges of hashes, and where ranges overlap, one of them begins. */
   public boolean writesOffAny(int table, List<Integer> members) {
     return LongStream.concat(LongStream.of(0), firstHashesOfLostShards(table))

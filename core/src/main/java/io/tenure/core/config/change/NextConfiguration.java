@@ -85,11 +85,6 @@ public final class NextConfiguration {
         .toList();
   }
 
-  /** The objects that are lost with the shards that the configuration gives up, in words. */
-  public static List<String> newlyGivenUp(Configuration next) {
-    return GivingUp.lostForGood(next);
-  }
-
   private String apply(Change change) {
     requireDistinct("cluster", change.clusters());
     boolean first = current.getVersion() == 0;

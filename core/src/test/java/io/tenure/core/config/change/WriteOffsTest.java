@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.WriteOff;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,6 +34,8 @@ class WriteOffsTest {
     assertThat(globe.now.getWriteOffsList())
         .extracting(WriteOff::getMembersList)
         .contains(holderAndStandbys);
+    assertThat(Casualties.of(globe.now))
+        .contains("the trade objects that both a and one of its standbys have lost");
     Gone gone = Gone.in(globe.now);
     assertThat(gone.writesOff(CLUSTER, holderAndStandbys, 0x5000_0000L)).isFalse();
     assertThat(gone.writesOff(CLUSTER, holderAndStandbys, 0x7000_0000L)).isTrue();
@@ -52,6 +55,20 @@ class WriteOffsTest {
 
     assertThat(globe.now.getWriteOffsList()).isNotEmpty();
     assertThat(globe.now.getEra()).isEqualTo(3);
+  }
+
+  @Test
+  void anAbandonmentDoesNotCallLostWhatADarkStandbyStillHas() {
+    var five = new Globe("abcde");
+    five.dark.addAll(List.of("a", "b"));
+    five.apply(new Change.Retire(List.of("a", "b"), true, "e"));
+    five.held = Duration.ofHours(2);
+
+    assertThat(Casualties.of(five.apply(new Change.Abandon("a"))))
+        .containsExactly("inventory objects of a (joined at version 1)");
+    assertThat(Casualties.of(five.apply(new Change.Abandon("b"))))
+        .contains("trade objects of a (joined at version 1)")
+        .doesNotContain("inventory objects of a (joined at version 1)");
   }
 
   private void giveUp(char cluster, int shards, int index) {
