@@ -35,7 +35,7 @@ final class Batch {
     parity = new Parity(offset);
     if (offset == 0) {
       reserve(SegmentHeader.BYTES);
-      segment.header.writeTo(this.buffer);
+      segment.header.bytes().copyTo(this.buffer);
     }
   }
 

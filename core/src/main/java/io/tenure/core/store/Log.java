@@ -49,6 +49,7 @@ final class Log {
   private final Deque<Waiter> waiters = new ArrayDeque<>(2);
   private final Deque<ByteBuffer> spareBuffers = new ArrayDeque<>(2);
   private final Coalesced unawaited;
+  private final LastPage lastPage = new LastPage();
   private ByteBuffer scratch = ByteBuffer.allocate(0);
   private Runnable onNewSegment = () -> {};
   private @Nullable Segment active;
@@ -59,6 +60,7 @@ final class Log {
   private long syncedEnd;
   private long appendedBytes;
   private long writeBeganNanos;
+  private boolean settled;
   private boolean spacing;
   private boolean quick;
   private boolean pumpScheduled;
@@ -72,11 +74,29 @@ final class Log {
     replayFrom = newest == null ? 0 : newest.header.replayFrom();
   }
 
-  /** Goes on after recovery, in a new segment: the old one may hold parts of a torn write. */
+  /**
+   * Goes on after recovery, in a new segment: the old one may hold parts of a torn write. Its
+   * header or a mark would vouch for all that was recovered, so they wait until the device has that.
+   */
   void resumeAfter(long recoveredEnd) {
     end = recoveredEnd;
     writtenEnd = recoveredEnd;
     syncedEnd = recoveredEnd;
+    Async.all(segments.all().stream().map(Segment::settle).toList())
+        .always(
+            () -> {
+              settled = true;
+              schedulePump();
+            });
+  }
+
+  /** Null if the segment that the log has synced into is missing. */
+  @Nullable SegmentEnds syncedEnds() {
+    Segment segment = segments.at(syncedEnd);
+    return segment == null
+        ? null
+        : new SegmentEnds(
+            segment.name, segment.header, new Parity.Patch(lastPage.offset(), lastPage.bytes()));
   }
 
   /** Told, soon after, of each new segment. */
@@ -263,6 +283,9 @@ final class Log {
 
   /** Starts the next write, then tells those whose changes have synced. */
   private void pump() {
+    if (!settled) {
+      return;
+    }
     if (end - writtenEnd > UNAWAITED_BYTES
         || (!waiters.isEmpty() && waiters.getLast().end() > writtenEnd)) {
       startWriteWhenDue();
@@ -293,7 +316,7 @@ final class Log {
   }
 
   private void startWrite() {
-    if (!unwritten.isEmpty() && mayQueue(unwritten.getFirst())) {
+    if (settled && !unwritten.isEmpty() && mayQueue(unwritten.getFirst())) {
       // While it is still in line, since one of its frames may be a copy of another.
       unwritten.getFirst().fill();
       Batch batch = unwritten.removeFirst();
@@ -319,6 +342,7 @@ final class Log {
     quick = ports.scheduler().nowNanos() - beganNanos < QUICK_NANOS;
     Batch batch = atDisk.removeFirst();
     syncedEnd = batch.end();
+    lastPage.add(batch.offset, batch.buffer(), batch.bytes());
     boolean small = batch.buffer().capacity() <= QUEUED_BYTES;
     if (spareBuffers.size() < (small ? FrameCodec.MOST_BEHIND : LARGE_SPARES)) {
       spareBuffers.push(batch.buffer());

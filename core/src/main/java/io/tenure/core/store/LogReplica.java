@@ -19,13 +19,15 @@ final class LogReplica implements Store.Replica {
   final Records records;
   private final long id;
   private final Log log;
+  private final RollCall rollCall;
   private final Runnable onDrop;
   private boolean dropped;
 
-  LogReplica(long id, ReplicaState state, Log log, Scheduler scheduler, Runnable onDrop) {
+  LogReplica(long id, ReplicaState state, Log log, RollCall rollCall, Scheduler scheduler, Runnable onDrop) {
     this.id = id;
     this.state = state;
     this.log = log;
+    this.rollCall = rollCall;
     this.onDrop = onDrop;
     this.records = new Records(state, log, scheduler);
   }
@@ -175,6 +177,7 @@ final class LogReplica implements Store.Replica {
     }
     if (!dropped) {
       dropped = true;
+      rollCall.dropped(id);
       onDrop.run();
     }
   }
@@ -239,6 +242,7 @@ final class LogReplica implements Store.Replica {
   private void chain(Op op, ShardEntry entry, List<Logged> staged) {
     var frame = new Frame(op, id, state.lastFrame(), committed(), entry, false);
     state.apply(frame, log.append(frame), staged);
+    rollCall.changed(id, state.lastFrame());
   }
 
   private void require(boolean inOrder, String action, long position) {

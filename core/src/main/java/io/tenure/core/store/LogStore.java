@@ -1,6 +1,7 @@
 package io.tenure.core.store;
 
 import io.tenure.core.port.Ports;
+import io.tenure.core.store.MarkFiles.Mark;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.WorkScheduler;
@@ -14,6 +15,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,11 +50,12 @@ public final class LogStore implements Store {
   public LogStore(Ports ports, WorkScheduler work) {
     this.ports = ports;
     mostUnsyncedBytes = work.memory().mostUnsyncedBytes();
-    segments = new Segments(ports.disk());
+    var markFiles = new MarkFiles(ports.disk(), "mark-");
+    Mark mark = markFiles.recover(CommitMarks.LOG);
+    segments = new Segments(ports.disk(), SegmentEnds.of(mark));
     log = new Log(ports, segments);
     compactor = new Compactor(ports, work, log, segments, replicas.values());
     rollCall = new RollCall(log);
-    marks = new CommitMarks(ports.disk(), log, () -> rollCall.take(replicas.values()));
     scrub = new Scrub(ports.scheduler(), work, replicas.values());
     log.onNewSegment(
         () -> {
@@ -60,7 +63,9 @@ public final class LogStore implements Store {
           compactor.consider();
         });
     work.memory().keep(() -> segments.rows() * ROW_BYTES + replicas.size() * Memory.REPLICA_BYTES);
-    recover();
+    recover(mark);
+    marks =
+        new CommitMarks(ports.scheduler(), markFiles, log, rollCall, mark == null ? 0 : mark.end());
     ports.scheduler().soon(compactor::consider);
     ports.scheduler().every(TICK_NANOS, this::tick);
   }
@@ -82,12 +87,7 @@ public final class LogStore implements Store {
 
   @Override
   public void sync(Runnable synced) {
-    log.sync(synced);
-  }
-
-  @Override
-  public void syncAndMark(Runnable marked) {
-    marks.sync(marked);
+    marks.sync(synced);
   }
 
   @Override
@@ -125,11 +125,14 @@ public final class LogStore implements Store {
     lookahead.forCommits(some);
   }
 
-  private void recover() {
+  private void recover(@Nullable Mark mark) {
     var recovery = new Recovery(ports.probe(), this::newState);
-    log.resumeAfter(recovery.replay(segments, log.replayFrom(), marks.recover()));
+    log.resumeAfter(recovery.replay(segments, log.replayFrom(), mark));
     inDoubt = recovery.endsTorn() || segments.foundBadHeader();
     recovery.replicas().forEach(this::add);
+    replicas.values().stream()
+        .sorted(Comparator.comparingLong(replica -> replica.state.lastFrame()))
+        .forEach(replica -> rollCall.changed(replica.id(), replica.state.lastFrame()));
     segments.releaseEmptyBefore(log.replayFrom());
     for (long id : recovery.givenUp()) {
       LOG.warn(
@@ -156,7 +159,7 @@ public final class LogStore implements Store {
   }
 
   private LogReplica add(long id, ReplicaState state) {
-    var replica = new LogReplica(id, state, log, ports.scheduler(), () -> replicas.remove(id));
+    var replica = new LogReplica(id, state, log, rollCall, ports.scheduler(), () -> replicas.remove(id));
     replicas.put(id, replica);
     return replica;
   }
@@ -174,7 +177,9 @@ public final class LogStore implements Store {
 
   private void tick() {
     if (rollCall.isDue()) {
-      rollCall.write(replicas.values());
+      rollCall.write();
+      // So that either mark can be lost once the log has rested.
+      marks.sync(() -> {});
       compactor.consider();
     } else {
       log.releaseBuffers();

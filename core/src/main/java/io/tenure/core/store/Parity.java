@@ -24,7 +24,19 @@ import java.util.zip.CRC32;
  */
 public final class Parity {
   /** Bytes that were mended, and where they belong in the file. */
-  public record Patch(int offset, ByteString bytes) {}
+  public record Patch(int offset, ByteString bytes) {
+    int end() {
+      return offset + bytes.size();
+    }
+
+    /** To a buffer that holds the file from its start. False if that changed nothing. */
+    public boolean applyTo(ByteBuffer file) {
+      ByteBuffer place = file.slice(offset, bytes.size());
+      boolean differs = !place.equals(bytes.asReadOnlyByteBuffer());
+      bytes.copyTo(place);
+      return differs;
+    }
+  }
 
   private static final int SECTOR = 512;
 
@@ -111,7 +123,7 @@ public final class Parity {
     for (int at = SECTOR; at + SECTOR_CHECKSUMS <= file.limit(); at += SECTOR) {
       if (file.getInt(at + TAG) == tag(salt, at) && isSound(file, at)) {
         for (Patch patch : patches(file, file.slice(at, file.limit() - at))) {
-          file.put(patch.offset(), patch.bytes().toByteArray());
+          patch.applyTo(file);
           patches.add(patch);
         }
       }

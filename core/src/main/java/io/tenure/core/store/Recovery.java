@@ -1,6 +1,8 @@
 package io.tenure.core.store;
 
 import io.tenure.core.port.Probe;
+import io.tenure.core.store.MarkFiles.Mark;
+import io.tenure.core.wire.ShardEntry;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -40,7 +42,7 @@ final class Recovery implements SegmentReader.Visitor {
   private boolean torn;
 
   /** The commit mark, until replay has reached its place in the log. */
-  private @Nullable Frame mark;
+  private @Nullable Mark mark;
 
   Recovery(Probe probe, BiFunction<Long, KeyHash, ReplicaState> newState) {
     this.probe = probe;
@@ -48,10 +50,10 @@ final class Recovery implements SegmentReader.Visitor {
   }
 
   /** Returns the address at which the log ends. */
-  long replay(Segments segments, long firstSegment, @Nullable Frame commitMark) {
+  long replay(Segments segments, long firstSegment, @Nullable Mark commitMark) {
     mark = commitMark;
-    long markedEnd = commitMark == null ? 0 : commitMark.previous();
-    var reader = new SegmentReader(this, markedEnd);
+    long markedEnd = commitMark == null ? 0 : commitMark.end();
+    var reader = new SegmentReader(this, commitMark);
     long end = 0;
     for (Segment segment : segments.all()) {
       long number = segment.number();
@@ -108,7 +110,7 @@ final class Recovery implements SegmentReader.Visitor {
         return;
       }
       case MOVED -> {}
-      case ROLL_CALL -> rollCall(frame);
+      case ROLL_CALL -> rollCall(frame.entry());
       case DROP -> {
         remove(frame.replica());
         givenUp.remove(frame.replica());
@@ -144,8 +146,8 @@ final class Recovery implements SegmentReader.Visitor {
   }
 
   private void reach(long address) {
-    if (mark != null && address >= mark.previous()) {
-      rollCall(mark);
+    if (mark != null && address >= mark.end()) {
+      rollCall(mark.note());
       mark = null;
     }
   }
@@ -180,11 +182,11 @@ final class Recovery implements SegmentReader.Visitor {
     }
   }
 
-  private void rollCall(Frame frame) {
+  private void rollCall(ShardEntry call) {
     if (doubted.isEmpty()) {
       return;
     }
-    RollCall.read(frame)
+    RollCall.read(call)
         .forEach(
             (id, lastFrame) -> {
               ReplicaState state = states.get(id.longValue());
@@ -192,7 +194,7 @@ final class Recovery implements SegmentReader.Visitor {
                 giveUp(id);
               }
             });
-    doubted.values().removeIf((long gap) -> gap >= RollCall.since(frame));
+    doubted.values().removeIf((long gap) -> gap >= RollCall.since(call));
   }
 
   private void giveUp(long id) {

@@ -2,27 +2,35 @@ package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.wire.ShardEntry;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
-import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
  * Names the last frame of each replica that changed of late. Without it, a frame too damaged to say
  * whose it was would put in doubt every replica with no later frame. As a batch of its own it also
- * proves that the last change had synced, so that damage there is not taken for a torn write.
+ * proves that the last change had synced, in case its mark is damaged too.
  */
 final class RollCall {
   /** With one proof, a second flipped bit could make damage look like a torn write. */
   private static final int PROOFS = 2;
 
+  /** As many as fit in a page with the rest of a mark's front. */
+  private static final int NAMES_IN_MARK = 240;
+
   private final Log log;
+
+  /** By replica, the one that changed longest ago first. */
+  private final Long2LongLinkedOpenHashMap lastFrames = new Long2LongLinkedOpenHashMap(4);
+
   private long last;
 
   /** Each call covers the one before it too, so any one of them can be lost. */
   private long beforeLast;
 
+  private int changedSinceLast;
   private long callsEnd;
   private int proofsOwed;
 
@@ -31,17 +39,28 @@ final class RollCall {
   }
 
   /** The last frame of each replica named, by its id. */
-  static Map<Long, Long> read(Frame frame) {
+  static Map<Long, Long> read(ShardEntry call) {
     var lastFrames = new LinkedHashMap<Long, Long>();
-    for (ByteBuffer in = frame.entry().getHead().asReadOnlyByteBuffer(); in.hasRemaining(); ) {
+    for (ByteBuffer in = call.getHead().asReadOnlyByteBuffer(); in.hasRemaining(); ) {
       lastFrames.put(in.getLong(), in.getLong());
     }
     return lastFrames;
   }
 
   /** The address from which it names every replica that changed. */
-  static long since(Frame frame) {
-    return frame.entry().getPosition();
+  static long since(ShardEntry call) {
+    return call.getPosition();
+  }
+
+  /** Must be told in the order of the log. */
+  void changed(long replica, long address) {
+    if (lastFrames.putAndMoveToLast(replica, address) <= last) {
+      changedSinceLast++;
+    }
+  }
+
+  void dropped(long replica) {
+    lastFrames.remove(replica);
   }
 
   /** Whether the log has frames that too few calls have followed in batches of their own. */
@@ -49,25 +68,49 @@ final class RollCall {
     return log.appendedBytes() != callsEnd || proofsOwed > 0;
   }
 
-  void write(Collection<LogReplica> replicas) {
+  void write() {
     if (log.appendedBytes() != callsEnd) {
       proofsOwed = PROOFS;
     }
     if (log.isSynced()) {
       proofsOwed--;
     }
-    ShardEntry arguments = take(replicas);
+    ShardEntry arguments = take(beforeLast, Integer.MAX_VALUE);
     beforeLast = last;
     last = log.append(Frame.loose(Frame.Op.ROLL_CALL, 0, arguments));
     callsEnd = log.appendedBytes();
+    changedSinceLast = 0;
   }
 
-  /** What a call at the log's present end says. */
-  ShardEntry take(Collection<LogReplica> replicas) {
-    List<LogReplica> changed =
-        replicas.stream().filter(replica -> replica.state.lastFrame() > beforeLast).toList();
-    var names = ByteBuffer.allocate(changed.size() * 2 * Long.BYTES);
-    changed.forEach(replica -> names.putLong(replica.id()).putLong(replica.state.lastFrame()));
-    return Frame.arguments(beforeLast, ByteString.EMPTY, ByteString.copyFrom(names.flip()));
+  /** Sees to it that a mark reaches back past the log's last call. */
+  void writeIfMarkIsFull() {
+    if (changedSinceLast > NAMES_IN_MARK / 2) {
+      write();
+    }
+  }
+
+  /** A call at the log's present end, which reaches back as far as a mark has room for. */
+  ShardEntry forMark() {
+    return take(0, NAMES_IN_MARK);
+  }
+
+  private ShardEntry take(long from, int mostNames) {
+    var names = new LongArrayList();
+    long since = from;
+    var ids = lastFrames.keySet();
+    for (var each = ids.isEmpty() ? ids.iterator() : ids.iterator(ids.lastLong());
+        each.hasPrevious(); ) {
+      long id = each.previousLong();
+      long lastFrame = lastFrames.get(id);
+      if (lastFrame <= from || names.size() / 2 == mostNames) {
+        since = Math.max(from, lastFrame + 1);
+        break;
+      }
+      names.add(id);
+      names.add(lastFrame);
+    }
+    var bytes = ByteBuffer.allocate(names.size() * Long.BYTES);
+    bytes.asLongBuffer().put(names.elements(), 0, names.size());
+    return Frame.arguments(since, ByteString.EMPTY, ByteString.copyFrom(bytes));
   }
 }

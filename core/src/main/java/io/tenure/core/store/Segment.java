@@ -1,7 +1,11 @@
 package io.tenure.core.store;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A stretch of the log, in one file. An address is a segment's number and an offset in it. */
@@ -19,7 +23,10 @@ final class Segment {
   boolean condemned;
 
   /** Mended bytes that the file may not show yet. */
-  private List<Parity.Patch> patches = List.of();
+  private final List<Parity.Patch> patches = new ArrayList<>(0);
+
+  /** What recovery relies on, and the device may not have. */
+  private final List<Parity.Patch> unsettled = new ArrayList<>(0);
 
   Segment(String name, Disk.File file, SegmentHeader header) {
     this.name = name;
@@ -47,12 +54,36 @@ final class Segment {
     return header.salt() + offset;
   }
 
-  /** Mends the last write, in a buffer that holds the file and on the disk. False if none was. */
-  boolean mend(ByteBuffer contents) {
-    patches = Parity.mend(contents, header.salt());
-    patches.forEach(
-        patch -> file.write(patch.offset(), patch.bytes().asReadOnlyByteBuffer(), () -> {}));
+  /**
+   * Mends a buffer that holds the file, from copies of parts of it and then from the last write's
+   * parity. False if nothing was mended.
+   */
+  boolean mend(ByteBuffer contents, List<Parity.Patch> copies) {
+    copies.stream().filter(copy -> copy.applyTo(contents)).forEach(patches::add);
+    patches.addAll(Parity.mend(contents, header.salt()));
+    unsettled.addAll(patches);
     return !patches.isEmpty();
+  }
+
+  /**
+   * Notes bytes that were read and may never have reached the device. After a failed sync the
+   * system keeps such pages as if they had, and no later sync writes them.
+   */
+  void writeAgain(ByteBuffer contents, int from, int to) {
+    unsettled.add(new Parity.Patch(from, ByteString.copyFrom(contents.slice(from, to - from))));
+  }
+
+  /** Completes once the device has all that recovery made of the file. */
+  Async<Done> settle() {
+    Async<Done> last = Async.DONE;
+    for (Parity.Patch patch : unsettled) {
+      var synced = new Async<Done>();
+      file.write(
+          patch.offset(), patch.bytes().asReadOnlyByteBuffer(), () -> synced.complete(Done.DONE));
+      last = synced;
+    }
+    unsettled.clear();
+    return last;
   }
 
   /** Into a buffer that is at its start. */
@@ -60,9 +91,10 @@ final class Segment {
     file.read(offset, into);
     for (Parity.Patch patch : patches) {
       int from = Math.max(offset, patch.offset());
-      int to = Math.min(offset + into.position(), patch.offset() + patch.bytes().size());
+      int to = Math.min(offset + into.limit(), patch.end());
       if (from < to) {
         into.put(from - offset, patch.bytes().toByteArray(), from - patch.offset(), to - from);
+        into.position(Math.max(into.position(), to - offset));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.tenure.core.store;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -33,15 +34,17 @@ record SegmentHeader(long number, int salt, int previousEnd, long replayFrom) {
     return in.clear().equals(ByteBuffer.allocate(BYTES));
   }
 
-  void writeTo(ByteBuffer out) {
+  ByteString bytes() {
+    var out = ByteBuffer.allocate(BYTES);
     for (int copy = 0; copy < 2; copy++) {
       int at = out.position();
       out.putInt(FORMAT).putLong(number).putInt(salt).putInt(previousEnd).putLong(replayFrom);
       out.putInt(FrameCodec.checksum(out, at, COPY_BYTES - Integer.BYTES));
     }
+    return ByteString.copyFrom(out.flip());
   }
 
-  private static @Nullable SegmentHeader parse(String name, ByteBuffer in, int at) {
+  static @Nullable SegmentHeader parse(String name, ByteBuffer in, int at) {
     int covered = COPY_BYTES - Integer.BYTES;
     if (in.getInt(at + covered) != FrameCodec.checksum(in, at, covered)) {
       return null;

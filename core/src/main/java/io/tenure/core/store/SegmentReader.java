@@ -3,12 +3,15 @@ package io.tenure.core.store;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads segments for recovery, having mended what {@link Parity} can. Bad bytes that a later batch
- * shows to have synced are damage, and reading goes on after them, as it does below a commit mark.
- * Any others may be a torn write, and the log ends there.
+ * Reads segments for recovery, having mended what the commit mark and {@link Parity} can. Bad bytes
+ * that the mark or a later batch shows to have synced are damage, and reading goes on after them.
+ * Any others may be a torn write, which nobody was told of, and the log ends there.
  */
 final class SegmentReader {
   /** Told of a segment's contents in order. */
@@ -27,14 +30,13 @@ final class SegmentReader {
 
   private final Visitor visitor;
   private final long markedEnd;
+  private final @Nullable SegmentEnds markedEnds;
   private ByteBuffer in = ByteBuffer.allocate(0);
 
-  /**
-   * @param markedEnd the address up to which a commit mark says that the log had synced, or zero
-   */
-  SegmentReader(Visitor visitor, long markedEnd) {
+  SegmentReader(Visitor visitor, MarkFiles.@Nullable Mark mark) {
     this.visitor = visitor;
-    this.markedEnd = markedEnd;
+    markedEnd = mark == null ? 0 : mark.end();
+    markedEnds = SegmentEnds.of(mark);
   }
 
   /** For a segment whose end its successor gives. */
@@ -48,6 +50,7 @@ final class SegmentReader {
   int readOpen(Segment segment) {
     load(segment);
     var batches = new IntArrayList();
+    var frameEnds = IntArrayList.of(SegmentHeader.BYTES);
     int syncedEnd = SegmentHeader.BYTES;
     int lastFrame = 0;
     for (int at = seek(segment, syncedEnd); at < in.limit(); ) {
@@ -60,10 +63,22 @@ final class SegmentReader {
           syncedEnd = Math.max(syncedEnd, batches.getInt(firstUnsynced));
         }
       }
-      at = seek(segment, at + FrameCodec.bytesAt(in, at));
+      frameEnds.add(at + FrameCodec.bytesAt(in, at));
+      at = seek(segment, frameEnds.topInt());
     }
-    syncedEnd = Math.max(syncedEnd, markedOffset(segment));
+    int marked = markedOffset(segment);
+    int copied = copiesFor(segment).stream().mapToInt(Parity.Patch::end).max().orElse(marked);
+    int unproven = Math.max(syncedEnd, copied);
+    int page = LastPage.startOf(unproven);
+    if (markedEnds != null) {
+      // The write that was under way may have garbled all of its first page.
+      syncedEnd = frameEnds.intStream().filter(at -> at <= page).max().orElse(SegmentHeader.BYTES);
+    }
+    syncedEnd = Math.max(syncedEnd, marked);
     int end = read(segment, syncedEnd, Math.max(syncedEnd, lastFrame + 1));
+    if (Math.min(end, in.limit()) > unproven) {
+      segment.writeAgain(in, page, Math.min(end, in.limit()));
+    }
     if (end <= lastFrame || !isBlank(end)) {
       visitor.torn();
     }
@@ -74,6 +89,12 @@ final class SegmentReader {
   private boolean isBlank(int from) {
     int to = Math.min(in.limit(), from + FrameCodec.HEADER_BYTES);
     return IntStream.range(from, to).allMatch(at -> in.get(at) == 0);
+  }
+
+  private List<Parity.Patch> copiesFor(Segment segment) {
+    return markedEnds != null && markedEnds.header().equals(segment.header)
+        ? markedEnds.patches()
+        : List.of();
   }
 
   private int markedOffset(Segment segment) {
@@ -113,12 +134,17 @@ final class SegmentReader {
   }
 
   private void load(Segment segment) {
+    List<Parity.Patch> copies = copiesFor(segment);
     int bytes = Math.toIntExact(segment.file.size());
+    for (Parity.Patch copy : copies) {
+      bytes = Math.max(bytes, copy.end());
+    }
     if (in.capacity() < bytes) {
       in = ByteBuffer.allocate(bytes + bytes / 8);
     }
     segment.file.read(0, in.clear().limit(bytes));
-    if (segment.mend(in.flip())) {
+    Arrays.fill(in.array(), in.position(), bytes, (byte) 0);
+    if (segment.mend(in.rewind(), copies)) {
       visitor.mended(segment);
     }
   }

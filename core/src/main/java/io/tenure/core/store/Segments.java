@@ -26,7 +26,10 @@ final class Segments {
   private long rows;
   private boolean foundBadHeader;
 
-  Segments(Disk disk) {
+  /**
+   * @param marked what the latest mark has of the newest segment
+   */
+  Segments(Disk disk, @Nullable SegmentEnds marked) {
     this.disk = disk;
     baseBytes = Math.clamp(disk.capacityBytes() / 1024, LEAST_BYTES, USUAL_BYTES);
     spares = new Spares(disk);
@@ -35,6 +38,11 @@ final class Segments {
       if (Spares.isLogFile(name)) {
         Disk.File file = disk.open(name);
         SegmentHeader header = SegmentHeader.read(name, file);
+        if (marked != null
+            && name.equals(marked.file())
+            && (header == null || header.number() < marked.header().number())) {
+          header = marked.header();
+        }
         if (header == null) {
           spares.add(name);
           foundBadHeader |= !SegmentHeader.isBlank(file);

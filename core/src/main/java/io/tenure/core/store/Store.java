@@ -29,18 +29,15 @@ public interface Store {
   /** The replica with that id; if there is none, an empty one that costs no disk until changed. */
   Replica replica(long id);
 
-  /** Calls back, in the order asked, once every change so far is durable. Syncs are shared. */
+  /**
+   * Calls back, in the order asked, once every change so far is durable, and no damage to it can
+   * pass for a torn write. Syncs are shared.
+   */
   void sync(Runnable synced);
 
   /**
-   * As {@link #sync}, for changes that have no other copy. It takes a second write, after which no
-   * damage to them can pass for a torn write. Callbacks are in order only among themselves.
-   */
-  void syncAndMark(Runnable marked);
-
-  /**
    * Whether the log ended in bad bytes when this process started. A torn write leaves those, and so
-   * does damage to the last changes, which any replica may then have lost though they had synced.
+   * does damage to both the last changes and their mark. Any replica may then have lost those.
    */
   boolean inDoubt();
 

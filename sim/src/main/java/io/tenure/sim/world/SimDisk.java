@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A machine's disk. It holds what has synced; a crash decides the fate of the rest. */
@@ -28,9 +29,18 @@ public final class SimDisk {
   public static final Duration USUAL_LATENCY = Duration.ofNanos(400_000);
 
   private static final int SECTOR = 512;
+  private static final int PAGE = 4096;
   private static final long FETCH_NANOS = 200_000;
   private static final long RETRY_NANOS = 100_000_000;
   private static final long DELETE_SYNCS_NANOS = 5_000_000_000L;
+
+  /** What can become of a stretch of a file. */
+  public enum Spoiling {
+    ZEROED,
+    GARBLED,
+    /** With all that follows it. The machine must be down. */
+    CUT_OFF
+  }
 
   /** The synced contents at one moment. */
   public static final class Snapshot {
@@ -60,6 +70,7 @@ public final class SimDisk {
   private long foreignBytes;
   private final ArrayDeque<Runnable> writeListeners = new ArrayDeque<>();
   private boolean tampered;
+  private boolean garbles;
   private boolean fatalWhenFull;
   private Consumer<ByteBuffer> watcher = synced -> {};
 
@@ -76,6 +87,11 @@ public final class SimDisk {
   /** Each file takes writes no faster than this. There is no limit unless one is set. */
   public void bandwidth(long bytesPerSecond) {
     this.bytesPerSecond = bytesPerSecond;
+  }
+
+  /** From now on a crash may garble the first page of a write, changed by it or not. */
+  public void garbleTornPages() {
+    garbles = true;
   }
 
   /** 1 TiB unless set. */
@@ -148,6 +164,13 @@ public final class SimDisk {
     files = new Snapshot();
   }
 
+  /** Loses only some files. The machine must be down. */
+  public void wipe(Predicate<String> named) {
+    tampered = true;
+    files.small.keySet().removeIf(named);
+    files.large.keySet().removeIf(named);
+  }
+
   /** The names of all files, sorted. */
   public List<String> list() {
     var names = new TreeSet<>(files.small.keySet());
@@ -180,6 +203,23 @@ public final class SimDisk {
     Pages pages = files.large.computeIfAbsent(name, absent -> new Pages());
     pages.read(offset, one);
     pages.write(offset, one.put(0, (byte) (one.get(0) ^ 1)).clear());
+  }
+
+  /** Spoils a stretch of a large file, as far as the file goes. */
+  public void spoil(String name, long offset, int length, Spoiling how) {
+    tampered = true;
+    Pages pages = files.large.computeIfAbsent(name, absent -> new Pages());
+    long from = Math.min(offset, pages.size());
+    switch (how) {
+      case ZEROED ->
+          pages.write(from, ByteBuffer.allocate((int) Math.min(length, pages.size() - from)));
+      case GARBLED -> garble(pages, from, length);
+      case CUT_OFF -> {
+        var kept = new Pages();
+        kept.write(0, contents(name).substring(0, (int) from).asReadOnlyByteBuffer());
+        files.large.put(name, kept);
+      }
+    }
   }
 
   /** Flips a bit of these bytes, wherever a large file has them. */
@@ -228,15 +268,24 @@ public final class SimDisk {
     watcher.accept(data);
   }
 
-  /** Keeps nothing, everything, a prefix, or any of the sectors. */
+  /** Keeps nothing, everything, a prefix or any of the sectors; or garbles its first page. */
   private void tear(Pages pages, long offset, ByteBuffer data) {
     int length = data.remaining();
-    switch (random.nextInt(4)) {
+    switch (random.nextInt(garbles ? 5 : 4)) {
       case 0 -> world.count("sim_write_dropped");
       case 1 -> keep(pages, offset, data);
       case 2 -> {
         world.count("sim_write_torn");
         keep(pages, offset, data.slice(data.position(), random.nextInt(length + 1)));
+      }
+      case 4 -> {
+        world.count("sim_page_garbled");
+        pages.write(offset, data);
+        for (long at = offset - offset % PAGE, n = 0; n < PAGE; n += SECTOR) {
+          if (random.nextBoolean()) {
+            garble(pages, at + n, SECTOR);
+          }
+        }
       }
       default -> {
         world.count("sim_write_torn");
@@ -249,6 +298,12 @@ public final class SimDisk {
         }
       }
     }
+  }
+
+  private void garble(Pages pages, long offset, int length) {
+    var bytes = new byte[Math.clamp(pages.size() - offset, 0, length)];
+    random.nextBytes(bytes);
+    pages.write(Math.min(offset, pages.size()), ByteBuffer.wrap(bytes));
   }
 
   /** The disk as one process has it. */

@@ -35,7 +35,8 @@ class LastRecordTest {
   void aSoleVoterDoesNotGoOnWithoutIt() {
     Rig rig = Rig.formed(1, 1, 1);
     Machine<Host> only = rig.leader();
-    rig.write(only, LAST);
+    // Out of the last page, of which the mark has a copy.
+    rig.write(only, LAST + "x".repeat(4096));
     damage(only);
     only.start();
 

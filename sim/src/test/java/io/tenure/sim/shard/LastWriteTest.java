@@ -18,6 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LastWriteTest extends OnSpareHosts {
   private static final String LAST = "the last change";
 
+  /** Takes what is before it out of the last page, of which the mark has a copy. */
+  private static final String PAGE = "x".repeat(4096);
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWriteThatIsDamagedOnEveryMemberIsKept(boolean inItsHead) {
@@ -43,7 +46,7 @@ class LastWriteTest extends OnSpareHosts {
   void aLoneReplicaRefusesADamagedWriteAndServesTheRest() {
     standAlone();
     cluster.save("other", "sound");
-    cluster.save("k", LAST);
+    cluster.save("k", LAST + PAGE);
     killAndDamage(a);
     cluster.machine(a).start();
 
@@ -55,7 +58,7 @@ class LastWriteTest extends OnSpareHosts {
   @Test
   void aLoneReplicaDoesNotForgetADamagedGrant() {
     standAlone();
-    cluster.world.await(cluster.primary().amend(bytes("k"), bytes(LAST)));
+    cluster.world.await(cluster.primary().amend(bytes("k"), bytes(LAST + PAGE)));
     killAndDamage(a);
     cluster.machine(a).start();
 
@@ -103,6 +106,7 @@ class LastWriteTest extends OnSpareHosts {
     if (alone) {
       standAlone();
     }
+    cluster.machines.values().forEach(machine -> machine.disk().garbleTornPages());
     for (int cut = 0; cut < 8; cut++) {
       cluster.save("k", "saved " + cut);
       cluster.startSave("torn", "x".repeat(20_000));

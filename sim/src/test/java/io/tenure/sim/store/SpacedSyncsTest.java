@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class SpacedSyncsTest {
   private static final int CHANGES = 300;
+  private static final int MARK_TAG = 0x4d41524b;
 
   private final Rig rig = new Rig(1, 1L << 33);
   private int writes;
@@ -28,7 +29,7 @@ class SpacedSyncsTest {
   }
 
   private void changeEveryMillisecond() {
-    rig.machine.disk().watch(_ -> writes++);
+    rig.machine.disk().watch(bytes -> writes += bytes.getInt(4) == MARK_TAG ? 0 : 1);
     for (int key = 0; key < CHANGES; key++) {
       rig.put(1, key, 100);
       long began = rig.world.nowNanos();

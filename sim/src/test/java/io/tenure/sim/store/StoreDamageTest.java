@@ -1,6 +1,5 @@
 package io.tenure.sim.store;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,6 +59,7 @@ class StoreDamageTest {
       var each = new Rig(back, 1L << 30);
       ShardEntry record = each.put(1, 7, BODY_BYTES);
       each.sync();
+      loseMarks(each);
       each.machine.disk().corrupt(LOG, endOf(each, record) - back);
       for (int life = 0; life < 3; life++) {
         each.restart();
@@ -98,6 +98,7 @@ class StoreDamageTest {
       var each = new Rig(back, 1L << 30);
       ShardEntry record = each.put(1, 7, BODY_BYTES);
       each.sync();
+      loseMarks(each);
       each.machine.disk().corrupt(LOG, endOf(each, record) - back);
       spoilParity(each, record);
       each.restart();
@@ -138,10 +139,10 @@ class StoreDamageTest {
     each.put(1, 7, BODY_BYTES);
     each.rest();
     ShardEntry record = each.put(1, 7, BODY_BYTES);
-    var marked = new ArrayList<ShardEntry>();
-    each.store().syncAndMark(() -> marked.add(record));
-    each.world.runUntil(() -> !marked.isEmpty());
-    spoilParity(each, record);
+    // Or the mark's copy of the last page would mend the record.
+    ShardEntry filler = each.put(3, 7, 4096);
+    each.sync();
+    spoilParity(each, filler);
     badOffsets.apply(endOf(each, record)).forEach(at -> each.machine.disk().corrupt(LOG, at));
     for (int life = 0; life < 3; life++) {
       each.restart();
@@ -153,14 +154,18 @@ class StoreDamageTest {
     }
   }
 
+  private static void loseMarks(Rig rig) {
+    rig.machine.kill();
+    rig.machine.disk().wipe(name -> name.startsWith("mark-"));
+  }
+
   /** It fills the first whole sector that is at least a header's length after the last record. */
   private static void spoilParity(Rig rig, ShardEntry last) {
     rig.machine.disk().corrupt(LOG, Math.ceilDiv(endOf(rig, last) + 56, 512) * 512L + 511);
   }
 
   private static int endOf(Rig rig, ShardEntry record) {
-    String log = rig.machine.disk().contents(LOG).toString(ISO_8859_1);
-    return log.indexOf(record.getBody().toString(ISO_8859_1)) + record.getBody().size();
+    return LogBytes.offsetOf(rig.machine.disk(), LOG, record.getBody()) + record.getBody().size();
   }
 
   @Test
@@ -247,13 +252,10 @@ class StoreDamageTest {
       rig.put(1, 7, 100);
       rig.put(life + 1, 7, 100);
       rig.put(life + 1, 8, 100);
-      var marked = new Async<Done>();
-      rig.store().syncAndMark(() -> marked.complete(Done.DONE));
-      rig.world.await(marked);
+      rig.sync();
     }
-    for (int copy = 0; copy < 2; copy++) {
-      rig.machine.disk().corrupt(lost, 32L * copy + 8);
-    }
+    rig.machine.kill();
+    rig.machine.disk().wipe(lost::equals);
     rig.restart();
 
     assertThat(rig.replica(1).last()).isZero();

@@ -23,14 +23,17 @@ class StoreModelTest {
     long torn = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       var rig = new Rig(seed, 4L << (20 + seed % 4));
+      rig.machine.disk().garbleTornPages();
       var traffic = new Traffic(rig);
+      List<Map<Long, Model>> unsynced = List.of();
       for (int life = 0; life < 12; life++) {
-        List<Map<Long, Model>> possible = run(rig, traffic, rig.random.nextInt(500));
+        List<Map<Long, Model>> possible = run(rig, traffic, unsynced, rig.random.nextInt(500));
         assertShows(rig, traffic.models);
         rig.machine.restart();
         Map<Long, Model> recovered = contents(rig);
         var match = possible.stream().filter(models -> explains(models, recovered)).findFirst();
         assertThat(match).as("seed %d, life %d", seed, life).isPresent();
+        unsynced = possible.subList(0, possible.indexOf(match.orElseThrow()));
         traffic.models.clear();
         traffic.models.putAll(match.orElseThrow());
         traffic.models.forEach((id, model) -> rig.replica(id).commit(model.committed()));
@@ -56,7 +59,7 @@ class StoreModelTest {
     for (int seed = 0; seed < 4 * SEEDS; seed++) {
       var rig = new Rig(seed, 4L << (20 + seed % 4));
       var traffic = new Traffic(rig);
-      run(rig, traffic, 200 + rig.random.nextInt(600));
+      run(rig, traffic, List.of(), 200 + rig.random.nextInt(600));
       rig.rest();
       List<String> files = rig.machine.disk().list();
       for (int flips = 1 + rig.random.nextInt(4); flips > 0; flips--) {
@@ -75,9 +78,15 @@ class StoreModelTest {
     assertThat(lost).isPositive().isLessThan(kept / 10);
   }
 
-  /** Returns each state that a crash now could leave. */
-  private static List<Map<Long, Model>> run(Rig rig, Traffic traffic, int calls) {
-    var history = new ArrayList<Map<Long, Model>>(List.of(new TreeMap<>(traffic.models)));
+  /**
+   * Returns each state that a crash now could leave.
+   *
+   * @param unsynced the states from the last finished sync to the one that was recovered
+   */
+  private static List<Map<Long, Model>> run(
+      Rig rig, Traffic traffic, List<Map<Long, Model>> unsynced, int calls) {
+    var history = new ArrayList<>(unsynced);
+    history.add(new TreeMap<>(traffic.models));
     var synced = new int[1];
     for (int call = 0; call < calls; call++) {
       traffic.call();
@@ -85,9 +94,6 @@ class StoreModelTest {
       int now = history.size() - 1;
       if (rig.random.nextInt(4) == 0) {
         rig.store().sync(() -> synced[0] = now);
-      }
-      if (call % 16 == 0) {
-        rig.store().syncAndMark(() -> {});
       }
       if (rig.random.nextInt(3) == 0) {
         rig.world.runFor(

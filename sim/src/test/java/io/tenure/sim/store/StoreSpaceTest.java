@@ -1,6 +1,7 @@
 package io.tenure.sim.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
@@ -113,9 +114,9 @@ class StoreSpaceTest {
     rig.put(1, 1, 100);
     rig.rest();
     var before = rig.machine.disk().contents("log-1");
+    rig.machine.disk().onNextWrite(() -> fail("It wrote"));
     rig.world.runFor(Duration.ofHours(1));
-    assertThat(rig.machine.disk().list()).containsExactly("log-1");
-    assertThat(rig.machine.disk().contents("log-1")).isEqualTo(before);
+    assertThat(rig.machine.disk().list()).containsExactly("log-1", "mark-0", "mark-1");
     assertThat(before.size()).isLessThanOrEqualTo(4096);
   }
 

@@ -3,7 +3,11 @@ package io.tenure.core.controller.raft;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
+import io.tenure.core.store.LastPage;
+import io.tenure.core.store.MarkFiles;
 import io.tenure.core.store.Parity;
+import io.tenure.core.wire.ControlMark;
+import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ControlEntry;
 import io.tenure.core.wire.VoterCheckpoint;
 import io.tenure.core.wire.VoterDelta;
@@ -19,8 +23,9 @@ import org.slf4j.LoggerFactory;
  * A voter's state on disk: a checkpoint, and a log of changes since. The log is overwritten from
  * its start after each checkpoint; the checkpoint's salt keeps older records from being read.
  *
- * <p>A bad record that its {@link Parity} cannot mend ends the log, as if the disk had been rolled
- * back, and a bad checkpoint is an empty disk. The caller has one write open at a time.
+ * <p>Each record is followed by a {@linkplain MarkFiles mark}. A bad record that neither that nor
+ * its {@link Parity} can mend ends the log, which is known to be short if it then ends below the
+ * mark. A bad checkpoint is an empty disk. The caller has one write open at a time.
  */
 final class RaftFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftFiles.class);
@@ -31,6 +36,8 @@ final class RaftFiles {
 
   private final Ports ports;
   private final long disk;
+  private final MarkFiles marks;
+  private final LastPage lastPage = new LastPage();
   private long salt;
   private int logEnd;
   private boolean checkpointed;
@@ -39,6 +46,7 @@ final class RaftFiles {
   RaftFiles(Ports ports, long disk) {
     this.disk = disk;
     this.ports = ports;
+    marks = new MarkFiles(ports.disk(), "controller.mark-");
   }
 
   VoterCheckpoint load() {
@@ -55,10 +63,14 @@ final class RaftFiles {
     var state = checkpoint.toBuilder();
     var entries = new ArrayList<ControlEntry>(checkpoint.getEntriesList());
     Disk.File file = ports.disk().open(LOG);
-    ByteBuffer log = ByteBuffer.allocate(Math.toIntExact(file.size()));
+    MarkFiles.Mark mark = marks.recover(salt);
+    int markedEnd = mark == null ? 0 : (int) mark.end();
+    ByteString page = mark == null ? ByteString.EMPTY : mark.note().getBody();
+    ByteBuffer log = ByteBuffer.allocate(Math.max(markedEnd, Math.toIntExact(file.size())));
     file.read(0, log);
     // The file can stay as it is, since the next write is a checkpoint.
-    if (!Parity.mend(log, (int) salt).isEmpty()) {
+    boolean restored = new Parity.Patch(markedEnd - page.size(), page).applyTo(log);
+    if (!Parity.mend(log, (int) salt).isEmpty() || restored) {
       LOGGER.warn("The last write to {} was torn or damaged, and is mended", LOG);
       ports.probe().count("controller_log_mended");
     }
@@ -73,10 +85,15 @@ final class RaftFiles {
       at += HEADER_BYTES + body.size();
     }
     // A crash tears only the last record, so one beyond the gap shows that synced data is lost.
-    if (IntStream.range(at, log.capacity()).anyMatch(later -> recordAt(log, later) != null)) {
+    if (at < markedEnd
+        || IntStream.range(at, log.capacity()).anyMatch(later -> recordAt(log, later) != null)) {
       LOGGER.warn("{} finds {} damaged at byte {}, and drops the rest", ports.self(), LOG, at);
       ports.probe().count("controller_log_damaged");
       state.setTruncated(true);
+    }
+    if (mark != null && at < markedEnd) {
+      ControlMark reached = Formats.parse(ControlMark.parser(), mark.note().getHead());
+      state.setOnceReached(Marks.later(reached, state.getOnceReached()));
     }
     endedInBadRecord =
         at + HEADER_BYTES <= log.capacity() && (hasSalt(log, at) || bodyAt(log, at) != null);
@@ -121,7 +138,10 @@ final class RaftFiles {
     ports.disk().save(CHECKPOINT, bytes, synced);
   }
 
-  void append(VoterDelta delta, Runnable synced) {
+  /**
+   * @param last where the voter's entries then end
+   */
+  void append(VoterDelta delta, ControlMark last, Runnable synced) {
     ByteString body = delta.toByteString();
     int offset = logEnd;
     logEnd += HEADER_BYTES + body.size();
@@ -129,8 +149,11 @@ final class RaftFiles {
     ByteBuffer record = ByteBuffer.allocate(Parity.end(offset, logEnd) - offset);
     body.copyTo(record.putInt((int) salt).putInt(body.size()).putInt(checksum(offset, body)));
     parity.add(record, 0, record.position());
+    lastPage.add(offset, record, record.position());
     parity.writeTo(record, offset, (int) salt);
-    ports.disk().open(LOG).write(offset, record.clear(), synced);
+    var note = ShardEntry.newBuilder().setHead(last.toByteString()).setBody(lastPage.bytes());
+    var mark = new MarkFiles.Mark(salt, logEnd, note.build());
+    ports.disk().open(LOG).write(offset, record.clear(), () -> marks.write(mark, synced));
   }
 
   private int checksum(long offset, ByteString body) {

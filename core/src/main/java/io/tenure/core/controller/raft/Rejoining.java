@@ -46,9 +46,10 @@ final class Rejoining {
     this.runs = runs;
     ownLast = log.last();
     bestLog = ownLast;
-    floor = ownLast;
     voters = Voter.of(log.voters());
     aloneOnDisk = voters.equals(List.of(self));
+    // Every voter may have lost the same entries, so their answers alone could set it too low.
+    floor = aloneOnDisk ? ownLast : log.furthest();
     List<Peer> others = aloneOnDisk ? otherHosts.get() : List.of();
     successors = others.size() >= 2 ? others : List.of();
     truncated = log.truncated();

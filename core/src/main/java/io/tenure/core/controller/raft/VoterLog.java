@@ -37,6 +37,7 @@ final class VoterLog {
   private @Nullable Voter self;
   private VoterBallot ballot;
   private Snapshot snapshot;
+  private ControlMark onceReached;
   private boolean truncated;
   private boolean retired;
 
@@ -56,6 +57,7 @@ final class VoterLog {
     self = stored.hasSelf() ? Voter.of(stored.getSelf()) : null;
     ballot = stored.getBallot();
     truncated = stored.getTruncated();
+    onceReached = stored.getOnceReached();
     retired = stored.getRetired();
     snapshot =
         new Snapshot(
@@ -110,6 +112,11 @@ final class VoterLog {
     return truncated;
   }
 
+  /** Where it ended before it lost entries to damage, if that is later than {@link #last}. */
+  ControlMark furthest() {
+    return Marks.later(last(), onceReached);
+  }
+
   boolean retired() {
     return retired;
   }
@@ -138,6 +145,7 @@ final class VoterLog {
   void restart(Voter voter, Snapshot first) {
     self = voter;
     retired = false;
+    onceReached = ControlMark.getDefaultInstance();
     entries.clear();
     ballot = ballot.toBuilder().setTerm(first.mark().getTerm()).clearVotedFor().build();
     install(first);
@@ -209,18 +217,16 @@ final class VoterLog {
               .setSnapshotVoters(snapshot.voters())
               .addAllSnapshotChunks(snapshot.chunks())
               .addAllEntries(entries);
+      if (Marks.before(last(), onceReached)) {
+        state.setOnceReached(onceReached);
+      }
       files.checkpoint(self == null ? state : state.setSelf(self.toId()), synced);
     } else {
       var delta =
           VoterDelta.newBuilder()
               .setKept(entriesWritten)
               .addAllEntries(entries.subList(entriesWritten, entries.size()));
-      // A sole voter has nobody to tell it of a lost record. An empty one after it shows that it
-      // had synced, so that damage to it is not taken for a torn write.
-      var proof = VoterDelta.newBuilder().setKept(entries.size()).build();
-      files.append(
-          (ballotChanged ? delta.setBallot(ballot) : delta).build(),
-          isSole() ? () -> files.append(proof, synced) : synced);
+      files.append((ballotChanged ? delta.setBallot(ballot) : delta).build(), last(), synced);
     }
     entriesWritten = entries.size();
     ballotChanged = false;

@@ -107,32 +107,19 @@ public final class Outbox {
       tickSoon();
     }
     if (!unsynced.isEmpty()) {
-      var backed = new ArrayList<Primary>(unsynced.size());
-      var alone = new ArrayList<Primary>(0);
-      unsynced.forEach(primary -> (primary.backupCount() > 0 ? backed : alone).add(primary));
+      List<Primary> primaries = List.copyOf(unsynced);
       unsynced.clear();
+      var marks = new ArrayList<Primary.SyncMark>(primaries.size());
+      primaries.forEach(primary -> marks.add(primary.mark()));
       Arrears.Lot lot = ownArrears.begin(unsyncedWork);
       unsyncedWork = 0;
-      Runnable advanceBacked = advancing(backed);
       store.sync(
           () -> {
             ownArrears.clear(lot);
-            advanceBacked.run();
+            marks.forEach(Primary.SyncMark::reached);
+            Prefetcher.inGroups(primaries, lookahead::forAdvancing, Primary::advance);
           });
-      if (!alone.isEmpty()) {
-        store.syncAndMark(advancing(alone));
-      }
     }
-  }
-
-  /** What to run once all that these have appended so far has synced here. */
-  private Runnable advancing(List<Primary> primaries) {
-    var marks = new ArrayList<Primary.SyncMark>(primaries.size());
-    primaries.forEach(primary -> marks.add(primary.mark()));
-    return () -> {
-      marks.forEach(Primary.SyncMark::reached);
-      Prefetcher.inGroups(primaries, lookahead::forAdvancing, Primary::advance);
-    };
   }
 
   private void acknowledge(Peer from, ShardBatchAck ack) {

@@ -1,0 +1,74 @@
+package io.tenure.core.store;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.port.Disk;
+import io.tenure.core.wire.ShardEntry;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a log records how far it has synced, before anyone is told so. Bad or missing bytes at a
+ * log's end look like a write that a crash tore; below a mark they are known to be damage.
+ *
+ * <p>Marks are kept outside the log, so that one bad block cannot take both a change and its mark.
+ * Two files take turns, so that a torn mark leaves the one before it. The caller has one write open
+ * at a time.
+ */
+public final class MarkFiles {
+  /**
+   * @param log tells this log from earlier ones, whose marks may still be in the files
+   * @param end all before it had synced
+   * @param note whatever else its log needs to know after damage
+   */
+  public record Mark(long log, long end, ShardEntry note) {}
+
+  private static final int TAG = 0x4d41524b;
+
+  /** Holds any mark, so that after its first a file needs no more of the disk. */
+  private static final int FILE_BYTES = 2 * Batch.PAGE_BYTES;
+
+  private final Disk disk;
+  private final List<String> names;
+  private int nextFile;
+
+  public MarkFiles(Disk disk, String prefix) {
+    this.disk = disk;
+    names = List.of(prefix + 0, prefix + 1);
+  }
+
+  /** The log's latest sound mark, if there is one. */
+  public @Nullable Mark recover(long log) {
+    Mark latest = null;
+    List<String> present = disk.list();
+    for (int file = 0; file < names.size(); file++) {
+      Mark mark = present.contains(names.get(file)) ? read(disk.open(names.get(file))) : null;
+      if (mark != null && mark.log() == log && (latest == null || mark.end() > latest.end())) {
+        latest = mark;
+        nextFile = (file + 1) % names.size();
+      }
+    }
+    return latest;
+  }
+
+  public void write(Mark mark, Runnable synced) {
+    Disk.File file = disk.open(names.get(nextFile));
+    nextFile = (nextFile + 1) % names.size();
+    int bytes = Batch.wholePages(FrameCodec.bytes(mark.note()));
+    var out = ByteBuffer.allocate(file.size() < FILE_BYTES ? Math.max(bytes, FILE_BYTES) : bytes);
+    FrameCodec.encode(
+        new Frame(Frame.Op.ROLL_CALL, mark.log(), mark.end(), 0, mark.note(), false), TAG, out);
+    file.write(0, out.clear(), synced);
+  }
+
+  private static @Nullable Mark read(Disk.File file) {
+    var in = ByteBuffer.allocate(Math.toIntExact(file.size()));
+    file.read(0, in);
+    ByteString body = FrameCodec.startsAt(in.flip(), 0, TAG) ? FrameCodec.body(in, 0) : null;
+    if (body == null) {
+      return null;
+    }
+    Frame frame = FrameCodec.decode(in, 0, body);
+    return new Mark(frame.replica(), frame.previous(), frame.entry());
+  }
+}

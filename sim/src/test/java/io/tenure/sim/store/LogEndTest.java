@@ -1,0 +1,112 @@
+package io.tenure.sim.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.ShardEntry;
+import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.SimDisk.Spoiling;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a commit mark does for the two ends of the newest segment. */
+class LogEndTest {
+  private final Rig rig = new Rig(1, 1L << 30);
+  private final SimDisk disk = rig.machine.disk();
+
+  @ParameterizedTest
+  @EnumSource(names = {"ZEROED", "GARBLED"})
+  void theFirstSectorOfASegmentsFirstWriteIsMended(Spoiling how) {
+    rig.put(1, 7, 100);
+    rig.sync();
+    rig.restart();
+    ShardEntry record = rig.put(1, 7, 10_000);
+    rig.sync();
+    disk.spoil("log-2", 0, 512, how);
+    assertKeptForGood(record);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWriteThatGarblesItsFirstPageCostsNothingBeforeIt(Spoiling how) {
+    rig.put(1, 1, 5_000);
+    ShardEntry record = rig.put(1, 7, 1_000);
+    rig.sync();
+    rig.put(1, 8, 100);
+    rig.store().sync(() -> {});
+    disk.onNextWrite(rig.machine::powerOff);
+    rig.world.runFor(Duration.ofMillis(1));
+    disk.spoil("log-1", 4096, 4096, how);
+    assertKeptForGood(record);
+  }
+
+  @Test
+  void aMissingSegmentCostsOnlyTheReplicasThatChangedInIt() {
+    for (int id = 1; id <= 1_000; id++) {
+      rig.put(id, 7, 10);
+    }
+    rig.sync();
+    rig.restart();
+    rig.put(1, 7, 10);
+    rig.sync();
+    rig.machine.kill();
+    disk.wipe("log-2"::equals);
+    for (int life = 0; life < 3; life++) {
+      rig.restart();
+      assertThat(rig.store().replicas())
+          .extracting(Store.Replica::id)
+          .hasSize(999)
+          .doesNotContain(1L);
+      rig.sync();
+    }
+  }
+
+  @Test
+  void aGapBeforeAllThatTheMarkNamesCostsNoIdleReplica() {
+    rig.put(5_000, 7, 10);
+    ShardEntry hit = null;
+    for (int id = 1; id <= 1_000; id++) {
+      ShardEntry record = rig.put(id, 7, 100);
+      hit = id == 500 ? record : hit;
+      rig.sync();
+    }
+    int at = LogBytes.offsetOf(disk, "log-1", hit.getHead());
+    disk.spoil("log-1", at, 4, Spoiling.GARBLED);
+    rig.restart();
+    assertThat(rig.store().replicas())
+        .extracting(Store.Replica::id)
+        .hasSize(1_000)
+        .doesNotContain(500L);
+  }
+
+  /** After a failed sync they can be read though the device lacks them, and look no different. */
+  @Test
+  void bytesThatNothingShowsToHaveSyncedAreWrittenAgainBeforeAnythingElse() {
+    rig.put(1, 1, 100);
+    rig.sync();
+    ShardEntry unproven = rig.put(1, 7, 20_000);
+    rig.world.runFor(Duration.ofMillis(100));
+    rig.restart();
+    List<ByteString> writes = new ArrayList<>();
+    disk.watch(bytes -> writes.add(ByteString.copyFrom(bytes.duplicate())));
+    rig.put(1, 8, 100);
+    rig.sync();
+    assertThat(LogBytes.indexOf(writes.getFirst(), unproven.getBody())).isNotNegative();
+  }
+
+  private void assertKeptForGood(ShardEntry record) {
+    for (int life = 0; life < 3; life++) {
+      rig.restart();
+      assertThat(rig.replica(1).body(record.getKey())).isEqualTo(record.getBody());
+      for (int marks = 0; marks < 2; marks++) {
+        rig.put(2, 7, 100);
+        rig.sync();
+      }
+    }
+  }
+}
