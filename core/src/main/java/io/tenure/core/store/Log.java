@@ -106,7 +106,7 @@ final class Log {
 
   /** Returns the frame's address. */
   long append(Frame frame) {
-    Batch batch = gathering();
+    Batch batch = gathering(FrameCodec.bytes(frame.entry()));
     batch.add(frame);
     return appended(batch);
   }
@@ -118,14 +118,14 @@ final class Log {
    * @param bytes exactly what the frame will take
    */
   long appendLater(int bytes, Supplier<Frame> frame) {
-    Batch batch = gathering();
+    Batch batch = gathering(bytes);
     batch.addLater(bytes, frame);
     return appended(batch);
   }
 
-  private Batch gathering() {
+  private Batch gathering(int frameBytes) {
     Segment segment = active;
-    if (segment == null || Segment.offsetOf(end) >= segmentLimit) {
+    if (segment == null || isFullFor(frameBytes)) {
       segment = beginSegment();
     }
     Batch batch = unwritten.peekLast();
@@ -133,6 +133,13 @@ final class Log {
       batch = beginBatch(segment, Segment.offsetOf(end));
     }
     return batch;
+  }
+
+  /** A file that is used again is filled, but must not grow by one more frame each time. */
+  private boolean isFullFor(int frameBytes) {
+    int offset = Segment.offsetOf(end);
+    return offset >= segmentLimit
+        || (offset >= segments.targetBytes() && offset + frameBytes > segmentLimit + Batch.PAGE_BYTES);
   }
 
   private long appended(Batch batch) {

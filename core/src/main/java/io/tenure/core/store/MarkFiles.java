@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class MarkFiles {
   /**
    * @param log tells this log from earlier ones, whose marks may still be in the files
-   * @param end all before it had synced
+   * @param end all before it had synced, or has a copy in the note
    * @param note whatever else its log needs to know after damage
    */
   public record Mark(long log, long end, ShardEntry note) {}
 
   private static final int TAG = 0x4d41524b;
 
-  /** Holds any mark, so that after its first a file needs no more of the disk. */
+  /** Holds any mark of the store's, so that after its first a file needs no more of the disk. */
   private static final int FILE_BYTES = 2 * Batch.PAGE_BYTES;
 
   private final Disk disk;

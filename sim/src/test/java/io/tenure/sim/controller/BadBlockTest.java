@@ -24,14 +24,14 @@ class BadBlockTest {
         led += leadsAfter(voters, how, file, block) ? 1 : 0;
       }
     }
-    assertThat(led).isGreaterThan(2);
+    assertThat(led).isGreaterThan(2).isLessThan(7);
   }
 
   private static boolean leadsAfter(int voters, Spoiling how, String file, int block) {
     Rig rig = Rig.formed(1, voters, voters);
     var commands = new ArrayList<String>();
     for (int n = 0; n < 4; n++) {
-      commands.add(("command " + n).repeat(n == 3 ? 900 : 100));
+      commands.add(("command " + n).repeat(n % 2 == 1 ? 600 : 100));
       rig.write(rig.leader(), commands.getLast());
     }
     List<Machine<Host>> hosts = rig.without(List.of());

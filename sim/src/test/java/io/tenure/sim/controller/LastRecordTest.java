@@ -35,8 +35,7 @@ class LastRecordTest {
   void aSoleVoterDoesNotGoOnWithoutIt() {
     Rig rig = Rig.formed(1, 1, 1);
     Machine<Host> only = rig.leader();
-    // Out of the last page, of which the mark has a copy.
-    rig.write(only, LAST + "x".repeat(4096));
+    rig.write(only, LAST);
     damage(only);
     only.start();
 

@@ -272,7 +272,8 @@ class RestartTest {
   void aSoleVoterWithADamagedLogWaitsForAnOperator() {
     Rig rig = Rig.formed(9, 1, 1);
     Machine<Host> only = rig.leader();
-    long forgotten = rig.write(only, "lost with the log");
+    // So long that the last mark has no copy of the log's first page.
+    long forgotten = rig.write(only, "lost with the log".repeat(300));
     only.kill();
     only.disk().corrupt("controller.log", 20);
     only.start();

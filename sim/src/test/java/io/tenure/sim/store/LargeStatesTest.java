@@ -12,7 +12,6 @@ import io.tenure.sim.world.HeapGauge;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeStatesTest {
   private final Rig rig = new Rig(1, 64L << 30);
@@ -57,9 +56,6 @@ class LargeStatesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "log-passes-its-bound: files that are used again grow",
-      withExceptions = AssertionError.class)
   void theLogKeepsItsBoundWhileSixOwnersSaveAtOnce() {
     int shards = 24;
     rig.machine.disk().bandwidth(200 << 20);

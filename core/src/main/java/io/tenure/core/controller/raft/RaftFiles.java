@@ -3,6 +3,8 @@ package io.tenure.core.controller.raft;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.store.LastPage;
 import io.tenure.core.store.MarkFiles;
 import io.tenure.core.store.Parity;
@@ -23,7 +25,9 @@ import org.slf4j.LoggerFactory;
  * A voter's state on disk: a checkpoint, and a log of changes since. The log is overwritten from
  * its start after each checkpoint; the checkpoint's salt keeps older records from being read.
  *
- * <p>Each record is followed by a {@linkplain MarkFiles mark}. A bad record that neither that nor
+ * <p>Each record is written together with a {@linkplain MarkFiles mark}, which has a copy of it
+ * from the start of its page. So the mark is true whether or not the log's write lands, and need
+ * not wait for it, which on slow disks would cost a leader its quorum. A bad record that neither that nor
  * its {@link Parity} can mend ends the log, which is known to be short if it then ends below the
  * mark. A bad checkpoint is an empty disk. The caller has one write open at a time.
  */
@@ -65,11 +69,11 @@ final class RaftFiles {
     Disk.File file = ports.disk().open(LOG);
     MarkFiles.Mark mark = marks.recover(salt);
     int markedEnd = mark == null ? 0 : (int) mark.end();
-    ByteString page = mark == null ? ByteString.EMPTY : mark.note().getBody();
+    ByteString copy = mark == null ? ByteString.EMPTY : mark.note().getBody();
     ByteBuffer log = ByteBuffer.allocate(Math.max(markedEnd, Math.toIntExact(file.size())));
     file.read(0, log);
     // The file can stay as it is, since the next write is a checkpoint.
-    boolean restored = new Parity.Patch(markedEnd - page.size(), page).applyTo(log);
+    boolean restored = new Parity.Patch(markedEnd - copy.size(), copy).applyTo(log);
     if (!Parity.mend(log, (int) salt).isEmpty() || restored) {
       LOGGER.warn("The last write to {} was torn or damaged, and is mended", LOG);
       ports.probe().count("controller_log_mended");
@@ -149,11 +153,14 @@ final class RaftFiles {
     ByteBuffer record = ByteBuffer.allocate(Parity.end(offset, logEnd) - offset);
     body.copyTo(record.putInt((int) salt).putInt(body.size()).putInt(checksum(offset, body)));
     parity.add(record, 0, record.position());
+    ByteString before = offset == 0 ? ByteString.EMPTY : lastPage.bytes();
+    ByteString copy = before.concat(ByteString.copyFrom(record.array(), 0, record.position()));
     lastPage.add(offset, record, record.position());
     parity.writeTo(record, offset, (int) salt);
-    var note = ShardEntry.newBuilder().setHead(last.toByteString()).setBody(lastPage.bytes());
-    var mark = new MarkFiles.Mark(salt, logEnd, note.build());
-    ports.disk().open(LOG).write(offset, record.clear(), () -> marks.write(mark, synced));
+    var note = ShardEntry.newBuilder().setHead(last.toByteString()).setBody(copy);
+    var logged = new Async<Done>();
+    ports.disk().open(LOG).write(offset, record.clear(), () -> logged.complete(Done.DONE));
+    marks.write(new MarkFiles.Mark(salt, logEnd, note.build()), () -> logged.always(synced));
   }
 
   private int checksum(long offset, ByteString body) {

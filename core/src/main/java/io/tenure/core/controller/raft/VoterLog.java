@@ -226,7 +226,14 @@ final class VoterLog {
           VoterDelta.newBuilder()
               .setKept(entriesWritten)
               .addAllEntries(entries.subList(entriesWritten, entries.size()));
-      files.append((ballotChanged ? delta.setBallot(ballot) : delta).build(), last(), synced);
+      // A sole voter has nobody to tell it of a lost record. An empty one after it shows that it
+      // had synced, even if its mark is damaged too.
+      var proof = VoterDelta.newBuilder().setKept(entries.size()).build();
+      ControlMark last = last();
+      files.append(
+          (ballotChanged ? delta.setBallot(ballot) : delta).build(),
+          last,
+          isSole() ? () -> files.append(proof, last, synced) : synced);
     }
     entriesWritten = entries.size();
     ballotChanged = false;
