@@ -76,7 +76,8 @@ final class Log {
 
   /**
    * Goes on after recovery, in a new segment: the old one may hold parts of a torn write. Its
-   * header or a mark would vouch for all that was recovered, so they wait until the device has that.
+   * header or a mark would vouch for all that was recovered, so they wait until the device has
+   * that.
    */
   void resumeAfter(long recoveredEnd) {
     end = recoveredEnd;
@@ -139,7 +140,8 @@ final class Log {
   private boolean isFullFor(int frameBytes) {
     int offset = Segment.offsetOf(end);
     return offset >= segmentLimit
-        || (offset >= segments.targetBytes() && offset + frameBytes > segmentLimit + Batch.PAGE_BYTES);
+        || (offset >= segments.targetBytes()
+            && offset + frameBytes > segmentLimit + Batch.PAGE_BYTES);
   }
 
   private long appended(Batch batch) {

@@ -23,7 +23,13 @@ final class LogReplica implements Store.Replica {
   private final Runnable onDrop;
   private boolean dropped;
 
-  LogReplica(long id, ReplicaState state, Log log, RollCall rollCall, Scheduler scheduler, Runnable onDrop) {
+  LogReplica(
+      long id,
+      ReplicaState state,
+      Log log,
+      RollCall rollCall,
+      Scheduler scheduler,
+      Runnable onDrop) {
     this.id = id;
     this.state = state;
     this.log = log;

@@ -159,7 +159,8 @@ public final class LogStore implements Store {
   }
 
   private LogReplica add(long id, ReplicaState state) {
-    var replica = new LogReplica(id, state, log, rollCall, ports.scheduler(), () -> replicas.remove(id));
+    var replica =
+        new LogReplica(id, state, log, rollCall, ports.scheduler(), () -> replicas.remove(id));
     replicas.put(id, replica);
     return replica;
   }

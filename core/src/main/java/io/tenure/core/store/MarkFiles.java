@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MarkFiles {
   /**
+   * One log's word on its own end.
+   *
    * @param log tells this log from earlier ones, whose marks may still be in the files
    * @param end all before it had synced, or has a copy in the note
    * @param note whatever else its log needs to know after damage

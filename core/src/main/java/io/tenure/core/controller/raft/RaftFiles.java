@@ -8,9 +8,9 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.store.LastPage;
 import io.tenure.core.store.MarkFiles;
 import io.tenure.core.store.Parity;
+import io.tenure.core.wire.ControlEntry;
 import io.tenure.core.wire.ControlMark;
 import io.tenure.core.wire.ShardEntry;
-import io.tenure.core.wire.ControlEntry;
 import io.tenure.core.wire.VoterCheckpoint;
 import io.tenure.core.wire.VoterDelta;
 import java.nio.ByteBuffer;
@@ -27,9 +27,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each record is written together with a {@linkplain MarkFiles mark}, which has a copy of it
  * from the start of its page. So the mark is true whether or not the log's write lands, and need
- * not wait for it, which on slow disks would cost a leader its quorum. A bad record that neither that nor
- * its {@link Parity} can mend ends the log, which is known to be short if it then ends below the
- * mark. A bad checkpoint is an empty disk. The caller has one write open at a time.
+ * not wait for it, which on slow disks would cost a leader its quorum. A bad record that neither
+ * that nor its {@link Parity} can mend ends the log, which is known to be short if it then ends
+ * below the mark. A bad checkpoint is an empty disk. The caller has one write open at a time.
  */
 final class RaftFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftFiles.class);

@@ -252,8 +252,8 @@ final class RaftMember {
   /**
    * A voter waits for half of the grace, since a dead leader must be replaced within a lease. A
    * leader takes all of it before it resigns: it may stall before it asks, and again before it
-   * reads the answers. It also allows for the sync under way at a voter, and the one that its answer
-   * waits for. That holds up no successor, whom the others elect by their own clocks.
+   * reads the answers. It also allows for the sync under way at a voter, and the one that its
+   * answer waits for. That holds up no successor, whom the others elect by their own clocks.
    */
   private long shareOf(long graceNanos) {
     return leadingTerm != 0 ? graceNanos + 2 * log.usualSyncNanos() : graceNanos / 2;
