@@ -213,7 +213,7 @@ public final class Host implements AutoCloseable {
     loop.every(TimeUnit.SECONDS.toNanos(1), () -> disk.remap(heap));
     running = node.start();
     tcp.serve(listener, new ClientListener(loop, clients, guard, gateway));
-    var handlers = new Handlers(loop, http, node.work().memory());
+    var handlers = new Handlers(loop, http, node.work().memory(), node.group()::confirm);
     httpListener.accept(
         connection -> HttpConnection.setUp(http, router, guard, handlers, connection));
   }

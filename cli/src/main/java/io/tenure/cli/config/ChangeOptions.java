@@ -4,6 +4,7 @@ import io.tenure.cli.HostClient;
 import io.tenure.cli.Output;
 import io.tenure.host.api.config.ConfigDocument;
 import java.time.Duration;
+import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** The mixin of commands that change the configuration. */
@@ -27,15 +28,16 @@ final class ChangeOptions {
       description = "When --wait gives up; the change goes on. Default: ${DEFAULT-VALUE}.")
   Duration waitLimit;
 
-  void report(HostClient client, ConfigDocument answer, Output out) {
-    report(client, answer, out, answer, "");
-  }
+  /** A host's answer to a change, and what to print after the new version. */
+  record Made(ConfigDocument document, Object answer, String details) {}
 
   /** Prints the answer at once, so that it is not lost if the wait is cut short. */
-  void report(HostClient client, ConfigDocument made, Output out, Object answer, String details) {
-    out.print(answer, () -> describe(made) + details);
-    if (await && !dryRun) {
-      new Watch(client, out).until(made.version(), waitLimit);
+  void carryOut(HostClient client, Output out, boolean mayStrand, Supplier<Made> change) {
+    Watch watch = await && !dryRun ? new Watch(client, out) : null;
+    Made made = change.get();
+    out.print(made.answer(), () -> describe(made.document()) + made.details());
+    if (watch != null) {
+      watch.until(made.document().version(), waitLimit, mayStrand);
     }
   }
 

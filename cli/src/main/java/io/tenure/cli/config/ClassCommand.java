@@ -51,8 +51,14 @@ public final class ClassCommand implements Subcommand {
       var body =
           new ClassRoutes.Apply(
               ClassFile.read(file), force, only.after, change.comment, change.dryRun);
-      var applied = host.client().post("/v1/classes", body, ClassRoutes.Applied.class);
-      change.report(host.client(), applied.configuration(), out, applied, describe(applied));
+      change.carryOut(
+          host.client(),
+          out,
+          false,
+          () -> {
+            var applied = host.client().post("/v1/classes", body, ClassRoutes.Applied.class);
+            return new ChangeOptions.Made(applied.configuration(), applied, describe(applied));
+          });
     }
 
     private String describe(ClassRoutes.Applied applied) {

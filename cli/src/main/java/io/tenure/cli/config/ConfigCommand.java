@@ -81,7 +81,18 @@ public final class ConfigCommand implements Subcommand {
     @Mixin Output out;
 
     void send(String path, ChangeBodies.Body body) {
-      change.report(host.client(), host.client().post(path, body, ConfigDocument.class), out);
+      send(path, body, false);
+    }
+
+    void send(String path, ChangeBodies.Body body, boolean mayStrand) {
+      change.carryOut(
+          host.client(),
+          out,
+          mayStrand,
+          () -> {
+            var answer = host.client().post(path, body, ConfigDocument.class);
+            return new ChangeOptions.Made(answer, answer, "");
+          });
     }
   }
 
@@ -125,7 +136,7 @@ public final class ConfigCommand implements Subcommand {
       var body =
           new ChangeBodies.Inject(
               clusters, after, change.comment, removal.strand, removal.heir, null, change.dryRun);
-      send("/v1/config", body);
+      send("/v1/config", body, removal.strand);
     }
   }
 
@@ -153,7 +164,7 @@ public final class ConfigCommand implements Subcommand {
       var body =
           new ChangeBodies.Retire(
               clusters, only.after, change.comment, removal.strand, removal.heir, change.dryRun);
-      send("/v1/config/retire", body);
+      send("/v1/config/retire", body, removal.strand);
     }
   }
 

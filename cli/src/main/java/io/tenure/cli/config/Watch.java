@@ -15,25 +15,34 @@ final class Watch {
 
   private final HostClient client;
   private final Output out;
+  private final Ending ending;
 
+  /** Made before the change, to know what was stranded already. */
   Watch(HostClient client, Output out) {
     this.client = client;
     this.out = out;
+    ending = new Ending(status());
   }
 
-  void until(long version, Duration limit) {
+  /**
+   * @param mayStrand whether the operator has agreed to leave records at a dark cluster
+   */
+  void until(long version, Duration limit, boolean mayStrand) {
     long start = System.nanoTime();
     String last = "";
     while (true) {
-      GroupStatus status = client.get("/v1/config/status", GroupStatus.class);
+      GroupStatus status = status();
       var waited = Duration.ofNanos(System.nanoTime() - start);
       String progress = progress(status);
       if (!progress.equals(last)) {
         out.progress("%5.1fs  %s".formatted(waited.toMillis() / 1000.0, progress));
         last = progress;
       }
-      if (done(status, version)) {
+      if (ending.reached(status, version, waited)) {
         conclusions(status).forEach(out::progress);
+        if (!mayStrand) {
+          ending.requireNothingLeftBehind(status);
+        }
         return;
       }
       if (waited.compareTo(limit) > 0) {
@@ -44,10 +53,8 @@ final class Watch {
     }
   }
 
-  static boolean done(GroupStatus status, long version) {
-    return status.version() >= version
-        && (status.settled() || status.version() > version)
-        && status.unfinished().size() == status.stranded().size();
+  private GroupStatus status() {
+    return client.get("/v1/config/status", GroupStatus.class);
   }
 
   static String progress(GroupStatus status) {

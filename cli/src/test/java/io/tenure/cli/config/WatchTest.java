@@ -1,8 +1,12 @@
 package io.tenure.cli.config;
 
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.config.GroupStatus;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -12,11 +16,35 @@ class WatchTest {
 
   @Test
   void itWaitsForSettlingAndForEveryHandoverThatCanGoOn() {
-    assertThat(Watch.done(status(true), 3)).as("the host has yet to hear of it").isFalse();
-    assertThat(Watch.done(status(false), 2)).isFalse();
-    assertThat(Watch.done(status(false), 1)).as("a later version implies it").isTrue();
-    assertThat(Watch.done(status(true, MOVING, STRANDED), 2)).isFalse();
-    assertThat(Watch.done(status(true, STRANDED), 2)).isTrue();
+    assertThat(done(status(true), 3)).as("the host has yet to hear of it").isFalse();
+    assertThat(done(status(false), 2)).isFalse();
+    assertThat(done(status(false), 1)).as("a later version implies it").isTrue();
+    assertThat(done(status(true, MOVING, STRANDED), 2)).isFalse();
+    assertThat(done(status(true, STRANDED), 2)).isTrue();
+  }
+
+  @Test
+  void anElectionDoesNotEndTheWait() {
+    var ending = new Ending(status(true));
+
+    assertThat(ending.reached(retiring(STRANDED), 2, ofSeconds(20))).isFalse();
+    assertThat(ending.reached(retiring(MOVING), 2, ofSeconds(22))).isFalse();
+    assertThat(ending.reached(retiring(STRANDED), 2, ofSeconds(31))).isFalse();
+    assertThat(ending.reached(retiring(STRANDED), 2, ofSeconds(41))).isTrue();
+  }
+
+  @Test
+  void itFailsIfTheChangeHasLeftRecordsAtARetiredCluster() {
+    assertThatThrownBy(() -> new Ending(status(true)).requireNothingLeftBehind(retiring(STRANDED)))
+        .hasMessageContaining("switch no retired cluster off");
+    assertThatNoException()
+        .isThrownBy(
+            () -> new Ending(retiring(STRANDED)).requireNothingLeftBehind(retiring(STRANDED)));
+  }
+
+  @Test
+  void itWaitsUntilTheRetiredClusterIsCalledSafe() {
+    assertThat(done(retiring(), 2)).isFalse();
   }
 
   @Test
@@ -28,12 +56,26 @@ class WatchTest {
         .containsExactly("stranded until jpn returns: mail", "aus is safe to switch off");
   }
 
+  /** Of a change that found things as they are. */
+  private static boolean done(GroupStatus status, long version) {
+    return new Ending(status).reached(status, version, Duration.ZERO);
+  }
+
+  private static GroupStatus retiring(GroupStatus.Handover... unfinished) {
+    return status("jpn", "retired", true, unfinished);
+  }
+
   private static GroupStatus status(boolean settled, GroupStatus.Handover... unfinished) {
+    return status("use", "joined", settled, unfinished);
+  }
+
+  private static GroupStatus status(
+      String cluster, String state, boolean settled, GroupStatus.Handover... unfinished) {
     List<GroupStatus.Handover> lists = List.of(unfinished);
     return new GroupStatus(
         2,
         settled,
-        List.of(new GroupStatus.Cluster("use", "joined", false, 2, 4, 3, 1L, List.of())),
+        List.of(new GroupStatus.Cluster(cluster, state, false, 2, 4, 3, 1L, List.of())),
         settled ? List.of() : List.of("use/h4"),
         lists,
         lists.stream().filter(STRANDED::equals).toList(),

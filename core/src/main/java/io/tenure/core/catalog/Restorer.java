@@ -113,8 +113,9 @@ public final class Restorer {
         .orElseThrow(
             () ->
                 new Refusal(
-                    ErrorCode.NOT_JOINED,
-                    "cluster " + cluster + " is not joined; name a home that is, with --home"));
+                        ErrorCode.NOT_JOINED,
+                        "cluster " + cluster + " is not joined; name a home that is, with --home")
+                    .restingOn(configView.version()));
   }
 
   static Head.Builder fresh(long version) {

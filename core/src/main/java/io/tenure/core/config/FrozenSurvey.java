@@ -53,6 +53,11 @@ final class FrozenSurvey implements Surroundings {
   }
 
   @Override
+  public boolean saves(long cluster, int table) {
+    return survey.saves(cluster, table);
+  }
+
+  @Override
   public int hosts(long cluster) {
     return survey.hosts(cluster);
   }

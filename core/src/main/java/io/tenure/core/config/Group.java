@@ -4,6 +4,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
@@ -11,6 +12,8 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The group of clusters as one host knows it, and what that host may do in it. */
@@ -23,6 +26,15 @@ public interface Group {
 
   /** Completes once this host has synced the version, or is refused after a short while. */
   Async<Done> catchUp(long version);
+
+  /**
+   * Passes a refusal on, at once unless it {@link Refusal#restsOn} a version. That one is passed on
+   * only if the cluster's controller, asked now, has no later version; else {@code UNAVAILABLE} is.
+   */
+  void confirm(Refusal refusal, Consumer<Refusal> send);
+
+  /** On the controller's leader: the tables that this cluster can save in, for other clusters. */
+  void reportSavingTables(Supplier<List<Integer>> tables);
 
   /** For how long this process has had that version or a later one; negative if it has not. */
   long heldForNanos(long version);

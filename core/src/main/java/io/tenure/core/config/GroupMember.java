@@ -20,6 +20,7 @@ import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
@@ -27,6 +28,8 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One host's part in the group: gossip, the vote and the leases, put together. */
@@ -45,6 +48,8 @@ public final class GroupMember implements Group {
   private final LeaseGrantor grantor;
   private final HostLease lease;
   private final Settlement settlement;
+  private final Denials denials;
+  private final Surveyor surveyor;
   private final Operator operator;
 
   /** The seeds are addresses of hosts in any cluster. */
@@ -55,7 +60,7 @@ public final class GroupMember implements Group {
       Controller controller,
       Roster roster,
       List<Address> seedAddresses) {
-    knowledge = new Knowledge(ports, messenger);
+    knowledge = new Knowledge(ports, messenger, controller::leastRelease);
     release = new GroupRelease(knowledge);
     messenger.route(
         new Bypasses(ports, messenger, roster, () -> release.least().atLeast(Release.V0_3_1)));
@@ -77,7 +82,8 @@ public final class GroupMember implements Group {
     grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), envoy);
     lease = new HostLease(parts, roster, acceptor, contacts);
     settlement = new Settlement(parts, acceptor, grantor);
-    var surveyor = new Surveyor(parts, roster, contacts, acceptor, grantor, standing.lease());
+    denials = new Denials(parts, contacts, lease);
+    surveyor = new Surveyor(parts, roster, contacts, acceptor, grantor, standing.lease());
     var poll = new SeedPoll(messenger, controller, roster, knowledge, gossip, seedAddresses);
     operator =
         new Operator(parts, surveyor, settlement, proposer, new Belonging(parts, acceptor, poll));
@@ -130,6 +136,16 @@ public final class GroupMember implements Group {
   @Override
   public Async<Done> catchUp(long version) {
     return acceptor.catchUp(version);
+  }
+
+  @Override
+  public void confirm(Refusal refusal, Consumer<Refusal> send) {
+    denials.confirm(refusal, send);
+  }
+
+  @Override
+  public void reportSavingTables(Supplier<List<Integer>> tables) {
+    surveyor.reportSavingTables(tables);
   }
 
   @Override

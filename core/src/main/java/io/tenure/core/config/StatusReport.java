@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Turns a survey into a {@link GroupStatus}. */
 final class StatusReport {
@@ -23,11 +24,15 @@ final class StatusReport {
   private final Configuration configuration;
   private final Handovers handovers;
 
+  /** The clusters that would be needed if no list were known to be finished. */
+  private final Set<Long> listed;
+
   StatusReport(Survey survey, long asker) {
     this.survey = survey;
     this.asker = asker;
     configuration = survey.knowledge().held().get();
     handovers = new Handovers(configuration, survey);
+    listed = Handovers.needed(configuration, (_, _) -> false);
   }
 
   GroupStatus make(boolean settled) {
@@ -36,18 +41,17 @@ final class StatusReport {
     var clusters = new ArrayList<GroupStatus.Cluster>();
     var safe = new ArrayList<String>();
     for (Seat seat : latest.values()) {
-      boolean done = handovers.safeToSwitchOff(seat.getClusterId());
-      if (done && replaced(seat)) {
+      if (handovers.safeToSwitchOff(seat.getClusterId()) && replaced(seat)) {
         continue;
       }
       clusters.add(cluster(seat.getCluster(), seat.getClusterId(), state(seat)));
-      if (done && survey.caughtUp()) {
+      if (survey.caughtUp() && isNeedless(seat)) {
         safe.add(seat.getCluster());
       }
     }
     // The operator goes by names, and an earlier cluster of the same one may still be needed.
     latest.values().stream()
-        .filter(seat -> !handovers.safeToSwitchOff(seat.getClusterId()))
+        .filter(seat -> !isNeedless(seat))
         .forEach(seat -> safe.remove(seat.getCluster()));
     for (ClusterCard card : survey.knowledge().cards().all()) {
       if (!latest.containsKey(card.getId()) && survey.answers(card.getId())) {
@@ -71,6 +75,11 @@ final class StatusReport {
             .map(ObjectClass::getName)
             .toList(),
         safe);
+  }
+
+  private boolean isNeedless(Seat seat) {
+    return handovers.safeToSwitchOff(seat.getClusterId())
+        && (!listed.contains(seat.getClusterId()) || survey.isReleasedForGood(seat.getClusterId()));
   }
 
   private List<String> lagging(boolean settled) {

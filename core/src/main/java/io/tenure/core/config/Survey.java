@@ -64,6 +64,29 @@ record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caugh
         || replies.values().stream().anyMatch(reply -> reply.getHeardList().contains(cluster));
   }
 
+  /** A leader before release 0.3.1 does not say, and is taken at its answering. */
+  @Override
+  public boolean saves(long cluster, int table) {
+    SurveyReply reply = replies.get(cluster);
+    return reply != null
+        && (!reply.hasEvidence() || reply.getEvidence().getSavingTablesList().contains(table));
+  }
+
+  /**
+   * Whether half of the joined clusters have it on disk that nothing needs this one. Were that
+   * forgotten in a power cut, its lists would wait for it to sweep again.
+   */
+  boolean isReleasedForGood(long cluster) {
+    List<Seat> joined = Seats.joined(knowledge.held().get());
+    long sure =
+        joined.stream()
+            .map(seat -> replies.get(seat.getClusterId()))
+            .filter(reply -> reply != null && reply.getVersion() == knowledge.held().version())
+            .filter(reply -> !reply.getEvidence().getNeededList().contains(cluster))
+            .count();
+    return 2 * sure >= joined.size();
+  }
+
   @Override
   public int hosts(long cluster) {
     return replies.getOrDefault(cluster, SurveyReply.getDefaultInstance()).getHosts();

@@ -3,9 +3,11 @@ package io.tenure.core.config;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.gossip.Contacts;
+import io.tenure.core.gossip.DrainedFacts;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /** Asks the clusters how they stand, for an operator, and answers the same for this one. */
 final class Surveyor {
@@ -37,6 +40,8 @@ final class Surveyor {
 
   /** A disk may have been rolled back or wiped, so a process starts out unsure of its version. */
   private boolean caughtUp;
+
+  private Supplier<List<Integer>> savingTables = List::of;
 
   Surveyor(
       Parts parts,
@@ -93,6 +98,10 @@ final class Surveyor {
               }
               return parts.held().get();
             });
+  }
+
+  void reportSavingTables(Supplier<List<Integer>> tables) {
+    savingTables = tables;
   }
 
   static Refusal unformed() {
@@ -182,9 +191,21 @@ final class Surveyor {
                     .map(ClusterCard::getId)
                     .filter(id -> !contacts.seemsDark(id))
                     .toList())
+            .setEvidence(evidence(configuration))
             .setHoldsVote(acceptor.state().hasVote())
             .setAbstains(acceptor.abstains())
             .setHasStanding(seat != null && standing.leftNanos(seat.getId(), parts.nowNanos()) > 0)
             .build());
+  }
+
+  private SurveyReply.Evidence.Builder evidence(Configuration configuration) {
+    // Facts speak of the lists of the version that this host has synced, which may be another.
+    boolean inStep = configuration.getVersion() == parts.held().version();
+    DrainedFacts synced = parts.knowledge().syncedFacts();
+    return SurveyReply.Evidence.newBuilder()
+        .addAllSavingTables(savingTables.get())
+        .addAllNeeded(
+            Handovers.needed(
+                configuration, (chain, list) -> inStep && synced.finished(chain, list)));
   }
 }

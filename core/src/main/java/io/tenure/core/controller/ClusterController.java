@@ -211,7 +211,7 @@ public final class ClusterController implements Controller {
             .findFirst()
             .orElse(null),
         roster.voters(),
-        VoterPlan.wanted(roster.hosts().size()),
+        VoterPlan.wanted(roster.hosts(), roster.domains()),
         roster.hosts().stream().map(this::describe).toList(),
         problem());
   }
@@ -354,6 +354,11 @@ public final class ClusterController implements Controller {
   @Override
   public Async<Done> confirmLeadership() {
     return proposer.confirmLeadership();
+  }
+
+  @Override
+  public Async<Map<String, Boolean>> callVoters() {
+    return new VoterRollCall(ports.scheduler(), consensus).call();
   }
 
   @Override

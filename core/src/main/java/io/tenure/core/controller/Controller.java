@@ -5,6 +5,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,9 @@ public interface Controller {
 
   /** Completes if a quorum, asked after this call, still has this host as leader. Batched. */
   Async<Done> confirmLeadership();
+
+  /** On the leader: each voter, and whether it has answered in Raft since this call. */
+  Async<Map<String, Boolean>> callVoters();
 
   /**
    * How much longer than usual to wait for an answer, because this host, the leader or much of the

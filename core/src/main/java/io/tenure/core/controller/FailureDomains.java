@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Which hosts may fail together, so that the cluster's own roles can be spread over them. The
@@ -11,10 +12,20 @@ import java.util.function.Function;
  */
 public final class FailureDomains {
   private Function<Roster.Host, List<String>> naming = host -> List.of(host.rack());
+  private Predicate<Roster.Host> drained = _ -> false;
 
   /** The function names each domain that a host is in, such as its rack and its zone. */
   public void define(Function<Roster.Host, List<String>> naming) {
     this.naming = naming;
+  }
+
+  /** The test tells the hosts that an operator is emptying, and may switch off together. */
+  public void defineDrained(Predicate<Roster.Host> drained) {
+    this.drained = drained;
+  }
+
+  boolean isDrained(Roster.Host host) {
+    return drained.test(host);
   }
 
   public List<String> of(Roster.Host host) {

@@ -96,6 +96,7 @@ final class VoterKeeper {
         ports.probe().count("controller_voter_removed");
         await(consensus.remove(voter));
       }
+      case VoterPlan.HandOver(var heir) -> consensus.handOver(heir.name());
       case VoterPlan.Stay() -> publish(names.stream().sorted().toList());
     }
   }

@@ -11,8 +11,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which one change brings the voters nearer to the right number, alive and spread over failure
- * domains.
+ * Which one change brings the voters nearer to the right number, alive, off drained hosts and
+ * spread over failure domains.
  *
  * <p>A silent voter goes only after its successor has come: it may just be cut off, and among two
  * voters one lost disk stops the cluster. One that is gone for certain goes first, since it adds
@@ -25,6 +25,9 @@ final class VoterPlan {
   record Add(List<Roster.Host> candidates) implements Step {}
 
   record Remove(Voter voter) implements Step {}
+
+  /** The leader cannot remove itself, so it makes way for one that can. */
+  record HandOver(Voter heir) implements Step {}
 
   record Stay() implements Step {}
 
@@ -41,6 +44,7 @@ final class VoterPlan {
   private final List<Roster.Host> hosts;
   private final Map<Voter, Health> voters;
   private final FailureDomains domains;
+  private final int wanted;
   // The domains of each voter that still counts, by its name.
   private final Map<String, List<String>> living = new TreeMap<>();
 
@@ -48,6 +52,7 @@ final class VoterPlan {
     this.hosts = hosts;
     this.voters = voters;
     this.domains = domains;
+    wanted = wanted(hosts, domains);
     voters.forEach(
         (voter, health) -> {
           if (health != Health.DEFUNCT && health != Health.GONE) {
@@ -61,15 +66,21 @@ final class VoterPlan {
     return hosts >= 5 ? 5 : hosts >= 3 ? 3 : 1;
   }
 
+  /** Drained hosts do not count, unless that would leave one voter where there can be three. */
+  static int wanted(List<Roster.Host> hosts, FailureDomains domains) {
+    int staying = (int) hosts.stream().filter(host -> !domains.isDrained(host)).count();
+    return Math.max(wanted(staying), Math.min(3, wanted(hosts.size())));
+  }
+
   static Step next(List<Roster.Host> hosts, Map<Voter, Health> voters, FailureDomains domains) {
     return new VoterPlan(hosts, voters, domains).next();
   }
 
   private Step next() {
-    int wanted = wanted(hosts.size());
     List<String> names = voters.keySet().stream().map(Voter::name).toList();
-    List<Roster.Host> spares =
+    List<Roster.Host> idle =
         hosts.stream().filter(host -> host.up() && !names.contains(host.peer().name())).toList();
+    List<Roster.Host> spares = idle.stream().filter(host -> !domains.isDrained(host)).toList();
     if (!with(Health.GONE).isEmpty()) {
       return new Remove(with(Health.GONE).getFirst());
     }
@@ -81,6 +92,10 @@ final class VoterPlan {
       return voters.size() > Math.min(wanted, 3) ? new Remove(defunct.getFirst()) : new Stay();
     }
     boolean healthy = with(Health.SILENT).isEmpty();
+    Step offDrained = healthy ? leaveDrainedHosts(spares) : null;
+    if (offDrained != null) {
+      return offDrained;
+    }
     if (voters.size() > wanted) {
       Comparator<Voter> leftBehind = Comparator.comparingLong(v -> crowding(List.of(), v));
       return healthy
@@ -88,6 +103,9 @@ final class VoterPlan {
           : new Stay();
     }
     // Two voters fail twice as often as one, so they are only a step on the way to three.
+    if (voters.size() == 2 && spares.isEmpty() && !idle.isEmpty()) {
+      return add(idle);
+    }
     if (spares.size() < (voters.size() == 1 ? 2 : 1)) {
       return new Stay();
     }
@@ -95,6 +113,28 @@ final class VoterPlan {
       return add(spares);
     }
     return healthy ? exchange(spares) : new Stay();
+  }
+
+  /** Null if no voter is on a drained host, or none of those can be done without. */
+  private @Nullable Step leaveDrainedHosts(List<Roster.Host> spares) {
+    List<String> drained =
+        hosts.stream().filter(domains::isDrained).map(host -> host.peer().name()).toList();
+    long staying = voters.keySet().stream().filter(v -> !drained.contains(v.name())).count();
+    if (staying == voters.size()) {
+      return null;
+    }
+    if (voters.size() <= wanted && !spares.isEmpty()) {
+      return add(spares);
+    }
+    if (voters.size() <= wanted && staying < Math.min(3, wanted)) {
+      return null;
+    }
+    List<Voter> followers = with(Health.ANSWERING);
+    return followers.stream()
+        .filter(voter -> drained.contains(voter.name()))
+        .<Step>map(Remove::new)
+        .findFirst()
+        .orElseGet(() -> new HandOver(followers.getFirst()));
   }
 
   /** Adds a spare if removing another voter, which is the next step, then spreads them better. */
@@ -133,7 +173,7 @@ final class VoterPlan {
             holders.add(its);
           }
         });
-    return FailureDomains.crowding(holders, (wanted(hosts.size()) + 1) / 2);
+    return FailureDomains.crowding(holders, (wanted + 1) / 2);
   }
 
   private List<Voter> with(Health health) {

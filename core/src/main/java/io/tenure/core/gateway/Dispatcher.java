@@ -8,6 +8,7 @@ import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ForwardedCall;
@@ -76,9 +77,16 @@ final class Dispatcher implements Gateway {
     long id = request.getId();
     Async.attempt(() -> dispatch(caller, request))
         .whenDone(
-            answer -> respond(response, id, answer),
-            refusal -> respond(response, id, Response.newBuilder().setFailure(refusal.failure())));
+            answer -> respond(response, id, answer), refusal -> refuse(response, id, refusal));
     return response;
+  }
+
+  private void refuse(Async<Response> response, long id, Refusal refusal) {
+    configView
+        .group()
+        .confirm(
+            refusal,
+            sure -> respond(response, id, Response.newBuilder().setFailure(sure.failure())));
   }
 
   private void respond(Async<Response> response, long id, Response.Builder answer) {

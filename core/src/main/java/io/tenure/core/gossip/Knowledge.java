@@ -7,11 +7,13 @@ import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.GossipDigest;
 import io.tenure.core.wire.GossipNews;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,19 +30,23 @@ public final class Knowledge {
   private final Release release;
   private final HeldConfiguration held;
   private final DrainedFacts facts = new DrainedFacts();
+  private final DrainedFacts syncedFacts = new DrainedFacts();
   private final Cards cards = new Cards();
   private final Coalesced save;
   private final List<Consumer<GossipNews>> listeners = new ArrayList<>();
   private long settled;
 
-  public Knowledge(Ports ports, Messenger messenger) {
+  /**
+   * @param oldestReader the earliest release that this host may still be rolled back to
+   */
+  public Knowledge(Ports ports, Messenger messenger, Supplier<Release> oldestReader) {
     disk = ports.disk();
     release = ports.release();
-    held = new HeldConfiguration(ports, messenger);
+    held = new HeldConfiguration(ports, messenger, oldestReader);
     save = new Coalesced(ports.scheduler(), SAVE_DELAY_NANOS, this::save);
     held.onChange(this::follow);
     follow();
-    merge(GossipFiles.load(disk, FILE));
+    merge(GossipFiles.load(disk, FILE)).getFactsList().forEach(syncedFacts::add);
   }
 
   public HeldConfiguration held() {
@@ -49,6 +55,11 @@ public final class Knowledge {
 
   public DrainedFacts facts() {
     return facts;
+  }
+
+  /** Those that a power cut would leave. Others can be learned again only by sweeping again. */
+  public DrainedFacts syncedFacts() {
+    return syncedFacts;
   }
 
   public Cards cards() {
@@ -131,11 +142,13 @@ public final class Knowledge {
 
   private void follow() {
     facts.follow(held.get());
+    syncedFacts.follow(held.get());
     cards.follow(held.get());
   }
 
   private void save() {
-    var contents = news().setSettled(settled).addAllFacts(facts.all()).addAllCards(cards.all());
-    GossipFiles.save(disk, FILE, contents, () -> {});
+    List<Drained> saved = facts.all();
+    var contents = news().setSettled(settled).addAllFacts(saved).addAllCards(cards.all());
+    GossipFiles.save(disk, FILE, contents, () -> saved.forEach(syncedFacts::add));
   }
 }

@@ -80,7 +80,7 @@ final class Census {
       boolean toSpread = exposure.count(shard.getCompleteList());
       repairing += missing > 0 || toSpread ? 1 : 0;
       reasons.addAll(terrain.complaints(table, placement));
-      if (!placement.getUnmet().isEmpty()) {
+      if (!terrain.unmet(placement).isEmpty()) {
         unmet++;
       } else if (placement.getRelaxed()) {
         relaxed++;

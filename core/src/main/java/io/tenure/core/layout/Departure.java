@@ -12,45 +12,48 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What it takes for some hosts to leave the cluster, for good or for a while. */
 final class Departure {
   private final Terrain terrain;
   private final Target target;
+  private final Votes votes;
   private final Set<String> hosts = new LinkedHashSet<>();
   // Only tables with a replica on those hosts.
   private final Map<Table, List<ShardState>> affected = new LinkedHashMap<>();
   private int replicas;
 
-  Departure(Terrain terrain, List<Table> tables, Target target) {
+  Departure(Terrain terrain, List<Table> tables, Target target, Votes votes) {
     this.terrain = terrain;
     this.target = target;
+    this.votes = votes;
     terrain.sites().stream().filter(target::covers).map(Site::name).forEach(hosts::add);
     for (Table table : tables) {
       for (ShardState shard : terrain.shards(table.number())) {
-        List<String> involved = Progress.involved(shard);
-        if (involved.stream().anyMatch(hosts::contains)) {
+        // After a rebuild the map may be older than the disks, so any of them may be needed.
+        int kept =
+            shard.getRecovering() && !shard.getLost()
+                ? hosts.size()
+                : (int) Progress.keepers(shard).stream().filter(hosts::contains).count();
+        if (kept > 0) {
           affected.computeIfAbsent(table, _ -> new ArrayList<>()).add(shard);
+          replicas += kept;
         }
-        // A host that has left a shard still has its third copy, until a substitute is complete.
-        replicas +=
-            (int)
-                Stream.concat(involved.stream(), shard.getFormerList().stream())
-                    .distinct()
-                    .filter(hosts::contains)
-                    .count();
       }
     }
   }
 
   DrainProgress progress(boolean draining, boolean paused) {
+    int left = replicas + (draining ? votes.toMove(hosts) : 0);
     String stall = draining && replicas > 0 ? stall(paused) : null;
-    return new DrainProgress(target.toString(), List.copyOf(hosts), draining, replicas, stall);
+    if (draining && stall == null) {
+      stall = votes.stall(hosts);
+    }
+    return new DrainProgress(target.toString(), List.copyOf(hosts), draining, left, stall);
   }
 
-  StopCheck stopCheck(List<String> voters) {
+  StopCheck stopCheck() {
     var reasons = new ArrayList<String>();
     affected.forEach(
         (table, shards) -> {
@@ -64,19 +67,23 @@ final class Departure {
                         exposed,
                         needed == 1 ? "no complete copy" : "fewer than two complete copies"));
           }
-          String unmet = unmetWithout(hosts::contains, table, shards);
+          String unmet = unmetWithout(this::takesNoWrites, table, shards);
           if (unmet != null) {
             reasons.add(table.name() + ": writes would be refused, as " + unmet);
           }
         });
 
-    long left = voters.stream().filter(v -> !hosts.contains(v) && terrain.usable(v)).count();
-    if (left <= voters.size() / 2) {
-      reasons.add(
-          "the controller would have only %s of its %s voters".formatted(left, voters.size()));
+    String shortfall = votes.shortfall(hosts::contains);
+    if (shortfall != null) {
+      reasons.add(shortfall);
     }
     return new StopCheck(
         target.toString(), List.copyOf(hosts), reasons.isEmpty(), replicas, reasons);
+  }
+
+  /** The planner falls back on a full or stopping host, but no save can count on one. */
+  private boolean takesNoWrites(String host) {
+    return hosts.contains(host) || terrain.exhausted(host) || !terrain.lasting(host);
   }
 
   private @Nullable String stall(boolean paused) {
@@ -128,6 +135,6 @@ final class Departure {
   }
 
   private long completeElsewhere(ShardState shard) {
-    return terrain.completeInReach(shard).stream().filter(host -> !hosts.contains(host)).count();
+    return terrain.provenCopies(shard).stream().filter(host -> !hosts.contains(host)).count();
   }
 }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far the emptying of some hosts has got.
  *
+ * @param replicasLeft of shards, and of the controller's log: a vote counts as one
  * @param stall why the replicas that are left cannot move; null if they can
  */
 public record DrainProgress(

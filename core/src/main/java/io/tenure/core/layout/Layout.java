@@ -6,6 +6,7 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.LayoutStatus.RepairPace;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -16,6 +17,7 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.store.Store;
+import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.LayoutCommand;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.ShardState;
@@ -36,7 +38,9 @@ public final class Layout {
   private static final long MIN_BYTES_PER_SECOND = 1024;
 
   private final String cluster;
+  private final Controller controller;
   private final Roster roster;
+  private final Group group;
   private final Shards shards;
   private final ShardMap map;
   private final Orders orders;
@@ -57,18 +61,22 @@ public final class Layout {
       Shards shards,
       ShardMap map,
       HostHealth health) {
+    this.controller = controller;
     this.roster = roster;
+    this.group = group;
     this.shards = shards;
     this.map = map;
     cluster = ports.self().cluster();
     orders = new Orders(controller);
     tables = new Tables(group, roster);
     roster.domains().define(tables::domainsOf);
+    roster.domains().defineDrained(this::shedsVote);
     surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
     gatekeeper =
         new Gatekeeper(ports, messenger, controller, roster, tables, orders, memory, store);
     map.onChange(gatekeeper::shardsChanged);
     room = new ShardRoom(controller, map, ports.self().name(), ports.heapBytes());
+    group.reportSavingTables(() -> SavingTables.of(terrain(surveyor.survey()), tables.all(), room));
     previews = new Previews(cluster, messenger, controller, group, this::terrain, tables, room);
     new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health, room)
         .watch();
@@ -148,14 +156,12 @@ public final class Layout {
   }
 
   public Async<DrainProgress> drainProgress(String target) {
-    return terrain().map(now -> progress(now, resolve(now, target)));
+    return current(surveyor.callRoll()).map(now -> progress(now, resolve(now, target)));
   }
 
   public Async<StopCheck> safeToStop(String target) {
-    return terrain()
-        .map(
-            now ->
-                new Departure(now, tables.all(), resolve(now, target)).stopCheck(roster.voters()));
+    return current(surveyor.callRoll())
+        .map(now -> departure(now, resolve(now, target)).stopCheck());
   }
 
   /** Sets how fast each host may copy in. Copies under way follow at once. */
@@ -196,8 +202,21 @@ public final class Layout {
   }
 
   private DrainProgress progress(Terrain now, Target target) {
-    return new Departure(now, tables.all(), target)
-        .progress(orders.drained().contains(target), orders.paused());
+    return departure(now, target).progress(orders.drained().contains(target), orders.paused());
+  }
+
+  private Departure departure(Terrain now, Target target) {
+    return new Departure(now, tables.all(), target, Votes.of(now, roster.voters(), votesMove()));
+  }
+
+  /** An earlier release's leader would give the votes back. */
+  private boolean votesMove() {
+    return controller.clusterRuns(Release.V0_3_1);
+  }
+
+  private boolean shedsVote(Roster.Host host) {
+    return votesMove()
+        && orders.drained().stream().anyMatch(target -> target.covers(Terrain.site(host)));
   }
 
   private Target resolve(Terrain now, String target) {
@@ -209,8 +228,19 @@ public final class Layout {
   }
 
   private Async<Terrain> terrain() {
-    return surveyor
-        .fetch()
-        .map(survey -> new Terrain(survey, roster.hosts(), orders.drained(), map.states()));
+    return current(surveyor.fetch());
+  }
+
+  /** The map may have tables that this host's configuration lacks, and it would overlook them. */
+  private Async<Terrain> current(Async<HostSurvey> asked) {
+    return asked.then(
+        survey ->
+            group.configuration().getVersion() >= orders.plannedVersion()
+                ? Async.of(terrain(survey))
+                : group.catchUp(orders.plannedVersion()).then(_ -> current(asked)));
+  }
+
+  private Terrain terrain(HostSurvey survey) {
+    return new Terrain(survey, roster.hosts(), orders.drained(), map.states());
   }
 }

@@ -257,7 +257,7 @@ final class Previews {
     outcome.forEach(placement -> exposure.count(placement.getHostsList()));
     reasons.addAll(exposure.remarks());
     reasons.addAll(Stray.unjudged(table.policy(), now.sites()));
-    int unmet = (int) outcome.stream().filter(placement -> !placement.getUnmet().isEmpty()).count();
+    int unmet = (int) outcome.stream().filter(placement -> !now.unmet(placement).isEmpty()).count();
     return ClassPreview.newBuilder()
         .setFeasible(unmet == 0)
         .setUnmetShards(unmet)

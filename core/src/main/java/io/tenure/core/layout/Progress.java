@@ -1,5 +1,6 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
@@ -35,6 +36,17 @@ final class Progress {
   static List<String> involved(ShardState shard) {
     return Stream.of(
             shard.getPlacement().getHostsList(), hosts(shard.getOpen()), hosts(shard.getNext()))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * The hosts whose disks the shard needs, or is about to. One that has left it may still have its
+   * only complete copy, until the substitutes are complete.
+   */
+  static List<String> keepers(ShardState shard) {
+    return Stream.of(involved(shard), Terms.holders(shard), shard.getFormerList())
         .flatMap(List::stream)
         .distinct()
         .toList();

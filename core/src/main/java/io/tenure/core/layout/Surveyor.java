@@ -12,6 +12,8 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.wire.DiskNotice;
+import io.tenure.core.wire.HealthProbe;
+import io.tenure.core.wire.HealthProbeReply;
 import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.HostSurveyRequest;
 import io.tenure.core.wire.SurveyedHost;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Surveyor {
   private static final long NOTICE_LASTS_NANOS = SECONDS.toNanos(5);
   private static final long ASK_NANOS = SECONDS.toNanos(2);
+  private static final long CALL_NANOS = SECONDS.toNanos(1);
 
   private record Heard(Peer from, DiskNotice notice, long atNanos) {}
 
@@ -50,9 +53,32 @@ final class Surveyor {
     this.health = health;
     messenger.on(DiskNotice.class, Messenger.Scope.CLUSTER, this::hear);
     messenger.serve(
-        HostSurveyRequest.class,
-        Messenger.Scope.CLUSTER,
-        (_, _) -> controller.leading() ? Async.of(survey()) : Async.refused(leaderless()));
+        HostSurveyRequest.class, Messenger.Scope.CLUSTER, (_, request) -> answer(request));
+  }
+
+  /** A leader that has been cut off would describe the cluster as it was. */
+  private Async<HostSurvey> answer(HostSurveyRequest request) {
+    if (!controller.leading()) {
+      return Async.refused(leaderless());
+    }
+    if (!request.getCallVoters()) {
+      return controller.confirmLeadership().map(_ -> survey());
+    }
+    return controller
+        .callVoters()
+        .map(
+            voters -> {
+              HostSurvey.Builder survey = survey().toBuilder();
+              voters.forEach(
+                  (name, answers) -> {
+                    if (answers) {
+                      survey.addAnsweringVoters(name);
+                    } else {
+                      survey.addSilentVoters(name);
+                    }
+                  });
+              return survey.build();
+            });
   }
 
   void onNotice(Runnable listener) {
@@ -86,12 +112,44 @@ final class Surveyor {
 
   /** From any host; completes once this host's state machines are as new as the survey. */
   Async<HostSurvey> fetch() {
+    return fetch(HostSurveyRequest.getDefaultInstance());
+  }
+
+  /**
+   * A survey in which only those hosts are usable that have answered since this call. The leader
+   * takes a second or two to notice a loss, and an operator's script is quicker than that.
+   */
+  Async<HostSurvey> callRoll() {
+    return fetch(HostSurveyRequest.newBuilder().setCallVoters(true).build())
+        .then(
+            survey ->
+                Async.all(survey.getHostsList().stream().map(this::call).toList())
+                    .map(hosts -> survey.toBuilder().clearHosts().addAllHosts(hosts).build()));
+  }
+
+  private Async<SurveyedHost> call(SurveyedHost surveyed) {
+    Roster.Host host = roster.host(surveyed.getName());
+    if (host == null || !surveyed.getWhyUnusable().isEmpty()) {
+      return Async.of(surveyed);
+    }
+    SurveyedHost silent = surveyed.toBuilder().setWhyUnusable("it does not answer").build();
+    return messenger
+        .call(
+            host.peer().address(),
+            HealthProbe.getDefaultInstance(),
+            HealthProbeReply.class,
+            CALL_NANOS)
+        .map(reply -> reply.getIncarnation() == host.peer().incarnation() ? surveyed : silent)
+        .recover(_ -> Async.of(silent));
+  }
+
+  private Async<HostSurvey> fetch(HostSurveyRequest request) {
     Address leader = controller.leader();
     if (leader == null) {
       return Async.refused(leaderless());
     }
     return messenger
-        .call(leader, HostSurveyRequest.getDefaultInstance(), HostSurvey.class, ASK_NANOS)
+        .call(leader, request, HostSurvey.class, ASK_NANOS)
         .then(survey -> controller.catchUp(survey.getPosition()).map(_ -> survey))
         .recover(_ -> Async.refused(leaderless()));
   }

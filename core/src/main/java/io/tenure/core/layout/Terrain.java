@@ -1,13 +1,18 @@
 package io.tenure.core.layout;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.LayoutStatus.SickHost;
 import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.port.Peer;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.SurveyedHost;
+import io.tenure.core.wire.Verdict;
 import io.tenure.placement.Placer;
 import io.tenure.placement.Placer.Access;
 import io.tenure.placement.Policy;
@@ -35,7 +40,8 @@ final class Terrain {
   /** Each distance from a bound at which a plan may change. */
   static final List<Double> MARGINS = List.of(2 * HEADROOM, HEADROOM, BRIM, 0.0);
 
-  private record Host(Site site, SurveyedHost surveyed, boolean draining, boolean up) {}
+  private record Host(
+      Site site, SurveyedHost surveyed, boolean draining, boolean up, Peer process) {}
 
   private final HostSurvey survey;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
@@ -55,7 +61,7 @@ final class Terrain {
       if (host != null) {
         Site site = withDisk(site(host), surveyed);
         boolean draining = drained.stream().anyMatch(target -> target.covers(site));
-        hosts.put(site.name(), new Host(site, surveyed, draining, host.up()));
+        hosts.put(site.name(), new Host(site, surveyed, draining, host.up(), host.peer()));
       }
     }
     for (ShardState shard : states) {
@@ -149,10 +155,44 @@ final class Terrain {
     return shard.getCompleteList().stream().filter(this::usable).toList();
   }
 
+  /** Whether the host is usable, and has not said that it is about to end. */
+  boolean lasting(String name) {
+    Host host = hosts.get(name);
+    return host != null
+        && usable(name)
+        && !host.surveyed().getSickness().equalsIgnoreCase(Verdict.Kind.STOPPING.name());
+  }
+
+  /**
+   * The hosts whose complete copies can be relied on. The map speaks of processes: one that has
+   * restarted may have an empty disk, and one that the next term leaves out misses its writes.
+   */
+  List<String> provenCopies(ShardState shard) {
+    return shard.getCompleteList().stream()
+        .filter(name -> lasting(name) && !shard.getRecovering())
+        .filter(
+            name -> {
+              Peer process = requireNonNull(hosts.get(name)).process();
+              return Terms.includes(shard.getOpen(), process)
+                  && Terms.includes(Terms.latest(shard), process);
+            })
+        .toList();
+  }
+
+  /** Why a shard that is placed so refuses saves; empty if it takes them. */
+  String unmet(ShardPlacement placement) {
+    if (!placement.getUnmet().isEmpty()) {
+      return placement.getUnmet();
+    }
+    List<String> full = placement.getHostsList().stream().filter(this::exhausted).toList();
+    return full.isEmpty() ? "" : "the disk of " + String.join(" and ", full) + " is full";
+  }
+
   /** The rules that a placement leaves unmet or bends, in words. */
   List<String> complaints(Table table, ShardPlacement placement) {
-    if (!placement.getUnmet().isEmpty()) {
-      return List.of(placement.getUnmet());
+    String unmet = unmet(placement);
+    if (!unmet.isEmpty()) {
+      return List.of(unmet);
     }
     List<Rule> bent =
         placement.getRelaxed() ? table.policy().bent(sites(placement.getHostsList())) : List.of();

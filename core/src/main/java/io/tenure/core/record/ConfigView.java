@@ -99,7 +99,8 @@ public final class ConfigView {
     }
     throw version() == 0
         ? notJoined()
-        : new Refusal(ErrorCode.INVALID, "there is no such class; `tenure class list` shows them");
+        : new Refusal(ErrorCode.INVALID, "there is no such class; `tenure class list` shows them")
+            .restingOn(version());
   }
 
   public ObjectClass objectClass(int table) {
@@ -226,7 +227,8 @@ public final class ConfigView {
 
   private Refusal notJoined() {
     return new Refusal(
-        ErrorCode.NOT_JOINED, "cluster " + cluster + " is not joined; use a cluster that is");
+            ErrorCode.NOT_JOINED, "cluster " + cluster + " is not joined; use a cluster that is")
+        .restingOn(version());
   }
 
   private List<Seat> findLastInherited(int heir) {

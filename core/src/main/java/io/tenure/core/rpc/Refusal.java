@@ -2,6 +2,7 @@ package io.tenure.core.rpc;
 
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import java.util.OptionalLong;
 
 /** An expected failure, fit to show a client. Any other exception is a bug and stops the host. */
 public final class Refusal extends RuntimeException {
@@ -9,10 +10,16 @@ public final class Refusal extends RuntimeException {
   private static final int MAX_CHARACTERS = 8 << 10;
 
   private final Failure failure;
+  private final OptionalLong restsOn;
 
   public Refusal(Failure failure) {
+    this(failure, OptionalLong.empty());
+  }
+
+  private Refusal(Failure failure, OptionalLong restsOn) {
     super(failure.getMessage(), null, false, false);
     this.failure = failure;
+    this.restsOn = restsOn;
   }
 
   public Refusal(ErrorCode code, String message) {
@@ -29,6 +36,18 @@ public final class Refusal extends RuntimeException {
                     : message)
             .setRetryAfterMs(retryAfterMs)
             .build());
+  }
+
+  /**
+   * Marks a final answer that holds only if this version of the configuration is the latest. The
+   * gateway and the HTTP server find that out before they pass it on.
+   */
+  public Refusal restingOn(long version) {
+    return new Refusal(failure, OptionalLong.of(version));
+  }
+
+  public OptionalLong restsOn() {
+    return restsOn;
   }
 
   public Failure failure() {

@@ -128,9 +128,13 @@ public final class ClusterSessions implements Sessions {
       return refuse(ErrorCode.TOO_LARGE, "a label has at most " + Limits.LABEL_BYTES + " bytes");
     }
     if (seat == null) {
-      return refuse(
-          ErrorCode.NOT_JOINED,
-          "cluster " + ports.self().cluster() + " is not joined; use one that is, or add it");
+      return Async.refused(
+          new Refusal(
+                  ErrorCode.NOT_JOINED,
+                  "cluster "
+                      + ports.self().cluster()
+                      + " is not joined; use one that is, or add it")
+              .restingOn(group.configuration().getVersion()));
     }
     if (count() >= SessionTable.MAX_SESSIONS) {
       return Async.refused(tooManySessions());

@@ -100,6 +100,7 @@ class VoterPlanTest {
           voters.remove(voter);
           steps.add("-" + voter.name());
         }
+        case VoterPlan.HandOver _ -> throw new AssertionError("no host is drained");
         case VoterPlan.Stay() -> {
           return steps;
         }

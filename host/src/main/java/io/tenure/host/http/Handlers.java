@@ -9,6 +9,8 @@ import io.tenure.core.work.Memory;
 import io.tenure.host.net.Loop;
 import io.tenure.host.net.Relay;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -21,6 +23,7 @@ public final class Handlers {
   private static final int MOST_UNTAKEN_BYTES = 16 << 20;
 
   private final Memory memory;
+  private final BiConsumer<Refusal, Consumer<Refusal>> confirm;
   private final Relay requests;
   private final Relay answers;
 
@@ -44,7 +47,12 @@ public final class Handlers {
     }
   }
 
-  public Handlers(Loop core, Loop connections, Memory memory) {
+  /**
+   * @param confirm gives the refusal that may be sent in place of a handler's
+   */
+  public Handlers(
+      Loop core, Loop connections, Memory memory, BiConsumer<Refusal, Consumer<Refusal>> confirm) {
+    this.confirm = confirm;
     this.memory = memory;
     requests = new Relay(connections, core);
     answers = new Relay(core, connections);
@@ -65,7 +73,8 @@ public final class Handlers {
         () ->
             Async.attempt(() -> handler.get().map(Answer::of))
                 .whenDone(
-                    answer -> hold(answer, send), refusal -> pass(Answer.refusing(refusal), send)));
+                    answer -> hold(answer, send),
+                    refusal -> confirm.accept(refusal, sure -> pass(Answer.refusing(sure), send))));
   }
 
   private void hold(Answer answer, Function<FullHttpResponse, Async<Done>> send) {

@@ -40,9 +40,11 @@ public final class Reporter {
     if (outside != null) {
       return new Refusal(ErrorCode.UNAVAILABLE, outside);
     }
-    return new Refusal(
-        node.group().seat() == null ? ErrorCode.NOT_JOINED : ErrorCode.UNAVAILABLE,
-        node.ports().self() + " grants nothing: " + node.group().whyInactive());
+    String why = node.ports().self() + " grants nothing: " + node.group().whyInactive();
+    return node.group().seat() == null
+        ? new Refusal(ErrorCode.NOT_JOINED, why)
+            .restingOn(node.group().configuration().getVersion())
+        : new Refusal(ErrorCode.UNAVAILABLE, why);
   }
 
   public Async<Status> status() {

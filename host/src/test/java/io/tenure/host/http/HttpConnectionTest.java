@@ -77,7 +77,7 @@ class HttpConnectionTest {
         Role.ANYONE,
         Parsed.class,
         (_, body) -> Async.of(new Large(body.thread() + " " + thread(), new byte[1 << 20])));
-    var handlers = new Handlers(loop, http, memory);
+    var handlers = new Handlers(loop, http, memory, (refusal, send) -> send.accept(refusal));
     listener = new Listener(http, new Address("127.0.0.1:0"), _ -> {});
     loop.execute(
         () ->

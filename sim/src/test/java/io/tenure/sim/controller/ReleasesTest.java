@@ -10,11 +10,13 @@ import io.tenure.core.config.change.Change;
 import io.tenure.core.gossip.Folding;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.GossipFile;
 import io.tenure.core.wire.GossipNews;
 import io.tenure.core.wire.GossipReply;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +53,7 @@ class ReleasesTest {
   }
 
   @Test
-  void anOldHostOfASpareIsSentTheChainsOfRetiredSeatsSpelledOut() {
+  void anOldHostOfASpareIsSentTheChainsOfRetiredSeatsSpelledOut() throws IOException {
     found("spare/h2");
     Machine<Node> old = group.host("spare/h2");
     var received = new ArrayList<Configuration>();
@@ -76,6 +78,14 @@ class ReleasesTest {
     Configuration spelled = Folding.spelledFor(Release.V0_2, latest);
     assertThat(spelled.getChainsList()).filteredOn(c -> c.getTable() > 0).hasSize(2 * 3);
     assertThat(Folding.fold(spelled)).isEqualTo(latest);
+    assertThat(stored(group.host("spare/h1"))).as("it may yet be rolled back").isEqualTo(spelled);
+    assertThat(stored(group.host("a/h1"))).isEqualTo(latest);
+  }
+
+  private static Configuration stored(Machine<Node> host) throws IOException {
+    return GossipFile.parseFrom(host.disk().contents("configuration"))
+        .getContents()
+        .getConfiguration();
   }
 
   @Test

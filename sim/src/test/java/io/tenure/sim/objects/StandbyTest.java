@@ -61,6 +61,7 @@ class StandbyTest {
 
     stuck.heal();
     stage.awaitHandover(second);
+    stage.run(1); // Until the clusters have it on disk.
     assertThat(safeToSwitchOff()).containsExactly(first);
     stage.group.hosts(first).forEach(Machine::powerOff);
     stage.darken("a");

@@ -3,6 +3,7 @@ package io.tenure.core.config.change;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.core.gossip.ChainId;
+import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.gossip.Sweeps;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
@@ -11,12 +12,14 @@ import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The lists of a configuration that still have records to pass on, and what follows from them. */
 public final class Handovers {
@@ -30,18 +33,31 @@ public final class Handovers {
 
   private final Configuration configuration;
   private final List<Unfinished> unfinished = new ArrayList<>();
-
-  /** The clusters that are joined, or on an unfinished list. */
-  private final Set<Long> needed = new HashSet<>();
+  private final Surroundings world;
+  private final Set<Long> needed;
 
   public Handovers(Configuration configuration, Surroundings world) {
     this.configuration = configuration;
-    Seats.joined(configuration).forEach(seat -> needed.add(seat.getClusterId()));
+    this.world = world;
+    needed = needed(configuration, world::finished);
     configuration.getChainsList().forEach(chain -> unfinished.addAll(unfinished(chain, world)));
-    unfinished.stream()
-        .flatMap(each -> each.members().stream())
-        .filter(member -> member.getAbandonedVersion() == 0)
-        .forEach(member -> needed.add(member.getClusterId()));
+  }
+
+  /** The clusters that are joined, or on a list that is unfinished by this test. */
+  public static Set<Long> needed(
+      Configuration configuration, BiPredicate<ListChain, KeeperList> finished) {
+    Stream<Seat> listed =
+        configuration.getChainsList().stream()
+            .flatMap(
+                chain ->
+                    Chains.superseded(chain).stream()
+                        .filter(list -> !list.getAbandoned() && !finished.test(chain, list)))
+            .flatMap(list -> list.getMembersList().stream())
+            .map(member -> Seats.byId(configuration, member))
+            .filter(member -> member.getAbandonedVersion() == 0);
+    return Stream.concat(Seats.joined(configuration).stream(), listed)
+        .map(Seat::getClusterId)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   public List<Unfinished> unfinished() {
@@ -53,9 +69,9 @@ public final class Handovers {
     return !needed.contains(cluster);
   }
 
-  /** The {@code survive: cluster} classes with objects that do not yet have two standbys. */
+  /** The {@code survive: cluster} classes with objects that the loss of a cluster would stop. */
   public List<String> unprotected() {
-    BitSet exposed = tablesWithShortLists();
+    BitSet exposed = exposedTables();
     return configuration.getClassesList().stream()
         .filter(type -> type.getSurvivesCluster() && exposed.get(type.getTable()))
         .map(ObjectClass::getName)
@@ -105,18 +121,25 @@ public final class Handovers {
     return ids.stream().map(id -> Seats.byId(configuration, id)).toList();
   }
 
-  private BitSet tablesWithShortLists() {
+  /** Until a list is finished, some of its records are nowhere else. */
+  private BitSet exposedTables() {
     var tables = new BitSet();
-    configuration.getChainsList().stream()
-        .filter(chain -> isShort(chain.getListsList().getLast()))
-        .forEach(chain -> tables.set(chain.getTable()));
+    new ChainIndex(configuration)
+        .all().stream()
+            .filter(chain -> !outlivesAMember(chain, chain.getListsList().getLast()))
+            .forEach(chain -> tables.set(chain.getTable()));
     unfinished.stream()
-        .filter(each -> isShort(each.list()))
+        .filter(each -> !outlivesAMember(each.chain(), each.list()))
         .forEach(each -> tables.set(each.chain().getTable()));
     return tables;
   }
 
-  private static boolean isShort(KeeperList list) {
-    return list.getMembersCount() <= Chains.STANDBYS;
+  /** A change waits for only one standby, so an heir needs an answer from both. */
+  private boolean outlivesAMember(ListChain chain, KeeperList list) {
+    List<Seat> members = seats(list.getMembersList());
+    return members.size() > Chains.STANDBYS
+        && members.stream().skip(1).allMatch(standby -> standby.getRemovedVersion() == 0)
+        && members.stream()
+            .allMatch(member -> world.saves(member.getClusterId(), chain.getTable()));
   }
 }

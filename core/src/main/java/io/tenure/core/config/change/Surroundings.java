@@ -15,6 +15,9 @@ public interface Surroundings {
   /** Whether it answered, or some cluster that did is in touch with any of its hosts. */
   boolean isHeard(long cluster);
 
+  /** Whether it answered, and can place every shard of the table and save in it. */
+  boolean saves(long cluster, int table);
+
   /** How many hosts it has; 0 if it did not answer. */
   int hosts(long cluster);
 

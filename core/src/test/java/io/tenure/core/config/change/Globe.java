@@ -124,6 +124,11 @@ final class Globe implements Surroundings {
   }
 
   @Override
+  public boolean saves(long cluster, int table) {
+    return answers(cluster);
+  }
+
+  @Override
   public int hosts(long cluster) {
     return hosts.applyAsInt((int) cluster);
   }

@@ -1,0 +1,67 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.wire.HostSurvey;
+import io.tenure.placement.Site;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the departure of some hosts means for the controller's majority.
+ *
+ * @param able the voters that can be counted on
+ * @param mobile whether the leader moves voters off drained hosts
+ */
+record Votes(Terrain terrain, List<String> voters, List<String> able, boolean mobile) {
+  /** Goes by the published voters if the survey has no roll call of them. */
+  static Votes of(Terrain terrain, List<String> published, boolean mobile) {
+    HostSurvey survey = terrain.survey();
+    List<String> answering =
+        survey.getAnsweringVotersCount() > 0 ? survey.getAnsweringVotersList() : published;
+    return new Votes(
+        terrain,
+        Stream.concat(answering.stream(), survey.getSilentVotersList().stream()).toList(),
+        answering.stream().filter(terrain::lasting).toList(),
+        mobile);
+  }
+
+  /** Why the controller would stop without those hosts; null if it would not. */
+  @Nullable String shortfall(Predicate<String> absent) {
+    long left = able.stream().filter(absent.negate()).count();
+    return left > voters.size() / 2
+        ? null
+        : "the controller would have only %s of its %s voters".formatted(left, voters.size());
+  }
+
+  /** Of these drained hosts' votes, how many are yet to move. A needless last one may stay. */
+  int toMove(Set<String> hosts) {
+    boolean willMove = mobile && staying().count() >= Math.min(3, voters.size());
+    return willMove || shortfall(terrain::draining) != null
+        ? (int) voters.stream().filter(hosts::contains).count()
+        : 0;
+  }
+
+  /** Why those votes cannot move; null if they can. */
+  @Nullable String stall(Set<String> hosts) {
+    String shortfall = shortfall(terrain::draining);
+    if (shortfall == null || toMove(hosts) == 0) {
+      return null;
+    }
+    if (!mobile) {
+      return "without drained hosts, %s. Votes move once every host runs release 0.3.1"
+          .formatted(shortfall);
+    }
+    // The voters come down to three at most, so two hosts make a majority.
+    return staying().count() < Math.min(2, voters.size())
+        ? "without drained hosts, %s. Add a host, or undrain it".formatted(shortfall)
+        : null;
+  }
+
+  private Stream<String> staying() {
+    return terrain.sites().stream()
+        .map(Site::name)
+        .filter(name -> terrain.up(name) && !terrain.draining(name));
+  }
+}
