@@ -1,5 +1,6 @@
 package io.tenure.sim.run;
 
+import io.tenure.client.Claim;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -41,6 +42,11 @@ final class Workload {
     if (plan.allows(Trouble.GAME_SERVERS)) {
       harass();
     }
+    if (plan.allows(Trouble.CLASS_CHANGES)) {
+      for (SimClient server : servers) {
+        camp(server, new Catalog.Name(Plan.CHANGING, "camp-" + server.machine().name()));
+      }
+    }
   }
 
   void heal() {
@@ -59,6 +65,17 @@ final class Workload {
     servers.add(servers.size() % 2 == 0 ? server : server.likeHttp());
     for (int count = dice.between(1, 3); count > 0; count--) {
       new Player(this, server).next();
+    }
+  }
+
+  /**
+   * The object is kept for as long as its lease allows, through a change of its class too, while
+   * one game server after another asks whether it is free.
+   */
+  private void camp(SimClient server, Catalog.Name name) {
+    if (!stopped) {
+      server.activate(name.className(), name.id(), Claim.FAIL.orCreate());
+      group.world().after(dice.millis(2000, 8000), () -> camp(dice.pick(servers), name));
     }
   }
 
