@@ -12,6 +12,6 @@ table. A give-up waits 77 s.
 on clocks, as abandoning does, and must: hosts that are cut off hear nothing, and they have every copy. The only way round it is
 for each write to ask the controller.
 
-**Cost.** A primary that reaches its backups but not the controller's leader stops after 16 s. By then it has been marked down.
+**Cost.** A primary that reaches its backups but not the controller's leader stops after 15 s. By then it has been marked down.
 
 **Test.** `LostShardsTest.hostsThatAreCutFromTheirControllerStopSaving`.

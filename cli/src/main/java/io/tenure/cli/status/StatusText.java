@@ -35,7 +35,7 @@ final class StatusText {
         status.unfinished().stream().filter(list -> !status.stranded().contains(list)).toList();
     return text.append(section("The change waits for", list(status.lagging(), all)))
         .append(section("Being handed over", handovers(moving, all)))
-        .append(section("Stranded", handovers(status.stranded(), all)))
+        .append(section("Stranded", stranded(status, all)))
         .append(section("Would not yet survive a cluster's loss", list(status.unprotected(), all)))
         .append(section("Would survive a cluster's loss", list(status.protectedClasses(), all)))
         .append(section("Safe to switch off", list(status.safeToSwitchOff(), all)))
@@ -158,6 +158,14 @@ final class StatusText {
             .allMatch(each -> each.conforming() == each.shards() && each.reasons().isEmpty())
         && layout.drains().isEmpty()
         && !layout.pace().paused();
+  }
+
+  private static String stranded(Status status, boolean all) {
+    return status.stranded().isEmpty()
+        ? ""
+        : handovers(status.stranded(), all)
+            + "Bring those clusters back. For one that is destroyed, see `tenure config retire` and"
+            + " then `tenure config abandon`.\n";
   }
 
   private static String handovers(List<GroupStatus.Handover> lists, boolean all) {

@@ -9,6 +9,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.sim.group.SimClient;
+import io.tenure.sim.world.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +23,21 @@ class OldOwnersTest {
   void anOwnerIsOutwaitedThoughTheLastPointerToItsSeatIsGone() {
     Hold old = ownInBAfterAIsAbandoned();
     forgetting.giveUp("b", INVENTORY, 0);
+
+    startAgainInC();
+
+    assertThat(stage.group.node("b").sessions().live(old.getSession())).isNull();
+  }
+
+  @Test
+  void anOwnerIsOutwaitedThoughARestartGaveItsSessionAnotherMinute() {
+    Hold old = ownInBAfterAIsAbandoned();
+    forgetting.giveUp("b", INVENTORY, 0);
+    stage.run(45);
+    stage.group.hosts("b").forEach(Machine::kill);
+    stage.group.hosts("b").forEach(Machine::start);
+    stage.run(35);
+    assertThat(stage.group.node("b").sessions().live(old.getSession())).isNotNull();
 
     startAgainInC();
 

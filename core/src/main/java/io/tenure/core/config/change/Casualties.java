@@ -49,7 +49,8 @@ public final class Casualties {
   private void addAbandoned(ListChain chain) {
     var before = new Gone(next, next.getVersion() - 1);
     for (KeeperList list : chain.getListsList()) {
-      if (list.getAbandoned() && !before.abandons(list.getMembersList())) {
+      List<Integer> members = list.getMembersList();
+      if (list.getAbandoned() && Gone.in(next).abandons(members) && !before.abandons(members)) {
         lost.add(objectsOf(next, chain, Seats.byId(next, list.getMembers(0))));
       }
     }
