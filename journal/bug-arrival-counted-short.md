@@ -13,4 +13,4 @@ record again. A parcel leaves those records to be done alone, as it cannot hold 
 
 **Cost.** While a rack is away, senders keep their copies, a handover does not finish, and an import is refused.
 
-**Tests.** `ShortArrivalTest`, for each of the three.
+**Tests.** `ShortArrivalTest`, for each of the three. Its `aWriteThatAGrantHasShownOutlastsTwoRacks` is expected to fail.

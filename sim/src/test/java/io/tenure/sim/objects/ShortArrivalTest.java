@@ -3,6 +3,7 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
+import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.PrimaryHandle;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rack of b goes silent just as a record arrives, so that it commits on the other two alone. */
 class ShortArrivalTest {
@@ -67,6 +69,33 @@ class ShortArrivalTest {
     silent.resume();
     stage.run(30);
     assertThat(stage.await(importIntoB())).containsExactly(RestoreOutcome.RESTORE_IDENTICAL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "unknown-write-shown-short: a grant shows an unknown write that is on two racks, and their loss undoes it",
+      withExceptions = AssertionError.class)
+  void aWriteThatAGrantHasShownOutlastsTwoRacks() {
+    Holding owner = stage.hold("b", "inventory", ID);
+    stage.await(stage.client("b").write(owner, "before"));
+    stage.refusal(stage.client("b").write(owner, STATE));
+    stage.await(stage.client("b").release(owner));
+    String shown = stage.get("b", "inventory", ID);
+
+    List<Machine<Node>> lost =
+        stage.group.hosts("b").stream().filter(host -> host != silent).toList();
+    lost.forEach(Machine::powerOff);
+    lost.forEach(host -> host.disk().wipe());
+    silent.restart();
+    stage.run(3);
+    List<String> names = lost.stream().map(Machine::name).toList();
+    stage.await(stage.group.persist(() -> silent.get().controller().recover(names, true)));
+    lost.forEach(Machine::start);
+    stage.killClient("b");
+    stage.run(30);
+
+    assertThat(stage.get("b", "inventory", ID)).isEqualTo(shown);
   }
 
   private Async<List<RestoreOutcome>> importIntoB() {
