@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 import time
 import unittest
 from unittest import mock
@@ -188,12 +189,15 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                     await asyncio.wait([claim])
                     self.assertTrue(claim.cancelled())
 
+    @unittest.skipUnless(sys.platform == "linux", "only Linux has a boot clock")
     async def test_a_lease_runs_out_while_the_machine_is_suspended(self) -> None:
         async with Tenure(*self.seeds) as tenure:
             owned = await tenure.activate("c", "p")
-            with mock.patch("time.time", side_effect=lambda real=time.time: real() + 61):
+            with mock.patch("time.time", return_value=time.time() + 61):
+                self.assertTrue(owned.is_owned())
+            woken = time.clock_gettime(time.CLOCK_BOOTTIME) + 61
+            with mock.patch("time.clock_gettime", return_value=woken):
                 self.assertFalse(owned.is_owned())
-            self.assertFalse(owned.is_owned())
 
 
 if __name__ == "__main__":

@@ -47,7 +47,7 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
   private final Queue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.due() - b.due()));
   private final Map<String, Integer> dials = new HashMap<>();
   private final AtomicBoolean asleep = new AtomicBoolean();
-  private final SleepWatch sleep = new SleepWatch(System::nanoTime, System::currentTimeMillis);
+  private final SleepWatch sleep = SleepWatch.ofThisMachine();
   private volatile boolean closed;
   private volatile Runnable onCrash = () -> {};
 

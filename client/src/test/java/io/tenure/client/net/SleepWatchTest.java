@@ -5,18 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class SleepWatchTest {
-  private long nanos = -5;
-  private long millis = 1_800_000_000_000L;
-  private final SleepWatch watch = new SleepWatch(() -> nanos, () -> millis);
+  private static final long MINUTE = 60_000_000_000L;
+
+  private long wall = 1_000_000 * MINUTE;
+  private long boot = 7 * MINUTE;
+  private final SleepWatch watch = new SleepWatch(() -> -5, () -> wall, () -> boot);
 
   @Test
-  void countsOnlyTheTimeForWhichTheWallClockRanAheadAlone() {
-    nanos += 3_000_000_000L;
-    millis += 3_000;
+  void countsASuspension() {
+    wall += MINUTE;
+    boot += MINUTE;
+    assertThat(watch.sleptNanos()).isEqualTo(MINUTE);
+  }
+
+  @Test
+  void aWallClockThatIsSetEitherWayCountsForNothing() {
+    wall += 60 * MINUTE;
     assertThat(watch.sleptNanos()).isZero();
-    millis -= 60_000;
+    wall -= 90 * MINUTE;
     assertThat(watch.sleptNanos()).isZero();
-    millis += 20_000;
-    assertThat(watch.sleptNanos()).isEqualTo(20_000_000_000L);
   }
 }
