@@ -12,11 +12,18 @@ import java.util.List;
  */
 record History(List<TermSpan> spans) {
   /** Starts a term after the log's last entry. Terms that wrote nothing are left out. */
-  History begin(long term, long last) {
+  History begin(long term, long last, boolean shortHanded) {
     var result = new ArrayList<>(spans);
     result.removeIf(span -> span.getFirst() > last);
-    result.add(TermSpan.newBuilder().setTerm(term).setFirst(last + 1).build());
+    result.add(TermSpan.newBuilder().setTerm(term).setFirst(last + 1).setShortHanded(shortHanded).build());
     return new History(result);
+  }
+
+  /** Whether every term after that one, up to the position, was short-handed. */
+  boolean isShortHandedAfter(long term, long position) {
+    return spans.stream()
+        .filter(span -> span.getTerm() > term && span.getFirst() <= position)
+        .allMatch(TermSpan::getShortHanded);
   }
 
   /** Forgets the terms that ended before a position. */

@@ -36,6 +36,7 @@ public final class Replica {
   private long term;
   private History history;
   private Ranges gaps;
+  private boolean slightGaps;
   private long horizon;
   private boolean inDoubt;
   private long promised;
@@ -53,6 +54,7 @@ public final class Replica {
     promised = term;
     history = new History(meta.getHistoryList());
     gaps = Ranges.of(meta.getGapsList());
+    slightGaps = meta.getSlightGaps();
     horizon = meta.getHorizon();
     inDoubt = meta.getInDoubt();
     if (horizon > 0) {
@@ -102,6 +104,18 @@ public final class Replica {
     return !gaps.isEmpty();
   }
 
+  /**
+   * After a rebuild: does without what it missed, if that was only what a short-handed term may
+   * commit. A survivor that never came back lacks the same, and the layers above allow for that.
+   */
+  public void forgoSlightGaps() {
+    if (slightGaps && hasGaps()) {
+      probe.count("shard_gaps_forgone");
+      gaps = Ranges.NONE;
+      disk.setMeta(meta());
+    }
+  }
+
   /** Whether the disk durably covers every committed position, with nothing damaged. */
   public boolean complete() {
     return gaps.isEmpty() && unsyncedPages == 0 && disk.damaged().isEmpty();
@@ -120,11 +134,11 @@ public final class Replica {
   }
 
   /** Starts a term as its primary, whose own tail is the term's. */
-  public TermStart lead(long newTerm) {
+  public TermStart lead(long newTerm, boolean shortHanded) {
     promised = newTerm;
     term = newTerm;
     inDoubt = false;
-    history = history.begin(newTerm, disk.last());
+    history = history.begin(newTerm, disk.last(), shortHanded);
     disk.setMeta(meta());
     return TermStart.newBuilder()
         .addAllHistory(history.spans())
@@ -158,6 +172,12 @@ public final class Replica {
     }
     long committed = Math.max(disk.committed(), start.getCommitted());
     history = theirs;
+    // It has all that its own last term acknowledged, having been a member.
+    slightGaps =
+        (gaps.isEmpty() || slightGaps)
+            && disk.committed() > 0
+            && !inDoubt
+            && theirs.isShortHandedAfter(term, committed);
     gaps = gaps.plus(disk.committed(), committed);
     expectedBytes = start.getBytes();
     disk.reset(meta(), committed, Math.max(committed, Math.min(agreed, disk.last())));
@@ -189,6 +209,7 @@ public final class Replica {
       if (disk.records() > 0) {
         probe.count("shard_behind_horizon");
       }
+      slightGaps = false;
       gaps = gaps.plus(0, position);
       disk.discard(meta(), position);
     }
@@ -293,6 +314,7 @@ public final class Replica {
         .setTerm(term)
         .addAllHistory(history.spans())
         .addAllGaps(gaps.list())
+        .setSlightGaps(slightGaps && hasGaps())
         .setHorizon(horizon)
         .setInDoubt(inDoubt)
         .build()

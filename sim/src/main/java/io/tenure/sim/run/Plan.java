@@ -42,9 +42,23 @@ record Plan(
 
   private static final List<String> REGIONS = List.of("use", "deu", "jpn", "aus", "bra", "zaf");
 
-  /** One rack has every record only if no other fault has just left it out of a shard. */
+  /** Those that leave every disk as it was, and end when told to. */
   private static final Set<Trouble> BESIDE_DISASTER =
-      EnumSet.of(Trouble.DUPLICATION, Trouble.CLOCKS, Trouble.GAME_SERVERS, Trouble.MEMBERSHIP);
+      EnumSet.of(
+          Trouble.KILL,
+          Trouble.STOP,
+          Trouble.POWER_LOSS,
+          Trouble.PAUSE,
+          Trouble.LOSS,
+          Trouble.DUPLICATION,
+          Trouble.REORDERING,
+          Trouble.STRAGGLERS,
+          Trouble.HOST_CUT,
+          Trouble.ONE_WAY_CUT,
+          Trouble.CLUSTER_CUT,
+          Trouble.CLOCKS,
+          Trouble.GAME_SERVERS,
+          Trouble.MEMBERSHIP);
 
   /** What keeps clusters coming and going, with many lists unfinished. */
   private static final Set<Trouble> TURNOVER =

@@ -35,6 +35,7 @@ public final class SeededRun {
   private final World world;
   private final SimGroup group;
   private final LossWatch losses;
+  private final Disaster disaster;
   private final @Nullable Archivist archivist;
 
   /**
@@ -50,6 +51,7 @@ public final class SeededRun {
     world.limitEvents(MAX_EVENTS);
     group = new SimGroup(world, plan.settings());
     losses = new LossWatch(group);
+    disaster = new Disaster(group, dice);
     // With dice of its own, so that a seed's plan is the same with backups and without.
     var own = new Dice(new SplittableRandom(seed * 31));
     archivist =
@@ -64,6 +66,7 @@ public final class SeededRun {
 
   public Outcome run() {
     Outcome.Failure failure = failureOf(this::play);
+    disaster.leaveOutShownUnknowns();
     // A wrong answer is the graver failure, and often the cause of the other.
     Outcome.Failure wrong =
         failureOf(
@@ -110,7 +113,9 @@ public final class SeededRun {
       archivist.backUpDuring(plan.span());
     }
     if (plan.allows(Trouble.DISASTER)) {
-      new Disaster(group, dice).strike(dice.pick(plan.exposed()));
+      // An operator would not declare a host lost for a fault that passes.
+      faults.heal();
+      disaster.strike(dice.pick(plan.exposed()));
     }
 
     operators.stop();

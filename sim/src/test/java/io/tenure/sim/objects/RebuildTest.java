@@ -26,8 +26,10 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import io.tenure.core.wire.CopyRequest;
 
 /**
  * One rack of cluster a is away while the others work on. They are destroyed, and it is rebuilt.
@@ -163,6 +165,49 @@ class RebuildTest {
     recover();
 
     assertThat(IDS).allMatch(id -> stage.get("a", "inventory", id).equals("sword"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_300})
+  void soHasOneThatIsBackButHasYetToCopyWhatItMissed(int secondsAway) {
+    begin(3, "a");
+    IDS.forEach(id -> stage.put("a", "inventory", id, "sword"));
+    goAway();
+    IDS.forEach(id -> stage.get("a", "inventory", id));
+    stage.run(secondsAway);
+    SimNetwork.Fault uncopied =
+        stage.world.network().drop(flight -> flight.body() instanceof CopyRequest);
+    survivor.start();
+    stage.run(8);
+    destroyTheOthers();
+    uncopied.heal();
+    recover();
+
+    assertThat(IDS).allMatch(id -> stage.get("a", "inventory", id).equals("sword"));
+    assertThat(stage.world.probe("shard_gaps_forgone")).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rebuild-undoes-shown-write: a write that was never acknowledged, but shown, is undone",
+      withExceptions = AssertionError.class)
+  void aStateThatAGrantShowedStays() {
+    begin(3, "a");
+    IDS.forEach(id -> stage.put("a", "inventory", id, "old"));
+    List<Holding> held = IDS.stream().map(id -> stage.hold("a", "inventory", id)).toList();
+    deafenTheSurvivor();
+    held.forEach(holding -> stage.client("a").write(holding, "new"));
+    stage.world.runFor(Duration.ofMillis(20));
+    stage.killClient("a");
+    goAway();
+    stage.run(15);
+    List<String> shown = IDS.stream().map(id -> stage.get("a", "inventory", id)).toList();
+    rebuild();
+
+    List<String> after = IDS.stream().map(id -> stage.get("a", "inventory", id)).toList();
+    // The checker would say the same, but only once the test is over.
+    stage.group.history().clear();
+    assertThat(after).isEqualTo(shown);
   }
 
   @Test

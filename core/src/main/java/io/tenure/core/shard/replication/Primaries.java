@@ -88,6 +88,9 @@ public final class Primaries {
         replicas.drop(replica);
         replica = replicas.findOrCreate(shard.packed());
       }
+      if (state.getRecovering() && state.getGivenUpIn() > 0) {
+        replica.forgoSlightGaps();
+      }
       enter(replica, term);
     }
     Primary primary = byShard.get(shard.packed());

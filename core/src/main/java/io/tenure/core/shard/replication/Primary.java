@@ -119,7 +119,7 @@ final class Primary {
     term = next;
     open = false;
     counted = (int) next.getMembersList().stream().filter(each -> !each.getLeaving()).count();
-    TermStart start = replica.lead(next.getNumber());
+    TermStart start = replica.lead(next.getNumber(), isShortHanded());
     termStartsAfter = start.getLast();
     retireBackups();
     for (ShardMember member : next.getMembersList().subList(1, next.getMembersCount())) {
@@ -185,10 +185,14 @@ final class Primary {
     return true;
   }
 
+  private boolean isShortHanded() {
+    return counted < term.getReplicas();
+  }
+
   /** Why a change that committed now would not count; null if it would. */
   @Nullable Refusal whyCannotMeet(Need need) {
     boolean mayFallShort =
-        need == Need.RULES || (need == Need.REPLICAS && counted < term.getReplicas());
+        need == Need.RULES || (need == Need.REPLICAS && isShortHanded());
     return mayFallShort ? whyCannotSave() : null;
   }
 
@@ -197,7 +201,7 @@ final class Primary {
     if (!term.getUnmet().isEmpty()) {
       return new Refusal(ErrorCode.RULES_UNMET, term.getUnmet(), 1000);
     }
-    if (counted < term.getReplicas()) {
+    if (isShortHanded()) {
       return new Refusal(
           ErrorCode.UNAVAILABLE,
           "shard %s has %d of its %d replicas, and no substitute yet"
@@ -383,7 +387,8 @@ final class Primary {
 
   /** Tombstones may go once every member has them, and no other copy is likely to be wanted. */
   private void considerHorizon() {
-    if (!open || !replica.complete() || !backupsComplete()) {
+    // An absent member would have to give up its records, which may be needed to rebuild from.
+    if (!open || isShortHanded() || !replica.complete() || !backupsComplete()) {
       horizonTicks = 0;
     } else if (++horizonTicks % HORIZON_TICKS == 0
         && (horizonTicks >= PATIENT_HORIZON_TICKS || !host.hasFormerMembers(replica.id))) {
