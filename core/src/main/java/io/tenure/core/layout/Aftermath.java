@@ -101,7 +101,10 @@ public final class Aftermath {
     if (recorded == null) {
       return record(pending, configuration);
     }
-    List<ShardRebuilt> orders = orders(state -> state.getGivenUpIn() < recorded.getVersion());
+    List<ShardRebuilt> orders =
+        orders(
+            state ->
+                state.getGivenUpIn() < recorded.getVersion() || Terms.isRecoveringDirectory(state));
     if (!orders.isEmpty()) {
       return map.noteRebuilt(orders);
     }
@@ -147,13 +150,16 @@ public final class Aftermath {
 
   /** The shards whose older copies an operator has since agreed to. */
   private List<ShardRebuilt> kept() {
-    return orders(state -> state.getMayBeOlder() && !isDoubted(table(state), 0));
+    long version = group.configuration().getVersion();
+    return orders(
+        state ->
+            state.getMayBeOlder() && state.getGivenUpIn() < version && !isDoubted(table(state), 0));
   }
 
   private List<ShardRebuilt> orders(Predicate<ShardState> due) {
     long version = group.configuration().getVersion();
     return map.states().stream()
-        .filter(state -> state.getGivenUpIn() < version && due.test(state))
+        .filter(due)
         .map(
             state ->
                 ShardRebuilt.newBuilder()

@@ -15,7 +15,8 @@ record History(List<TermSpan> spans) {
   History begin(long term, long last, boolean shortHanded) {
     var result = new ArrayList<>(spans);
     result.removeIf(span -> span.getFirst() > last);
-    result.add(TermSpan.newBuilder().setTerm(term).setFirst(last + 1).setShortHanded(shortHanded).build());
+    result.add(
+        TermSpan.newBuilder().setTerm(term).setFirst(last + 1).setShortHanded(shortHanded).build());
     return new History(result);
   }
 

@@ -174,9 +174,8 @@ public final class ShardMapMachine
     for (ShardRebuilt order : command.getRebuiltList()) {
       ShardId shard = ShardId.unpack(order.getShard());
       ShardState state = states.get(shard);
-      if (state != null && state.getGivenUpIn() < order.getVersion()) {
-        ShardState.Builder noted = state.toBuilder().setGivenUpIn(order.getVersion()).clearLost();
-        put(shard, noted.setMayBeOlder(order.getMayBeOlder()).build(), changed);
+      if (state != null) {
+        put(shard, rebuilt(state, order), changed);
       }
     }
     for (TermIssue issue :
@@ -264,6 +263,23 @@ public final class ShardMapMachine
             ? ShardState.newBuilder().setPlacement(state.getPlacement())
             : state.toBuilder();
     return result.setGivenUpIn(version).build();
+  }
+
+  /** The directory was given up whole, so it waits for no disk, and starts again empty. */
+  private static ShardState rebuilt(ShardState state, ShardRebuilt order) {
+    if (Terms.isRecoveringDirectory(state)) {
+      return ShardState.newBuilder()
+          .setPlacement(state.getPlacement())
+          .setGivenUpIn(order.getVersion())
+          .build();
+    }
+    return state.getGivenUpIn() >= order.getVersion()
+        ? state
+        : state.toBuilder()
+            .setGivenUpIn(order.getVersion())
+            .setMayBeOlder(order.getMayBeOlder())
+            .clearLost()
+            .build();
   }
 
   private static ShardState declined(ShardState state, TermProgress progress) {

@@ -71,6 +71,10 @@ public final class Terms {
     return term.getMembersCount() < term.getReplicas();
   }
 
+  public static boolean isRecoveringDirectory(ShardState state) {
+    return state.getRecovering() && state.getPlacement().getTable() == ShardId.DIRECTORY;
+  }
+
   /** Whether the open term can serve only once a former member has supplied what it lacks. */
   public static boolean lacksCompleteMember(ShardState state) {
     return state.getPrimaryFilling() && state.getCompleteCount() == 0 && !state.hasNext();

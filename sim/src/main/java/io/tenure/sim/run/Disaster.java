@@ -1,5 +1,6 @@
 package io.tenure.sim.run;
 
+import io.tenure.check.Call;
 import io.tenure.core.Node;
 import io.tenure.core.rpc.Async;
 import io.tenure.sim.group.BrokenInvariant;
@@ -7,7 +8,6 @@ import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
-import io.tenure.check.Call;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -39,8 +39,11 @@ final class Disaster {
             .filter(host -> !group.tags(host).equals(group.tags(survivor)))
             .toList();
     world.count("fault_disaster");
-    // Hosts that have just come back may have yet to copy what they missed.
     world.runFor(dice.millis(1_000, 10_000));
+    // A host that has just come back has every write. A substitute that is being filled has not.
+    if (group.hosts(cluster).size() > 3) {
+      world.pollWithin(Duration.ofMinutes(3), () -> isWhole(survivor.get()));
+    }
     struck = cluster;
     awayUs = world.nowNanos() / 1000;
     Runnable comeBack =
@@ -71,8 +74,8 @@ final class Disaster {
   }
 
   /**
-   * Takes out of the history each object that met a known bug: while the survivors were away, a call
-   * showed a write or delete that was never acknowledged, and which the rebuild then undoes.
+   * Takes out of the history each object that met a known bug: while the survivors were away, a
+   * call showed a write or delete that was never acknowledged, and which the rebuild then undoes.
    */
   void leaveOutShownUnknowns() {
     List<Call> history = group.history();
@@ -103,6 +106,12 @@ final class Disaster {
             .toList();
     return causes.stream().noneMatch(Call::ok)
         && causes.stream().anyMatch(call -> call.endUs() > awayUs);
+  }
+
+  private static boolean isWhole(Node host) {
+    return host.shards().map().states().stream()
+        .allMatch(
+            shard -> !shard.hasNext() && shard.getSettledTerm() == shard.getOpen().getNumber());
   }
 
   /** Has the rack miss a while of the cluster's work, or not. Gives what ends its absence. */

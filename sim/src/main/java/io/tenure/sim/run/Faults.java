@@ -233,10 +233,8 @@ final class Faults {
     return switch (kind) {
       case CLONE -> group.cloneOf(host).start()::kill;
       case CORRUPTION -> {
-        // A host that has lost every copy of its identity waits for an operator.
-        List<String> files = disk.list().stream().filter(name -> !name.endsWith(".copy")).toList();
-        if (!files.isEmpty()) {
-          disk.corrupt(dice.pick(files));
+        if (!disk.list().isEmpty()) {
+          disk.corrupt(dice.pick(disk.list()));
         }
         yield dice.oneIn(2) ? host::restart : () -> {};
       }

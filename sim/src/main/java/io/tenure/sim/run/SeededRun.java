@@ -115,6 +115,10 @@ public final class SeededRun {
     if (plan.allows(Trouble.DISASTER)) {
       // An operator would not declare a host lost for a fault that passes.
       faults.heal();
+      // A version that only the lost hosts of a lone cluster had would be known to nobody.
+      if (plan.sites().size() == 1) {
+        operators.stop();
+      }
       disaster.strike(dice.pick(plan.exposed()));
     }
 

@@ -13,6 +13,7 @@ import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Empty;
@@ -26,10 +27,9 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.tenure.core.wire.CopyRequest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One rack of cluster a is away while the others work on. They are destroyed, and it is rebuilt.
@@ -189,7 +189,8 @@ class RebuildTest {
 
   @Test
   @ExpectedToFail(
-      value = "rebuild-undoes-shown-write: a write that was never acknowledged, but shown, is undone",
+      value =
+          "rebuild-undoes-shown-write: a write that was never acknowledged, but shown, is undone",
       withExceptions = AssertionError.class)
   void aStateThatAGrantShowedStays() {
     begin(3, "a");

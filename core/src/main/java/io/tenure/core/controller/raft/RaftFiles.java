@@ -29,11 +29,16 @@ import org.slf4j.LoggerFactory;
  * from the start of its page. So the mark is true whether or not the log's write lands, and need
  * not wait for it, which on slow disks would cost a leader its quorum. A bad record that neither
  * that nor its {@link Parity} can mend ends the log, which is known to be short if it then ends
- * below the mark. A bad checkpoint is an empty disk. The caller has one write open at a time.
+ * below the mark. A bad checkpoint with no copy is an empty disk. The caller has one write open at
+ * a time.
  */
 final class RaftFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftFiles.class);
   private static final String CHECKPOINT = "controller.raft";
+
+  /** A sole voter has no other to take the state from. */
+  private static final String COPY = CHECKPOINT + ".copy";
+
   private static final String LOG = "controller.log";
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
   private static final int MAX_LOG_BYTES = 64 << 20;
@@ -54,7 +59,8 @@ final class RaftFiles {
   }
 
   VoterCheckpoint load() {
-    ByteString bytes = ports.disk().load(CHECKPOINT);
+    ByteString first = ports.disk().load(CHECKPOINT);
+    ByteString bytes = first != null ? first : ports.disk().load(COPY);
     if (bytes == null) {
       return VoterCheckpoint.getDefaultInstance();
     }
@@ -65,6 +71,11 @@ final class RaftFiles {
     }
     salt = checkpoint.getSalt();
     var state = checkpoint.toBuilder();
+    if (first == null) {
+      // An earlier release may have gone on without keeping the copy up to date.
+      LOGGER.warn("{} finds {} damaged, and reads its copy", ports.self(), CHECKPOINT);
+      state.setTruncated(true);
+    }
     var entries = new ArrayList<ControlEntry>(checkpoint.getEntriesList());
     Disk.File file = ports.disk().open(LOG);
     MarkFiles.Mark mark = marks.recover(salt);
@@ -133,13 +144,18 @@ final class RaftFiles {
     return checkpointed && logEnd < MAX_LOG_BYTES;
   }
 
-  void checkpoint(VoterCheckpoint.Builder state, Runnable synced) {
+  void checkpoint(VoterCheckpoint.Builder state, boolean sole, Runnable synced) {
     salt = ports.random().nextLong();
     logEnd = 0;
     checkpointed = true;
     ByteString bytes =
         state.setFormat(Formats.VERSION).setDisk(disk).setSalt(salt).build().toByteString();
-    ports.disk().save(CHECKPOINT, bytes, synced);
+    if (sole) {
+      ports.disk().save(CHECKPOINT, bytes, () -> ports.disk().save(COPY, bytes, synced));
+    } else {
+      ports.disk().delete(COPY);
+      ports.disk().save(CHECKPOINT, bytes, synced);
+    }
   }
 
   /**

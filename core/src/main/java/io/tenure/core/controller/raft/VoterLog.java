@@ -220,7 +220,7 @@ final class VoterLog {
       if (Marks.before(last(), onceReached)) {
         state.setOnceReached(onceReached);
       }
-      files.checkpoint(self == null ? state : state.setSelf(self.toId()), synced);
+      files.checkpoint(self == null ? state : state.setSelf(self.toId()), isSole(), synced);
     } else {
       var delta =
           VoterDelta.newBuilder()

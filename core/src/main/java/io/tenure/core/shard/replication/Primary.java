@@ -191,8 +191,7 @@ final class Primary {
 
   /** Why a change that committed now would not count; null if it would. */
   @Nullable Refusal whyCannotMeet(Need need) {
-    boolean mayFallShort =
-        need == Need.RULES || (need == Need.REPLICAS && isShortHanded());
+    boolean mayFallShort = need == Need.RULES || (need == Need.REPLICAS && isShortHanded());
     return mayFallShort ? whyCannotSave() : null;
   }
 
