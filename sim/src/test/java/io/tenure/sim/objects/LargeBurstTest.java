@@ -12,8 +12,10 @@ import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.gateway.Caller;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.PageRequest;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
@@ -27,6 +29,7 @@ import io.tenure.protocol.wire.Write;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.HeapGauge;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -135,6 +138,16 @@ final class LargeBurstTest {
             .findAny()
             .orElseThrow()
             .seat();
+    // The other shards' pages wait for the first one's.
+    SimNetwork.Fault late =
+        world
+            .network()
+            .hold(
+                flight ->
+                    flight.body() instanceof ClusterRequest asked
+                        && asked.hasPage()
+                        && asked.getPage().getHash() == 0);
+    world.after(Duration.ofMillis(100), late::heal);
     Set<String> listed = new HashSet<>();
     long cursor = 0;
     for (long hash = 0; hash < Pages.HASH_END; ) {
@@ -264,7 +277,12 @@ final class LargeBurstTest {
     return group.node(cluster);
   }
 
+  /** Every shard gets an object. */
   private static String id(int n) {
-    return "world-" + n;
+    return IntStream.iterate(0, k -> k + 1)
+        .mapToObj(k -> "world-" + n + "-" + k)
+        .filter(id -> Ids.shard(Ids.hash(id), SHARDS) == n % SHARDS)
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -6,11 +6,13 @@ import static io.tenure.sim.world.HeapGauge.STATES;
 import static io.tenure.sim.world.HeapGauge.largestState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
+import io.tenure.core.wire.ReplicaMeta;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.protocol.Limits;
 import io.tenure.sim.world.HeapGauge;
@@ -120,7 +122,7 @@ final class LargeTailTest extends OnSpareHosts {
   }
 
   @Test
-  void aDiskWithPartOfTheStartingTailDoesNotClaimTheTerm() {
+  void aDiskWithPartOfTheStartingTailDoesNotClaimTheTerm() throws InvalidProtocolBufferException {
     // A restart forgets the last commits, so these acknowledged saves are in every disk's tail.
     PrimaryHandle primary = cluster.primary();
     cluster.world.await(
@@ -140,6 +142,8 @@ final class LargeTailTest extends OnSpareHosts {
     List.of(a, b).forEach(name -> cluster.machine(name).start());
     cluster.until(() -> cluster.host(d).store.replica(SHARD.packed()).last() == 2);
     cluster.world.runFor(Duration.ofMillis(100));
+    Store.Replica part = cluster.host(d).store.replica(SHARD.packed());
+    assertThat(ReplicaMeta.parseFrom(part.meta()).getTerm()).isZero();
 
     String leader = cluster.state(SHARD).getNext().getMembers(0).getHost();
     kill(a, b, d);
