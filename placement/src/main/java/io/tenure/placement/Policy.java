@@ -32,6 +32,11 @@ public record Policy(int replicas, List<Rule> rules) {
     return new Policy(replicas, rules.stream().map(Rule::stored).toList());
   }
 
+  /** The same rules as release 0.2 reads them, comparing spellings and not meanings. */
+  public Policy asText() {
+    return new Policy(replicas, rules.stream().map(Rule::asText).toList());
+  }
+
   /** The rules whose tag is neither built in nor among those given: most likely a typing slip. */
   public List<Rule> withUnknownTag(Collection<String> known) {
     return rules.stream()

@@ -31,6 +31,10 @@ public final class Rule {
     return new RuleParser(text, true).rule();
   }
 
+  Rule asText() {
+    return new Rule(text, strict, AsText.of(form));
+  }
+
   /** False for a {@code prefer} rule. */
   public boolean strict() {
     return strict;

@@ -101,6 +101,12 @@ public final class ConfigCommand implements Subcommand {
     @Mixin Precondition only;
   }
 
+  /** The option of a change that gives objects other keepers. */
+  static final class Force {
+    @Option(names = "--force", description = "Go on even if it stops saves that work now.")
+    @Nullable Boolean given;
+  }
+
   /** The options of a change that may remove clusters. */
   static final class Removal {
     @Option(
@@ -130,12 +136,13 @@ public final class ConfigCommand implements Subcommand {
     long after;
 
     @Mixin Removal removal;
+    @Mixin Force force;
 
     @Override
     public void run() {
       var body =
           new ChangeBodies.Inject(
-              clusters, after, change.comment, removal.strand, removal.heir, null, change.dryRun);
+              clusters, after, change.comment, removal.strand, removal.heir, null, force.given, change.dryRun);
       send("/v1/config", body, removal.strand);
     }
   }
@@ -145,9 +152,11 @@ public final class ConfigCommand implements Subcommand {
     @Parameters(arity = "1..*", split = ",", paramLabel = "CLUSTER", description = "Who joins.")
     List<String> clusters;
 
+    @Mixin Force force;
+
     @Override
     public void run() {
-      var body = new ChangeBodies.Add(clusters, only.after, change.comment, change.dryRun);
+      var body = new ChangeBodies.Add(clusters, only.after, change.comment, force.given, change.dryRun);
       send("/v1/config/add", body);
     }
   }
@@ -158,12 +167,13 @@ public final class ConfigCommand implements Subcommand {
     List<String> clusters;
 
     @Mixin Removal removal;
+    @Mixin Force force;
 
     @Override
     public void run() {
       var body =
           new ChangeBodies.Retire(
-              clusters, only.after, change.comment, removal.strand, removal.heir, change.dryRun);
+              clusters, only.after, change.comment, removal.strand, removal.heir, force.given, change.dryRun);
       send("/v1/config/retire", body, removal.strand);
     }
   }

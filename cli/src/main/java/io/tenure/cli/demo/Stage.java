@@ -91,7 +91,7 @@ final class Stage {
     await("the last change to reach every host", () -> configuration().settled());
     var change =
         new ChangeBodies.Inject(
-            clusters, configuration().version(), comment, false, null, null, false);
+            clusters, configuration().version(), comment, false, null, null, null, false);
     operator.post("/v1/config", change, ConfigDocument.class);
   }
 

@@ -78,7 +78,7 @@ record Founding(
       }
       var first =
           new ChangeBodies.Inject(
-              topology.joined(), 0L, "lab up", false, null, topology.classes(), false);
+              topology.joined(), 0L, "lab up", false, null, topology.classes(), null, false);
       host.client().post("/v1/config", first, ConfigDocument.class);
     }
     return null;

@@ -46,6 +46,20 @@ class ClassApplyTest {
     }
   }
 
+  @Test
+  void soDoesAddingAClusterThatCannotBeTheStandbyThatItWouldBe() throws IOException {
+    try (var group = new LocalGroup(folder, null, null)) {
+      String host = group.hosts.get(0).httpUrl();
+      until(
+          () ->
+              assertThat(tenure("config", "add", "deu", "--host", host).output())
+                  .contains("class escrow would stop saving in use", "standby deu", "--force"));
+      assertThat(group.client(0).get("/v1/config", Map.class).get("version")).isEqualTo(1);
+
+      until(() -> assertThat(tenure("config", "add", "deu", "--force", "--host", host).status()).isZero());
+    }
+  }
+
   private Path file(String name, String keys) throws IOException {
     return Files.writeString(
         folder.resolve(name + ".yaml"), "inventory: {survive: rack, " + keys + "}");

@@ -1,5 +1,7 @@
 package io.tenure.core.config;
 
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -60,11 +62,18 @@ public final class Operator {
 
   /** Completes once a majority of the new list has the version. */
   public Async<ChangeOutcome> change(ChangeRequest request) {
+    return change(request, (_, _) -> Async.DONE);
+  }
+
+  /**
+   * @param review is shown the present version and the very one that would follow, and may refuse
+   */
+  public Async<ChangeOutcome> change(ChangeRequest request, BiFunction<Configuration, Configuration, Async<Done>> review) {
     List<String> named = request.change().clusters();
     return Async.attempt(() -> admit(request))
         .then(admitted -> Delays.until(parts.scheduler(), DISCOVERY_NANOS, () -> discovered(named)))
         .then(waited -> surveyor.survey(named))
-        .then(survey -> plan(request, survey));
+        .then(survey -> plan(request, survey, review));
   }
 
   /** This host's configuration. Refused while its disk may have put it back to an earlier one. */
@@ -109,7 +118,7 @@ public final class Operator {
         && ids.stream().allMatch(a -> ids.stream().allMatch(b -> cards.measured(a, b).isPresent()));
   }
 
-  private Async<ChangeOutcome> plan(ChangeRequest request, Survey survey) {
+  private Async<ChangeOutcome> plan(ChangeRequest request, Survey survey, BiFunction<Configuration, Configuration, Async<Done>> review) {
     Configuration current = parts.held().get();
     if (current.getVersion() == 0) {
       belonging.requireNoneAhead(request, survey);
@@ -139,11 +148,11 @@ public final class Operator {
                   appended(base, next));
             })
         .then(
-            outcome -> carryOut(request, base, outcome.configuration(), survey).map(_ -> outcome));
+            outcome -> carryOut(request, base, outcome.configuration(), survey, () -> review.apply(base, outcome.configuration())).map(_ -> outcome));
   }
 
   private Async<Done> carryOut(
-      ChangeRequest request, Configuration base, Configuration next, Survey survey) {
+      ChangeRequest request, Configuration base, Configuration next, Survey survey, Supplier<Async<Done>> review) {
     requireLiveMajority("now joined", Seats.joined(base), survey);
     requireLiveMajority("that would be joined", Seats.joined(next), survey);
     requireSameTerms(next, survey);
@@ -152,7 +161,7 @@ public final class Operator {
     Configuration grouped = base.toBuilder().setGroup(next.getGroup()).build();
     return (base.getVersion() == 0
             ? founding.clearTheWay(grouped, next, request.dryRun())
-            : settled(base, survey))
+            : settled(base, survey).then(_ -> review.get()))
         .then(settled -> request.dryRun() ? Async.DONE : decide(grouped, next));
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
@@ -68,7 +69,7 @@ public final class Layout {
     this.map = map;
     cluster = ports.self().cluster();
     orders = new Orders(controller);
-    tables = new Tables(group, roster);
+    tables = new Tables(group, roster, controller);
     roster.domains().define(tables::domainsOf);
     roster.domains().defineDrained(this::shedsVote);
     surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
@@ -124,7 +125,12 @@ public final class Layout {
 
   /** What each joined cluster would do under these classes, class by class. */
   public Async<List<ClassEffect>> preview(List<ObjectClass> classes) {
-    return Async.attempt(() -> previews.effects(classes));
+    return Async.attempt(() -> previews.effects(classes, group.configuration()));
+  }
+
+  /** Finds the saves that work under one configuration and would stop under the next. */
+  public Async<SaveReview> reviewSaves(Configuration present, Configuration planned) {
+    return Async.attempt(() -> new SaveReviewer(previews, present, planned).review());
   }
 
   /**

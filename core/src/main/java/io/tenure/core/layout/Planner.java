@@ -126,6 +126,7 @@ final class Planner {
     health.onChange(this::hostsChanged);
     orders.onChange(this::planSoon);
     group.onChange(this::configurationChanged);
+    controller.onUpgrade(this::configurationChanged);
     surveyor.onNotice(this::checkDisks);
     map.onChange(
         _ -> {

@@ -1,5 +1,7 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.wire.Configuration;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.config.Group;
@@ -30,6 +32,7 @@ import java.util.stream.Stream;
 /** Asks each cluster to plan for classes that are not yet applied, and to change nothing. */
 final class Previews {
   private static final long ASK_NANOS = SECONDS.toNanos(4);
+  private static final long LAST_CHANCE_NANOS = MILLISECONDS.toNanos(500);
   private static final int CONTACTS_TRIED = 2;
   // A search for every shard of the largest table, unless its rules are badly tangled.
   private static final long EFFORT_LIMIT = 32_768;
@@ -65,8 +68,8 @@ final class Previews {
         ClassPreviewRequest.class, Messenger.Scope.GROUP, (_, request) -> here(request));
   }
 
-  Async<List<ClassEffect>> effects(List<ObjectClass> classes) {
-    return askAll(classes)
+  Async<List<ClassEffect>> effects(List<ObjectClass> classes, Configuration joining) {
+    return askAll(classes, joining)
         .map(
             answers -> {
               var effects = new ArrayList<ClassEffect>();
@@ -80,7 +83,7 @@ final class Previews {
   }
 
   Async<List<String>> checkRules(List<ObjectClass> classes) {
-    return askAll(classes)
+    return askAll(classes, group.configuration())
         .map(
             answers -> {
               answers.forEach(Previews::requireRoom);
@@ -162,10 +165,10 @@ final class Previews {
   }
 
   /** Every joined cluster, or before the first configuration, this one. */
-  private Async<List<Answer>> askAll(List<ObjectClass> classes) {
+  private Async<List<Answer>> askAll(List<ObjectClass> classes, Configuration joining) {
     var request = ClassPreviewRequest.newBuilder().addAllClasses(classes).build();
     var answers = new ArrayList<Async<Answer>>();
-    for (Seat seat : group.configuration().getSeatsList()) {
+    for (Seat seat : joining.getSeatsList()) {
       if (seat.getRemovedVersion() == 0) {
         boolean own = seat.getClusterId() == controller.clusterId();
         answers.add(
@@ -190,8 +193,10 @@ final class Previews {
     if (contact == null) {
       return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "none of its hosts is known"));
     }
+    // In an outage the operator should not wait long for a cluster that is known to be silent.
+    long patience = group.seemsDark(seat) ? group.roundTripNanos(seat) + LAST_CHANCE_NANOS : ASK_NANOS;
     return messenger
-        .call(contact, request, ClassPreviewReply.class, ASK_NANOS)
+        .call(contact, request, ClassPreviewReply.class, patience)
         .recover(
             refusal -> {
               group.contacted(seat, contact, refusal.code() != ErrorCode.UNKNOWN);
@@ -202,7 +207,7 @@ final class Previews {
   private Async<ClassPreviewReply> here(ClassPreviewRequest request) {
     var tables = new ArrayList<Table>();
     try {
-      request.getClassesList().forEach(objects -> tables.add(Table.of(objects)));
+      request.getClassesList().forEach(objects -> tables.add(present.read(objects)));
     } catch (IllegalArgumentException bad) {
       throw new Refusal(ErrorCode.INVALID, String.valueOf(bad.getMessage()));
     }

@@ -1,5 +1,7 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Release;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.shard.ShardId;
@@ -48,13 +50,16 @@ final class Tables {
 
   private final Group group;
   private final Roster roster;
+  private final Controller controller;
   private final Map<Roster.Host, List<String>> domainsOfHosts = new HashMap<>();
   private @Nullable List<Table> tables;
   private long version;
   private List<ObjectClass> classes = List.of();
   private long edition;
+  private boolean byMeaning;
 
-  Tables(Group group, Roster roster) {
+  Tables(Group group, Roster roster, Controller controller) {
+    this.controller = controller;
     this.group = group;
     this.roster = roster;
     roster.onChange(() -> tables = null);
@@ -71,17 +76,29 @@ final class Tables {
       version = configuration.getVersion();
       classes = configuration.getClassesList();
     }
-    if (tables == null) {
+    if (tables == null || byMeaning != controller.clusterRuns(Release.V0_3)) {
+      byMeaning = controller.clusterRuns(Release.V0_3);
       edition++;
       domainsOfHosts.clear();
       tables = new ArrayList<>();
       if (version > 0) {
-        List<Table> ofClasses = classes.stream().map(Table::of).toList();
+        List<Table> ofClasses = classes.stream().map(this::read).toList();
         tables.add(directory(Domain.usedBy(ofClasses.stream().map(Table::policy).toList())));
         tables.addAll(ofClasses);
       }
     }
     return tables;
+  }
+
+  /**
+   * The planner and the primaries must agree on what a rule forbids, or saves would be refused for
+   * a move that never comes. So all read it as release 0.2 does for as long as any may run that.
+   */
+  Table read(ObjectClass objects) {
+    Table table = Table.of(objects);
+    return controller.clusterRuns(Release.V0_3)
+        ? table
+        : new Table(table.number(), table.name(), table.policy().asText(), table.domains());
   }
 
   /** Changes whenever the rules or the roster may have. */

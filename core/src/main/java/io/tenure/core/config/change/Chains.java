@@ -119,14 +119,16 @@ public final class Chains {
             .sorted(
                 Comparator.<Seat, Boolean>comparing(seat -> !named.contains(seat.getCluster()))
                     .thenComparing(seat -> !(sameHolder && present.contains(seat.getId())))
-                    .thenComparing(nearestTo(holder, world)))
+                    .thenComparing(nearestTo(holder, List.of(type), world)))
             .limit(type.getSurvivesCluster() ? STANDBYS : 0);
     return Stream.concat(Stream.of(holder), standbys).map(Seat::getId).toList();
   }
 
-  /** Clusters that answer come before those that do not. */
-  static Comparator<Seat> nearestTo(Seat origin, Surroundings world) {
+  /** Clusters that answer come first, and of those the ones that can save these classes. */
+  static Comparator<Seat> nearestTo(Seat origin, List<ObjectClass> classes, Surroundings world) {
     return Comparator.<Seat, Boolean>comparing(seat -> !world.answers(seat.getClusterId()))
+        .thenComparingLong(
+            seat -> classes.stream().filter(type -> !world.saves(seat.getClusterId(), type.getTable())).count())
         .thenComparingLong(
             seat -> world.roundTripMicros(origin.getClusterId(), seat.getClusterId()))
         .thenComparingInt(Seat::getId);

@@ -194,7 +194,7 @@ public final class NextConfiguration {
     Seat heir =
         staying.stream()
             .filter(seat -> name == null || seat.getCluster().equals(name))
-            .min(Chains.nearestTo(leaving, world))
+            .min(Chains.nearestTo(leaving, current.getClassesList(), world))
             .orElseThrow(
                 () -> invalid("the heir must be one that stays: %s", Seats.listed(staying)));
     if (!world.answers(heir.getClusterId())) {

@@ -16,6 +16,11 @@ public final class ChangeBodies {
     @Nullable String comment();
 
     boolean dryRun();
+
+    /** True to make the change even if it stops saves that work now. */
+    default @Nullable Boolean force() {
+      return null;
+    }
   }
 
   /**
@@ -30,12 +35,13 @@ public final class ChangeBodies {
       boolean strand,
       @Nullable String heir,
       @Nullable Map<String, ClassEntry> classes,
+      @Nullable Boolean force,
       boolean dryRun)
       implements Body {}
 
   /** {@code POST /v1/config/add}. */
   public record Add(
-      List<String> clusters, @Nullable Long after, @Nullable String comment, boolean dryRun)
+      List<String> clusters, @Nullable Long after, @Nullable String comment, @Nullable Boolean force, boolean dryRun)
       implements Body {}
 
   /** {@code POST /v1/config/retire}. */
@@ -45,6 +51,7 @@ public final class ChangeBodies {
       @Nullable String comment,
       boolean strand,
       @Nullable String heir,
+      @Nullable Boolean force,
       boolean dryRun)
       implements Body {}
 

@@ -1,5 +1,6 @@
 package io.tenure.host.api.config;
 
+import io.tenure.core.layout.SaveReview;
 import io.tenure.core.layout.ClassEffect;
 import io.tenure.core.layout.Layout;
 import io.tenure.core.rpc.Async;
@@ -28,54 +29,15 @@ final class ClassReviewer {
   }
 
   static Async<Findings> review(Layout layout, Configuration present, Configuration planned) {
-    return new ClassReviewer(present, planned).askClusters(layout);
-  }
-
-  private Async<Findings> askClusters(Layout layout) {
+    var reviewer = new ClassReviewer(present, planned);
     return layout
-        .checkRules(changed)
-        .then(
-            remarks ->
-                layout
-                    .preview(changed)
-                    .then(
-                        after ->
-                            asTheyAre(layout, after)
-                                .map(
-                                    now -> {
-                                      after.forEach(effect -> compareSaves(now, effect));
-                                      return new Findings(
-                                          after, new ClassReview(changes, harms, remarks));
-                                    })));
+        .checkRules(reviewer.changed)
+        .then(remarks -> layout.reviewSaves(present, planned).map(saves -> reviewer.findings(saves, remarks)));
   }
 
-  /** Where saves would be refused, finds out whether they are already: a mend needs no force. */
-  private Async<List<ClassEffect>> asTheyAre(Layout layout, List<ClassEffect> after) {
-    List<ObjectClass> troubled =
-        before.values().stream()
-            .filter(
-                type ->
-                    after.stream()
-                        .anyMatch(e -> refusesSaves(e) && e.className().equals(type.getName())))
-            .toList();
-    return troubled.isEmpty() ? Async.of(List.of()) : layout.preview(troubled);
-  }
-
-  private void compareSaves(List<ClassEffect> now, ClassEffect after) {
-    for (ClassEffect was : now) {
-      if (was.cluster().equals(after.cluster())
-          && was.className().equals(after.className())
-          && refusesSaves(after)
-          && (!refusesSaves(was) || after.unmetShards() > was.unmetShards())) {
-        harms.add(
-            "class %s would stop saving in %s (%s)"
-                .formatted(after.className(), after.cluster(), String.join("; ", after.reasons())));
-      }
-    }
-  }
-
-  private static boolean refusesSaves(ClassEffect effect) {
-    return effect.answered() && !effect.feasible();
+  private Findings findings(SaveReview saves, List<String> remarks) {
+    harms.addAll(saves.harms());
+    return new Findings(saves.placement(), new ClassReview(changes, harms, remarks));
   }
 
   private void compare(ObjectClass type) {

@@ -1,5 +1,8 @@
 package io.tenure.host.api.config;
 
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Configuration;
+import java.util.List;
 import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
@@ -33,24 +36,23 @@ public final class ConfigRoutes implements RouteSet {
         "/v1/config",
         Role.OPERATOR,
         ChangeBodies.Inject.class,
-        (call, body) -> answer(group, call, body, injection(body)));
+        (call, body) -> answer(node, call, body, injection(body)));
     router.post(
         "/v1/config/add",
         Role.OPERATOR,
         ChangeBodies.Add.class,
-        (call, body) -> answer(group, call, body, new Change.Add(body.clusters())));
+        (call, body) -> answer(node, call, body, new Change.Add(body.clusters())));
     router.post(
         "/v1/config/retire",
         Role.OPERATOR,
         ChangeBodies.Retire.class,
         (call, body) ->
-            answer(
-                group, call, body, new Change.Retire(body.clusters(), body.strand(), body.heir())));
+            answer(node, call, body, new Change.Retire(body.clusters(), body.strand(), body.heir())));
     router.post(
         "/v1/config/abandon",
         Role.OPERATOR,
         ChangeBodies.Abandon.class,
-        (call, body) -> answer(group, call, body, new Change.Abandon(body.cluster())));
+        (call, body) -> answer(node, call, body, new Change.Abandon(body.cluster())));
     router.post(
         "/v1/config/give-up",
         Role.OPERATOR,
@@ -84,11 +86,25 @@ public final class ConfigRoutes implements RouteSet {
   }
 
   private static Async<ConfigDocument> answer(
-      GroupMember group, Call call, ChangeBodies.Body body, Change change) {
-    return group
+      Node node, Call call, ChangeBodies.Body body, Change change) {
+    return node.group()
         .operator()
-        .change(request(call, body, change, body.dryRun()))
-        .map(outcome -> view(group, outcome, body.dryRun()));
+        .change(
+            request(call, body, change, body.dryRun()),
+            (present, planned) ->
+                Boolean.TRUE.equals(body.force()) ? Async.DONE : requireSavesGoOn(node, present, planned))
+        .map(outcome -> view(node.group(), outcome, body.dryRun()));
+  }
+
+  private static Async<Done> requireSavesGoOn(Node node, Configuration present, Configuration planned) {
+    String summary = planned.getHistoryList().getLast().getSummary();
+    return node.layout()
+        .reviewSaves(present, planned)
+        .map(
+            saves -> {
+              new ClassReview(List.of(summary), saves.harms(), List.of()).requireHarmless(false);
+              return Done.DONE;
+            });
   }
 
   private static Change injection(ChangeBodies.Inject body) {
