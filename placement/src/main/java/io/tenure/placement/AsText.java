@@ -7,7 +7,8 @@ record AsText(Condition meant) implements Condition {
   static Form of(Form form) {
     return switch (form) {
       case Form.Every(var condition) -> new Form.Every(new AsText(condition));
-      case Form.Count(int min, int max, var condition) -> new Form.Count(min, max, new AsText(condition));
+      case Form.Count(int min, int max, var condition) ->
+          new Form.Count(min, max, new AsText(condition));
       case Form.Spread spread -> new Form.Spread(spread.limit(), spread.tag(), true);
     };
   }
@@ -37,7 +38,8 @@ record AsText(Condition meant) implements Condition {
 
   private boolean matches(Site site, String written) {
     if (tag().equals(Site.HOST)) {
-      return written.equals(site.name()) || written.equals(site.tag(Site.CLUSTER) + "/" + site.name());
+      return written.equals(site.name())
+          || written.equals(site.tag(Site.CLUSTER) + "/" + site.name());
     }
     Quantity quantity = Quantity.parse(written);
     return quantity != null && quantity.kind() != Quantity.Kind.PLAIN

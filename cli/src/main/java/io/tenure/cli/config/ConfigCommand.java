@@ -142,7 +142,14 @@ public final class ConfigCommand implements Subcommand {
     public void run() {
       var body =
           new ChangeBodies.Inject(
-              clusters, after, change.comment, removal.strand, removal.heir, null, force.given, change.dryRun);
+              clusters,
+              after,
+              change.comment,
+              removal.strand,
+              removal.heir,
+              null,
+              force.given,
+              change.dryRun);
       send("/v1/config", body, removal.strand);
     }
   }
@@ -156,7 +163,8 @@ public final class ConfigCommand implements Subcommand {
 
     @Override
     public void run() {
-      var body = new ChangeBodies.Add(clusters, only.after, change.comment, force.given, change.dryRun);
+      var body =
+          new ChangeBodies.Add(clusters, only.after, change.comment, force.given, change.dryRun);
       send("/v1/config/add", body);
     }
   }
@@ -173,7 +181,13 @@ public final class ConfigCommand implements Subcommand {
     public void run() {
       var body =
           new ChangeBodies.Retire(
-              clusters, only.after, change.comment, removal.strand, removal.heir, force.given, change.dryRun);
+              clusters,
+              only.after,
+              change.comment,
+              removal.strand,
+              removal.heir,
+              force.given,
+              change.dryRun);
       send("/v1/config/retire", body, removal.strand);
     }
   }

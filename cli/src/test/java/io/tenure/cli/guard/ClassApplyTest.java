@@ -56,7 +56,10 @@ class ClassApplyTest {
                   .contains("class escrow would stop saving in use", "standby deu", "--force"));
       assertThat(group.client(0).get("/v1/config", Map.class).get("version")).isEqualTo(1);
 
-      until(() -> assertThat(tenure("config", "add", "deu", "--force", "--host", host).status()).isZero());
+      until(
+          () ->
+              assertThat(tenure("config", "add", "deu", "--force", "--host", host).status())
+                  .isZero());
     }
   }
 

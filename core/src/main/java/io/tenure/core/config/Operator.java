@@ -1,7 +1,5 @@
 package io.tenure.core.config;
 
-import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,7 +23,9 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.SurveyReply;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator can do at any host: change the configuration, and see how the group stands. */
@@ -68,7 +68,8 @@ public final class Operator {
   /**
    * @param review is shown the present version and the very one that would follow, and may refuse
    */
-  public Async<ChangeOutcome> change(ChangeRequest request, BiFunction<Configuration, Configuration, Async<Done>> review) {
+  public Async<ChangeOutcome> change(
+      ChangeRequest request, BiFunction<Configuration, Configuration, Async<Done>> review) {
     List<String> named = request.change().clusters();
     return Async.attempt(() -> admit(request))
         .then(admitted -> Delays.until(parts.scheduler(), DISCOVERY_NANOS, () -> discovered(named)))
@@ -118,7 +119,10 @@ public final class Operator {
         && ids.stream().allMatch(a -> ids.stream().allMatch(b -> cards.measured(a, b).isPresent()));
   }
 
-  private Async<ChangeOutcome> plan(ChangeRequest request, Survey survey, BiFunction<Configuration, Configuration, Async<Done>> review) {
+  private Async<ChangeOutcome> plan(
+      ChangeRequest request,
+      Survey survey,
+      BiFunction<Configuration, Configuration, Async<Done>> review) {
     Configuration current = parts.held().get();
     if (current.getVersion() == 0) {
       belonging.requireNoneAhead(request, survey);
@@ -148,11 +152,22 @@ public final class Operator {
                   appended(base, next));
             })
         .then(
-            outcome -> carryOut(request, base, outcome.configuration(), survey, () -> review.apply(base, outcome.configuration())).map(_ -> outcome));
+            outcome ->
+                carryOut(
+                        request,
+                        base,
+                        outcome.configuration(),
+                        survey,
+                        () -> review.apply(base, outcome.configuration()))
+                    .map(_ -> outcome));
   }
 
   private Async<Done> carryOut(
-      ChangeRequest request, Configuration base, Configuration next, Survey survey, Supplier<Async<Done>> review) {
+      ChangeRequest request,
+      Configuration base,
+      Configuration next,
+      Survey survey,
+      Supplier<Async<Done>> review) {
     requireLiveMajority("now joined", Seats.joined(base), survey);
     requireLiveMajority("that would be joined", Seats.joined(next), survey);
     requireSameTerms(next, survey);

@@ -1,6 +1,5 @@
 package io.tenure.core.layout;
 
-import io.tenure.core.wire.Configuration;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
@@ -18,6 +17,7 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.store.Store;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.LayoutCommand;
 import io.tenure.core.wire.ObjectClass;
@@ -143,13 +143,13 @@ public final class Layout {
 
   /** Starts to empty a host or a rack, and keeps it empty. */
   public Async<DrainProgress> drain(String target) {
-    return terrain()
+    return rollCall()
         .then(now -> order(LayoutCommand.newBuilder().setDrain(resolve(now, target).toString())))
         .then(_ -> drainProgress(target));
   }
 
   public Async<DrainProgress> undrain(String text) {
-    return terrain()
+    return rollCall()
         .then(
             now -> {
               Target target = resolve(now, text);
@@ -162,11 +162,11 @@ public final class Layout {
   }
 
   public Async<DrainProgress> drainProgress(String target) {
-    return current(surveyor.callRoll()).map(now -> progress(now, resolve(now, target)));
+    return rollCall().map(now -> progress(now, resolve(now, target)));
   }
 
   public Async<StopCheck> safeToStop(String target) {
-    return current(surveyor.callRoll())
+    return rollCall()
         .map(now -> departure(now, resolve(now, target)).stopCheck());
   }
 
@@ -235,6 +235,10 @@ public final class Layout {
 
   private Async<Terrain> terrain() {
     return current(surveyor.fetch());
+  }
+
+  private Async<Terrain> rollCall() {
+    return current(surveyor.callRoll());
   }
 
   /** The map may have tables that this host's configuration lacks, and it would overlook them. */

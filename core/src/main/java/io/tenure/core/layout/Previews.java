@@ -1,6 +1,5 @@
 package io.tenure.core.layout;
 
-import io.tenure.core.wire.Configuration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +13,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClassPreview;
 import io.tenure.core.wire.ClassPreviewReply;
 import io.tenure.core.wire.ClassPreviewRequest;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardPlacement;
@@ -194,7 +194,8 @@ final class Previews {
       return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "none of its hosts is known"));
     }
     // In an outage the operator should not wait long for a cluster that is known to be silent.
-    long patience = group.seemsDark(seat) ? group.roundTripNanos(seat) + LAST_CHANCE_NANOS : ASK_NANOS;
+    long patience =
+        group.seemsDark(seat) ? group.roundTripNanos(seat) + LAST_CHANCE_NANOS : ASK_NANOS;
     return messenger
         .call(contact, request, ClassPreviewReply.class, patience)
         .recover(

@@ -26,7 +26,8 @@ final class SaveReviewer {
   private final Side after;
 
   /** One configuration, with the clusters' previews under it by class and cluster. */
-  private record Side(Configuration configuration, ChainIndex chains, Map<List<String>, ClassEffect> effects) {
+  private record Side(
+      Configuration configuration, ChainIndex chains, Map<List<String>, ClassEffect> effects) {
     Side(Configuration configuration) {
       this(configuration, new ChainIndex(configuration), new HashMap<>());
     }
@@ -123,15 +124,20 @@ final class SaveReviewer {
   /** A mend needs no force, even if it is only a partial one. */
   private static @Nullable String whyWorse(List<ClassEffect> was, List<ClassEffect> next) {
     ClassEffect holder = was.getFirst();
-    boolean savesSome = holder.answered() && (holder.feasible() || holder.unmetShards() < holder.shards());
+    boolean savesSome =
+        holder.answered() && (holder.feasible() || holder.unmetShards() < holder.shards());
     if (refuses(next.getFirst())
-        && (holder.feasible() || (savesSome && next.getFirst().unmetShards() > holder.unmetShards()))) {
+        && (holder.feasible()
+            || (savesSome && next.getFirst().unmetShards() > holder.unmetShards()))) {
       return String.join("; ", next.getFirst().reasons());
     }
     if (savesSome && !lacksStandby(was) && lacksStandby(next)) {
       return next.stream()
           .skip(1)
-          .map(standby -> "its standby %s cannot save it: %s".formatted(standby.cluster(), String.join("; ", standby.reasons())))
+          .map(
+              standby ->
+                  "its standby %s cannot save it: %s"
+                      .formatted(standby.cluster(), String.join("; ", standby.reasons())))
           .collect(Collectors.joining("; "));
     }
     return null;
@@ -153,6 +159,7 @@ final class SaveReviewer {
   }
 
   private static boolean countsShards(ObjectClass type) {
-    return Table.of(type).policy().rules().stream().anyMatch(rule -> rule.tag().equals(Site.SHARDS));
+    return Table.of(type).policy().rules().stream()
+        .anyMatch(rule -> rule.tag().equals(Site.SHARDS));
   }
 }

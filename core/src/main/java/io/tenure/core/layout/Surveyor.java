@@ -1,5 +1,7 @@
 package io.tenure.core.layout;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.tenure.core.rpc.Delays;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.Controller;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class Surveyor {
   private static final long NOTICE_LASTS_NANOS = SECONDS.toNanos(5);
   private static final long ASK_NANOS = SECONDS.toNanos(2);
+  private static final long ELECTION_NANOS = SECONDS.toNanos(3);
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
   private static final long CALL_NANOS = SECONDS.toNanos(1);
 
   private record Heard(Peer from, DiskNotice notice, long atNanos) {}
@@ -120,11 +124,22 @@ final class Surveyor {
    * takes a second or two to notice a loss, and an operator's script is quicker than that.
    */
   Async<HostSurvey> callRoll() {
-    return fetch(HostSurveyRequest.newBuilder().setCallVoters(true).build())
+    var request = HostSurveyRequest.newBuilder().setCallVoters(true).build();
+    return fetchBy(scheduler.nowNanos() + ELECTION_NANOS, request)
         .then(
             survey ->
                 Async.all(survey.getHostsList().stream().map(this::call).toList())
                     .map(hosts -> survey.toBuilder().clearHosts().addAllHosts(hosts).build()));
+  }
+
+  /** A drain itself changes the voters and the leader, and should not fail for that. */
+  private Async<HostSurvey> fetchBy(long endNanos, HostSurveyRequest request) {
+    return fetch(request)
+        .recover(
+            refusal ->
+                endNanos - scheduler.nowNanos() > 0
+                    ? Delays.after(scheduler, RETRY_NANOS).then(_ -> fetchBy(endNanos, request))
+                    : Async.refused(refusal));
   }
 
   private Async<SurveyedHost> call(SurveyedHost surveyed) {

@@ -1,9 +1,9 @@
 package io.tenure.core.layout;
 
-import io.tenure.core.controller.Controller;
-import io.tenure.core.port.Release;
 import io.tenure.core.config.Group;
+import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Release;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;

@@ -12,7 +12,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OlderRulesTest {
-  /** A leader of release 0.2 would leave the replicas there, so no other host may object to them. */
+  /**
+   * A leader of release 0.2 would leave the replicas there, so no other host may object to them.
+   */
   @Test
   void aRuleKeepsItsOldReadingUntilTheLastHostIsUpgraded() {
     var group = new SimGroup(new World(1), Settings.DEFAULTS);

@@ -1,5 +1,6 @@
 package io.tenure.sim.layout;
 
+import io.tenure.core.layout.Layout;
 import static io.tenure.sim.layout.Rig.BY_RACK;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -152,6 +153,21 @@ class SafeToStopTest {
 
     assertThat(rig.settle().ask(layout -> layout.drainProgress("h3")).stall()).isNotEmpty();
     assertThat(rig.group.node("use").roster().voters()).hasSize(3);
+  }
+
+  @Test
+  void drainingTheLeaderFailsNoQuestionAboutIt() {
+    Rig rig = Rig.of(4, 4, 4);
+    String leader = leader(rig).name();
+    Layout asked = withoutVote(rig).getFirst().get().layout();
+
+    int left = rig.world.await(asked.drain(leader)).replicasLeft();
+    for (int polls = 0; left > 0; polls++) {
+      assertThat(polls).isLessThan(10_000);
+      left = rig.world.await(asked.drainProgress(leader)).replicasLeft();
+    }
+
+    assertThat(leader(rig).name()).isNotEqualTo(leader);
   }
 
   private static void drain(Rig rig, String target) {

@@ -29,7 +29,10 @@ class SaveReviewTest {
   void protectingAClassNeedsAStandbyThatCanSaveIt() {
     found(List.of("a", "small"), INVENTORY);
 
-    assertThat(harms(PROTECT)).singleElement().asString().contains("stop saving in a", "standby small");
+    assertThat(harms(PROTECT))
+        .singleElement()
+        .asString()
+        .contains("stop saving in a", "standby small");
   }
 
   @Test
@@ -63,10 +66,16 @@ class SaveReviewTest {
   void theHeirIsOneThatCanSaveUnlessAnotherIsNamed() {
     found(List.of("a", "b", "small"), INVENTORY);
 
-    assertThat(plan(new Change.Retire(List.of("b"), false, null)).getHistoryList().getLast().getSummary())
+    assertThat(
+            plan(new Change.Retire(List.of("b"), false, null))
+                .getHistoryList()
+                .getLast()
+                .getSummary())
         .isEqualTo("retire b (heir a)");
     assertThat(harms(new Change.Retire(List.of("b"), false, "small")))
-        .singleElement().asString().contains("stop saving in small");
+        .singleElement()
+        .asString()
+        .contains("stop saving in small");
   }
 
   @Test
@@ -74,7 +83,9 @@ class SaveReviewTest {
     found(List.of("a"), new ClassSpec("inventory", 3, false, List.of("shards <= 5")));
 
     assertThat(harms(new Change.ApplyClasses(List.of(ESCROW))))
-        .singleElement().asString().contains("class inventory would stop saving");
+        .singleElement()
+        .asString()
+        .contains("class inventory would stop saving");
   }
 
   /** The small cluster has too few racks for either class, and is the nearest to b. */
@@ -85,7 +96,8 @@ class SaveReviewTest {
     world.network().roundTrip("a", "b", Duration.ofMillis(80));
     world.network().roundTrip("b", "small", Duration.ofMillis(10));
     group.init(2);
-    world.await(group.persist(() -> node().group().operator().found(joined, List.of(objects), "test")));
+    world.await(
+        group.persist(() -> node().group().operator().found(joined, List.of(objects), "test")));
     world.runFor(ofSeconds(10));
   }
 
@@ -95,7 +107,9 @@ class SaveReviewTest {
 
   private Configuration plan(Change change) {
     var request = new ChangeRequest(change, null, "", "test", true);
-    return world.await(group.persist(() -> node().group().operator().change(request))).configuration();
+    return world
+        .await(group.persist(() -> node().group().operator().change(request)))
+        .configuration();
   }
 
   private List<String> harms(Change change) {
@@ -103,6 +117,8 @@ class SaveReviewTest {
   }
 
   private List<String> harms(Configuration planned) {
-    return world.await(node().layout().reviewSaves(node().group().configuration(), planned)).harms();
+    return world
+        .await(node().layout().reviewSaves(node().group().configuration(), planned))
+        .harms();
   }
 }

@@ -128,7 +128,10 @@ public final class Chains {
   static Comparator<Seat> nearestTo(Seat origin, List<ObjectClass> classes, Surroundings world) {
     return Comparator.<Seat, Boolean>comparing(seat -> !world.answers(seat.getClusterId()))
         .thenComparingLong(
-            seat -> classes.stream().filter(type -> !world.saves(seat.getClusterId(), type.getTable())).count())
+            seat ->
+                classes.stream()
+                    .filter(type -> !world.saves(seat.getClusterId(), type.getTable()))
+                    .count())
         .thenComparingLong(
             seat -> world.roundTripMicros(origin.getClusterId(), seat.getClusterId()))
         .thenComparingInt(Seat::getId);

@@ -41,7 +41,11 @@ public final class ChangeBodies {
 
   /** {@code POST /v1/config/add}. */
   public record Add(
-      List<String> clusters, @Nullable Long after, @Nullable String comment, @Nullable Boolean force, boolean dryRun)
+      List<String> clusters,
+      @Nullable Long after,
+      @Nullable String comment,
+      @Nullable Boolean force,
+      boolean dryRun)
       implements Body {}
 
   /** {@code POST /v1/config/retire}. */

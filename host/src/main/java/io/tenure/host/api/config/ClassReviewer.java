@@ -1,8 +1,8 @@
 package io.tenure.host.api.config;
 
-import io.tenure.core.layout.SaveReview;
 import io.tenure.core.layout.ClassEffect;
 import io.tenure.core.layout.Layout;
+import io.tenure.core.layout.SaveReview;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
@@ -32,7 +32,11 @@ final class ClassReviewer {
     var reviewer = new ClassReviewer(present, planned);
     return layout
         .checkRules(reviewer.changed)
-        .then(remarks -> layout.reviewSaves(present, planned).map(saves -> reviewer.findings(saves, remarks)));
+        .then(
+            remarks ->
+                layout
+                    .reviewSaves(present, planned)
+                    .map(saves -> reviewer.findings(saves, remarks)));
   }
 
   private Findings findings(SaveReview saves, List<String> remarks) {

@@ -1,20 +1,20 @@
 package io.tenure.host.api.config;
 
-import io.tenure.core.rpc.Done;
-import io.tenure.core.wire.Configuration;
-import java.util.List;
 import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Configuration;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
 import java.util.Objects;
 
 /** {@code /v1/config}. */
@@ -47,7 +47,8 @@ public final class ConfigRoutes implements RouteSet {
         Role.OPERATOR,
         ChangeBodies.Retire.class,
         (call, body) ->
-            answer(node, call, body, new Change.Retire(body.clusters(), body.strand(), body.heir())));
+            answer(
+                node, call, body, new Change.Retire(body.clusters(), body.strand(), body.heir())));
     router.post(
         "/v1/config/abandon",
         Role.OPERATOR,
@@ -92,11 +93,14 @@ public final class ConfigRoutes implements RouteSet {
         .change(
             request(call, body, change, body.dryRun()),
             (present, planned) ->
-                Boolean.TRUE.equals(body.force()) ? Async.DONE : requireSavesGoOn(node, present, planned))
+                Boolean.TRUE.equals(body.force())
+                    ? Async.DONE
+                    : requireSavesGoOn(node, present, planned))
         .map(outcome -> view(node.group(), outcome, body.dryRun()));
   }
 
-  private static Async<Done> requireSavesGoOn(Node node, Configuration present, Configuration planned) {
+  private static Async<Done> requireSavesGoOn(
+      Node node, Configuration present, Configuration planned) {
     String summary = planned.getHistoryList().getLast().getSummary();
     return node.layout()
         .reviewSaves(present, planned)
