@@ -42,8 +42,8 @@ record AsText(Condition meant) implements Condition {
           || written.equals(site.tag(Site.CLUSTER) + "/" + site.name());
     }
     Quantity quantity = Quantity.parse(written);
-    return quantity != null && quantity.kind() != Quantity.Kind.PLAIN
-        ? isNumber(site) && site.number(tag(), quantity.kind()) == quantity.amount()
+    return (quantity != null && quantity.kind() != Quantity.Kind.PLAIN)
+        ? (isNumber(site) && site.number(tag(), quantity.kind()) == quantity.amount())
         : written.equals(value(site, tag()));
   }
 

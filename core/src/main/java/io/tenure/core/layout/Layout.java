@@ -166,8 +166,7 @@ public final class Layout {
   }
 
   public Async<StopCheck> safeToStop(String target) {
-    return rollCall()
-        .map(now -> departure(now, resolve(now, target)).stopCheck());
+    return rollCall().map(now -> departure(now, resolve(now, target)).stopCheck());
   }
 
   /** Sets how fast each host may copy in. Copies under way follow at once. */

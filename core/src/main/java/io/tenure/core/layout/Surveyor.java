@@ -1,7 +1,6 @@
 package io.tenure.core.layout;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.tenure.core.rpc.Delays;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.Controller;
@@ -10,6 +9,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.HostHealth;

@@ -1,6 +1,5 @@
 package io.tenure.sim.layout;
 
-import io.tenure.core.layout.Layout;
 import static io.tenure.sim.layout.Rig.BY_RACK;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -11,6 +10,7 @@ import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.layout.DrainProgress;
+import io.tenure.core.layout.Layout;
 import io.tenure.core.layout.LayoutStatus.ClassStatus;
 import io.tenure.core.layout.StopCheck;
 import io.tenure.core.rpc.Async;

@@ -33,6 +33,19 @@ class GroupVerdictsTest {
   }
 
   @Test
+  void whatIsStrandedIsReportedAsThatAndTheRestIsProtectedAgain() {
+    Stage stage = Stage.of("a", "b", "c", "d", "e");
+    List<String> dark = stage.keepers("a", "escrow").subList(0, 2);
+    String asked = stage.keepers("a", "escrow").getLast();
+    stage.darken(dark.toArray(String[]::new));
+    stage.group.change(asked, new Change.Retire(dark, true, null));
+
+    GroupStatus status = await(stage, asked, now -> now.protectedClasses().contains("escrow"));
+
+    assertThat(status.unfinished()).filteredOn(list -> "escrow".equals(list.className())).isNotEmpty().isSubsetOf(status.stranded());
+  }
+
+  @Test
   void aClassIsUnprotectedWhileAStandbyCannotHoldIt() {
     Stage stage = Stage.of("a", "b", "c");
     assertThat(status(stage, "a").protectedClasses()).containsExactly("escrow");

@@ -129,9 +129,16 @@ public final class Handovers {
             .filter(chain -> !outlivesAMember(chain, chain.getListsList().getLast()))
             .forEach(chain -> tables.set(chain.getTable()));
     unfinished.stream()
+        .filter(each -> each.waitsFor().isEmpty() || !isOutOfService(each))
         .filter(each -> !outlivesAMember(each.chain(), each.list()))
         .forEach(each -> tables.set(each.chain().getTable()));
     return tables;
+  }
+
+  /** Objects that wait for a retired, dark holder are reported as stranded instead. */
+  private boolean isOutOfService(Unfinished list) {
+    long holder = list.members().getFirst().getClusterId();
+    return Seats.of(configuration, holder) == null && !world.answers(holder);
   }
 
   /** A change waits for only one standby, so an heir needs an answer from both. */
