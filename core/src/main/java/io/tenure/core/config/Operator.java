@@ -66,6 +66,8 @@ public final class Operator {
   }
 
   /**
+   * The same, with a last check of the caller's.
+   *
    * @param review is shown the present version and the very one that would follow, and may refuse
    */
   public Async<ChangeOutcome> change(

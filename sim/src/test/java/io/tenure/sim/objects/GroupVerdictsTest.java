@@ -42,7 +42,10 @@ class GroupVerdictsTest {
 
     GroupStatus status = await(stage, asked, now -> now.protectedClasses().contains("escrow"));
 
-    assertThat(status.unfinished()).filteredOn(list -> "escrow".equals(list.className())).isNotEmpty().isSubsetOf(status.stranded());
+    assertThat(status.unfinished())
+        .filteredOn(list -> "escrow".equals(list.className()))
+        .isNotEmpty()
+        .isSubsetOf(status.stranded());
   }
 
   @Test
