@@ -18,3 +18,5 @@ a first home lasts for its era. So the sweep need not wait for open calls any mo
 
 **Tests.** `AcrossARestoreTest.aLateMoveBringsNoSecondObject`, and the seeds, where such answers are held across a restore
 (`Latecomers`).
+With the fence and the standbys' checks taken out, 8 of 75 seeds with backups fail; with them, none of 539. A first form played with
+the run's own objects and found nothing in 104, as few of them were minted ids in the right cluster.

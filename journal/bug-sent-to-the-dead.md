@@ -21,3 +21,4 @@ is refused until the holder has heard from it. Two optional fields.
 
 **Tests.** `RemoteClaimsTest`. The simulator's `ONLY_THE_ABANDONED_ARE_LOST` excused any failed claim, and any fetch from 20 s
 before the last grant. It now excuses only a request sent at most 3 s before the owner's last successful call, or later.
+With the fix taken out, it fails 2 of 683 seeds that abandon a cluster; with it, none.

@@ -11,7 +11,7 @@ poll.
 One that does not is tried again until the object has an owner, so that its `OWNED` names a true one. Scouts leave a claimed
 object alone.
 
-**Cost.** A `fail` claim can wait up to 2.5 s behind a claimant from another cluster that has just died.
+**Cost.** A `fail` claim can wait behind a claimant from another cluster that has just died or withdrawn: 2.4 to 2.8 s on real hosts.
 
 **Tests.** `RemoteClaimsTest.aTakeIsNotRobbedByAServerThatKeepsAsking` and `aClaimantFromAfarKeepsItsPlaceInLine`.
 
