@@ -17,6 +17,7 @@ import io.tenure.host.net.Endpoints;
 import io.tenure.protocol.tls.CertificateFile;
 import io.tenure.protocol.tls.Identity;
 import io.tenure.protocol.tls.Pem;
+import io.tenure.protocol.wire.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -237,9 +238,9 @@ class TlsTest {
         Authority.open(folder).issue(holder, List.of(), Instant.now().plusSeconds(5)).text());
     try (Socket socket = connect("brief", Endpoints.resolve(group.hosts.getFirst().address()))) {
       socket.getOutputStream().write("TNC1\0\0\0\2\10\1".getBytes(US_ASCII));
-      assertThat(socket.getInputStream().readAllBytes())
-          .as("the ping's answer, then the end")
-          .hasSize(8);
+      var in = new DataInputStream(socket.getInputStream());
+      assertThat(Response.parseFrom(in.readNBytes(in.readInt())).hasDone()).as("the ping").isTrue();
+      assertThat(in.read()).isEqualTo(-1);
     }
   }
 

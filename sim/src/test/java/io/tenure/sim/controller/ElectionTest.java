@@ -124,6 +124,17 @@ class ElectionTest {
   }
 
   @Test
+  void aNewLeaderOnVerySlowDisksKeepsItsOfficeWhateverTheTiming() {
+    for (int seed = 1; seed <= 600; seed++) {
+      Rig rig = Rig.formed(seed, 5, 3);
+      rig.hosts.forEach(host -> host.disk().latency(Duration.ofMillis(600)));
+      rig.leader().kill();
+
+      assertThat(rig.write(rig.leader(), "slow")).as("seed %d", seed).isPositive();
+    }
+  }
+
+  @Test
   void nothingIsAppliedBeforeItIsSynced() {
     Rig rig = Rig.formed(6, 1, 1);
     Machine<Host> only = rig.leader();

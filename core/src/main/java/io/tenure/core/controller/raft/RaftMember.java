@@ -252,11 +252,14 @@ final class RaftMember {
   /**
    * A voter waits for half of the grace, since a dead leader must be replaced within a lease. A
    * leader takes all of it before it resigns: it may stall before it asks, and again before it
-   * reads the answers. It also allows for the sync under way at a voter, and the one that its
-   * answer waits for. That holds up no successor, whom the others elect by their own clocks.
+   * reads the answers. Each message also waits at its sender for the sync under way, and for the
+   * next. So a voter allows for two syncs, and a leader, even one that has yet to commit, for four.
    */
   private long shareOf(long graceNanos) {
-    return leadingTerm != 0 ? graceNanos + 2 * log.usualSyncNanos() : graceNanos / 2;
+    long oneWay = 2 * log.usualSyncNanos();
+    return node != null && node.state().role() == RaftRole.LEADER
+        ? graceNanos + 2 * oneWay
+        : graceNanos / 2 + oneWay;
   }
 
   private boolean belowFloor(RaftEnvelope.Builder envelope) {
