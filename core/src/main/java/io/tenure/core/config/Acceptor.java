@@ -34,6 +34,7 @@ final class Acceptor {
     consentedNanos = parts.nowNanos();
     machine =
         new VoteMachine(
+            parts::clusterId,
             () -> parts.scheduler().soon(this::machineChanged),
             () -> consentedNanos = parts.nowNanos());
     commit =
@@ -47,7 +48,7 @@ final class Acceptor {
                 VoteState.getDefaultInstance());
     parts.messenger().serve(VoteCommand.class, Messenger.Scope.GROUP, (from, ask) -> answer(ask));
 
-    parts.controller().rebuild().noteConfigurationFrom(this::configuration);
+    parts.controller().rebuild().noteVoteFrom(this::state);
     parts.held().onChange(this::keepUp);
     parts.controller().onLeadership(this::keepUp);
   }
@@ -133,6 +134,10 @@ final class Acceptor {
   }
 
   private void machineChanged() {
+    if (state().getRolledBack()) {
+      // Its objects have most likely been put back too, and may live on elsewhere.
+      parts.controller().halt();
+    }
     if (parts.settings().forwardOnReceipt() || parts.held().version() == 0) {
       parts.held().adopt(configuration());
     }

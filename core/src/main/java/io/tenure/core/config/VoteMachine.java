@@ -1,5 +1,6 @@
 package io.tenure.core.config;
 
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.StateMachine;
 import io.tenure.core.wire.ConfigBallot;
 import io.tenure.core.wire.ConfigVote;
@@ -9,6 +10,7 @@ import io.tenure.core.wire.VoteAnswer.Outcome;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.core.wire.VoteState;
 import java.util.Comparator;
+import java.util.function.LongSupplier;
 
 /**
  * The cluster as a Paxos acceptor for the version after its own. It keeps that version whole: it
@@ -18,12 +20,14 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
   static final Comparator<ConfigBallot> BALLOTS =
       Comparator.comparingLong(ConfigBallot::getRound).thenComparingLong(ConfigBallot::getAttempt);
 
+  private final LongSupplier clusterId;
   private final Runnable onChange;
   private final Runnable onConsent;
   private VoteState state = VoteState.getDefaultInstance();
 
   /** The second listener is told each time that the cluster consents to a founding. */
-  VoteMachine(Runnable onChange, Runnable onConsent) {
+  VoteMachine(LongSupplier clusterId, Runnable onChange, Runnable onConsent) {
+    this.clusterId = clusterId;
     this.onConsent = onConsent;
     this.onChange = onChange;
   }
@@ -66,7 +70,13 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
 
   @Override
   public void recovered(long position) {
-    restore(state.toBuilder().setDoubtful(true).clearRelearned().clearIgnoresSilent().build());
+    restore(
+        state.toBuilder()
+            .setDoubtful(true)
+            .clearRelearned()
+            .clearIgnoresSilent()
+            .clearRolledBack()
+            .build());
   }
 
   boolean abstains() {
@@ -83,12 +93,27 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
       return Outcome.OTHER_GROUP;
     }
     if (decided.getVersion() > version()) {
-      state = state.toBuilder().setConfiguration(decided).clearPromised().clearVote().build();
+      state =
+          state.toBuilder()
+              .setRolledBack(state.getRolledBack() || lacksNeededVote())
+              .setConfiguration(decided)
+              .clearPromised()
+              .clearVote()
+              .build();
     } else if (version() == 0) {
       state = state.toBuilder().setConfiguration(decided).build();
       onConsent.run();
     }
     return Outcome.AGREED;
+  }
+
+  /** Of one or two joined clusters, each has voted for whatever version comes next. */
+  private boolean lacksNeededVote() {
+    Configuration base = state.getConfiguration();
+    return !state.hasVote()
+        && !state.getDoubtful()
+        && Seats.joined(base).size() <= 2
+        && Seats.of(base, clusterId.getAsLong()) != null;
   }
 
   private Outcome prepare(VoteCommand.Prepare prepare) {

@@ -29,6 +29,8 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One host's controller: puts the parts together, and takes the operator's commands. */
 public final class ClusterController implements Controller {
@@ -65,6 +67,10 @@ public final class ClusterController implements Controller {
       Map<String, String> tags,
       boolean voter,
       @Nullable String release) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterController.class);
+  private static final String REBUILD =
+      "If its cluster has no leader, see `tenure cluster recover`";
 
   private final Ports ports;
   private final Identity identity;
@@ -193,6 +199,14 @@ public final class ClusterController implements Controller {
   }
 
   @Override
+  public void halt() {
+    if (!isLeftBehind()) {
+      LOG.error("{} has forgotten a vote, so its disk was put back. {}", ports.self(), REBUILD);
+      leaveErasBefore(machines.era() + 1);
+    }
+  }
+
+  @Override
   public boolean isLeftBehind() {
     return machines.era() != 0 && machines.era() < identity.era();
   }
@@ -242,9 +256,8 @@ public final class ClusterController implements Controller {
           + requireNonNullElse(
               link.doubt(), "has found no cluster; check --join, or run `tenure cluster init`");
     } else if (isLeftBehind()) {
-      return ports.self()
-          + " is from before a `cluster recover --rebuild`, and serves nothing. If that declared it"
-          + " lost, start it with an empty folder; if that did not finish, run it again";
+      return "%s serves nothing, as its controller was rolled back or is from before a rebuild. If it was declared lost, start it with an empty folder. %s"
+          .formatted(ports.self(), REBUILD);
     } else if (link.leader() == null) {
       return ports.self() + " reaches no leader of its cluster's controller";
     }

@@ -61,6 +61,9 @@ public interface Controller {
   /** On the leader: lets the shards open, and sessions begin, after the rebuild of that era. */
   Async<Done> endRebuild(long era);
 
+  /** Stops this host, whose controller is known to have been rolled back, until a rebuild. */
+  void halt();
+
   /** Takes no further part in the controller as it was before the rebuild that began that era. */
   void leaveErasBefore(long era);
 

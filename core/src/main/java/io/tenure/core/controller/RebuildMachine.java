@@ -1,10 +1,10 @@
 package io.tenure.core.controller;
 
 import io.tenure.core.port.Release;
-import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.RosterHost;
+import io.tenure.core.wire.VoteState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -20,7 +20,7 @@ public final class RebuildMachine
   private static final PendingRebuild NONE = PendingRebuild.getDefaultInstance();
 
   private final List<Runnable> listeners = new ArrayList<>();
-  private Supplier<Configuration> voted = Configuration::getDefaultInstance;
+  private Supplier<VoteState> voted = VoteState::getDefaultInstance;
   private PendingRebuild state = NONE;
   private PendingRebuild announced = NONE;
 
@@ -42,10 +42,8 @@ public final class RebuildMachine
     listeners.add(listener);
   }
 
-  /**
-   * The configuration must be part of the controller's state, so that every host notes the same.
-   */
-  public void noteConfigurationFrom(Supplier<Configuration> inTheLog) {
+  /** The vote must be part of the controller's state, so that every host notes the same. */
+  public void noteVoteFrom(Supplier<VoteState> inTheLog) {
     voted = inTheLog;
   }
 
@@ -67,9 +65,12 @@ public final class RebuildMachine
     } else {
       state =
           command.toBuilder()
-              .setKnownVersion(voted.get().getVersion())
-              .addAllKnownClasses(voted.get().getClassesList())
+              .setKnownVersion(voted.get().getConfiguration().getVersion())
+              .addAllKnownClasses(voted.get().getConfiguration().getClassesList())
               .build();
+    }
+    if (pending() != null && voted.get().getRolledBack()) {
+      state = state.toBuilder().setRolledBack(true).build();
     }
     return NONE;
   }

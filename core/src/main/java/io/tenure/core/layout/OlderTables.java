@@ -28,7 +28,10 @@ final class OlderTables {
     var lost = new TreeMap<String, RosterHost>();
     rebuild.getLostList().forEach(host -> lost.putIfAbsent(host.getName(), host));
     return Stream.concat(rebuild.getKnownClassesList().stream(), classes.stream())
-        .filter(type -> couldCommitAlone(cluster, lost.values(), Tables.Table.of(type).policy()))
+        .filter(
+            type ->
+                rebuild.getRolledBack()
+                    || couldCommitAlone(cluster, lost.values(), Tables.Table.of(type).policy()))
         .map(ObjectClass::getTable)
         .distinct()
         .sorted()

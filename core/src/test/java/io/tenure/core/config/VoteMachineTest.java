@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** A cluster that knows version 4, and votes on version 5. */
 class VoteMachineTest {
-  private final VoteMachine machine = new VoteMachine(() -> {}, () -> {});
+  private final VoteMachine machine = new VoteMachine(() -> 0, () -> {}, () -> {});
 
   VoteMachineTest() {
     learn(4);

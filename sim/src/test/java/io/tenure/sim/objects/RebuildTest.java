@@ -361,6 +361,21 @@ class RebuildTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value =
+          "second-cluster: hosts that were only cut off grant on, and cannot hear of the rebuild",
+      withExceptions = AssertionError.class)
+  void soDoThoseThatCannotHearOfIt() {
+    begin(3, "a");
+    stage.world.network().cut(others(), List.of(survivor));
+    stage.run(5);
+    stage.await(survivor.get().controller().recover(names(others()), true));
+    stage.run(40);
+
+    assertThat(others()).noneMatch(host -> host.get().group().active());
+  }
+
+  @Test
   void aClusterThatWasAbandonedBeforehandHoldsNothingUp() {
     begin(3, "a", "b", "c");
     stage.put("a", "inventory", "p", "sword");
