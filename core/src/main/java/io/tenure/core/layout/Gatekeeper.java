@@ -71,8 +71,6 @@ final class Gatekeeper implements HostPolicy {
   private int refusals;
   private long reservedBytes;
   private long expectedBytes;
-  // The most that was free when the store had no room. Copies stay well clear of it.
-  private long exhaustedAtBytes;
   private boolean toldExhausted;
 
   Gatekeeper(
@@ -202,7 +200,7 @@ final class Gatekeeper implements HostPolicy {
   private boolean fits(int table, long bytes, double headroom) {
     long floor = Math.min(MAX_FLOOR_BYTES, ports.disk().capacityBytes() / 100 * FLOOR_PERCENT);
     return memory.level() == Memory.Level.ROOMY
-        && ports.disk().freeBytes() - reservedBytes - bytes > Math.max(floor, 2 * exhaustedAtBytes)
+        && ports.disk().freeBytes() - reservedBytes - bytes > Math.max(floor, store.clearanceBytes())
         && disk.excluding(table, reservedBytes + bytes, headroom) == null;
   }
 
@@ -210,7 +208,6 @@ final class Gatekeeper implements HostPolicy {
   private void notifyLeader() {
     boolean exhausted = !store.hasRoom();
     if (exhausted) {
-      exhaustedAtBytes = Math.max(exhaustedAtBytes, ports.disk().freeBytes());
       tables.all().forEach(table -> refusedBytes.putIfAbsent(table.number(), 0L));
     }
     if (refusalNanos <= NOTICE_NANOS

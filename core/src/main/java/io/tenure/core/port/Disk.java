@@ -30,6 +30,9 @@ public interface Disk {
   /** What is left of the file system, or of the quota if that is less. */
   long freeBytes();
 
+  /** What is left of the file system. */
+  long freeBytesPastQuota();
+
   long capacityBytes();
 
   /** Whether reads have lately had to wait for the device, so that they are worth fetching. */

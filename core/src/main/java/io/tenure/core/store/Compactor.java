@@ -28,6 +28,9 @@ final class Compactor {
   /** As much as two other hosts' primaries may have appended and not yet committed. */
   private static final long UNDER_WAY_BYTES = 96 << 20;
 
+  /** With no bound to keep, a small store leaves one part in this many of its size for those. */
+  private static final int UNDER_WAY_PARTS = 16;
+
   /** About what a small store holds for each byte of its records. */
   private static final int MOST_HELD_PER_BYTE = 3;
 
@@ -51,7 +54,6 @@ final class Compactor {
   private long condemnedBytes;
 
   private boolean wanted;
-  private long reserveBytes;
   private long usefulSpareBytes;
   private long owedBytes;
 
@@ -79,6 +81,24 @@ final class Compactor {
     return hasRoom;
   }
 
+  /** More than the reserve, so that a copy does not take the store to where it has no room. */
+  long clearanceBytes() {
+    return reserveBytes() + workingBytes();
+  }
+
+  /**
+   * What must be left when saves are refused: for those under way, for each record's next grant,
+   * and to compact after that.
+   */
+  private long reserveBytes() {
+    long underWay = Math.min(UNDER_WAY_BYTES, segments.liveBytes() / UNDER_WAY_PARTS);
+    return underWay + segments.futureHeadBytes() + workingBytes();
+  }
+
+  private long workingBytes() {
+    return 2 * checkpointBytes() + 2L * SLACK_SEGMENTS * segments.targetBytes();
+  }
+
   long owedBytes(long moreBytes) {
     return owedBytes + (long) (moreBytes * heldPerLiveByte);
   }
@@ -94,7 +114,7 @@ final class Compactor {
 
   /** Cheap, for when the log has not grown and only others can have used the disk. */
   void checkRoom() {
-    hasRoom = segments.roomBytes() > reserveBytes;
+    hasRoom = segments.roomBytes() > reserveBytes();
     owedBytes = segments.spares.missingBytes(segments.targetBytes());
   }
 
@@ -107,19 +127,22 @@ final class Compactor {
     long segmentBytes = segments.targetBytes();
     long checkpoint = checkpointBytes();
     long slack = SLACK_SEGMENTS * segmentBytes;
-    reserveBytes = 2 * checkpoint + 2 * slack;
     checkRoom();
     long room = segments.roomBytes();
-    if (room < checkpoint + segmentBytes) {
-      hold(0, 0);
-      return;
-    }
     long newest = Segment.numberOf(log.end());
     List<Segment> sealed = segments.all().stream().filter(s -> s.number() < newest).toList();
     // A tail's entries are about to replace records, so they are no reason to put a compaction off.
     long lasting = checkpoint - segments.tailBytes();
     long garbage = garbageBytes(sealed) - lasting;
     long kept = wantedFreeBytes.applyAsLong(room + garbage);
+    if (kept == 0 && room < workingBytes()) {
+      // Only a compaction can bring the log back within a quota that it has come up against.
+      room = Math.min(workingBytes(), ports.disk().freeBytesPastQuota() + segments.spares.bytes());
+    }
+    if (room < checkpoint + segmentBytes) {
+      hold(0, 0);
+      return;
+    }
     // A compaction that may move less than this could never be worth its checkpoint.
     long leastMovable = Math.min(checkpoint / 2 + slack, (room - checkpoint) / 2);
     long live = segments.liveBytes();
@@ -142,10 +165,11 @@ final class Compactor {
     // Twice as much, where it will not be missed, leaves under half as much to move.
     long spareRoom = usable / SPARE_ROOM_PARTS;
     long generous = Math.min(2 * live, spareRoom);
-    long allowed = Math.max(Math.max(slack, generous), Math.min(ample, usable / 2));
+    long unreserved = Math.min(usable, room - reserveBytes());
+    long allowed = Math.max(Math.max(slack, generous), Math.min(ample, unreserved / 2));
     long stride = Math.max(REPLAY_SEGMENTS * segmentBytes, REPLAY_CHECKPOINTS * lasting);
     usefulSpareBytes = allowed + slack;
-    if (ports.disk().freeBytes() < reserveBytes + kept) {
+    if (ports.disk().freeBytes() < reserveBytes() + kept) {
       segments.spares.drop();
     }
 
@@ -176,7 +200,7 @@ final class Compactor {
     long borrowed = Math.clamp(condemnedBytes - nextBytes, 0, segments.futureHeadBytes());
     long held = hold(left - borrowed, kept);
     // At its usual pace clients add as much as it has left to write, or more.
-    if (room < kept + Math.max(held + borrowed, left) + 2 * left) {
+    if (!hasRoom || room < kept + Math.max(held + borrowed, left) + 2 * left) {
       running.hurry();
     }
   }

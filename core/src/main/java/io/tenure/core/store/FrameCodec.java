@@ -15,17 +15,17 @@ import org.jspecify.annotations.Nullable;
  * earlier use of the file left behind, and from a user's bytes that merely look like one.
  */
 final class FrameCodec {
-  private static final int CHECKSUM = 0;
-  private static final int TAG = 4;
+  static final int CHECKSUM = 0;
+  static final int TAG = 4;
   private static final int REPLICA = 8;
   private static final int PREVIOUS = 16;
   private static final int COMMITTED = 24;
   private static final int POSITION = 32;
   private static final int BODY_CHECKSUM = 40;
   private static final int BODY_LENGTH = 44;
-  private static final int HEAD_LENGTH = 48;
+  static final int HEAD_LENGTH = 48;
   private static final int KEY_LENGTH = 52;
-  private static final int OP = 54;
+  static final int OP = 54;
   private static final int FLAGS = 55;
   static final int HEADER_BYTES = 56;
 
@@ -156,7 +156,7 @@ final class FrameCodec {
     return ByteString.copyFrom(in.array(), in.arrayOffset() + from, length);
   }
 
-  private static long frontBytesAt(ByteBuffer in, int at) {
+  static long frontBytesAt(ByteBuffer in, int at) {
     return Integer.toUnsignedLong(in.getInt(at + HEAD_LENGTH))
         + in.getChar(at + KEY_LENGTH)
         + HEADER_BYTES;

@@ -188,7 +188,7 @@ final class Log {
     } else {
       unsynced.read(address, in);
     }
-    if (!FrameCodec.startsAt(in.flip(), 0, segment.tag(offset))) {
+    if (!FlippedBit.soundOrCorrected(in.flip(), 0, segment.tag(offset))) {
       return null;
     }
     return withBody

@@ -106,6 +106,11 @@ public final class LogStore implements Store {
   }
 
   @Override
+  public long clearanceBytes() {
+    return compactor.clearanceBytes();
+  }
+
+  @Override
   public long owedBytes(long moreBytes) {
     return compactor.owedBytes(moreBytes);
   }

@@ -145,6 +145,13 @@ final class Recovery implements SegmentReader.Visitor {
     probe.count("store_write_mended");
   }
 
+  @Override
+  public void corrected(long address) {
+    LOG.warn("A wrong bit in segment {} of the log is corrected", Segment.numberOf(address));
+    probe.count("store_bit_corrected");
+    metDamage = true;
+  }
+
   private void reach(long address) {
     if (mark != null && address >= mark.end()) {
       rollCall(mark.note());

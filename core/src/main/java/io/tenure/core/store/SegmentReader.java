@@ -24,6 +24,9 @@ final class SegmentReader {
     /** The log ends in bad bytes that nothing shows to have synced. */
     void torn();
 
+    /** The frame that is told next had one wrong bit, and still has it on the disk. */
+    void corrected(long address);
+
     /** The segment's last write had bad bytes, which are now right. */
     void mended(Segment segment);
   }
@@ -106,6 +109,10 @@ final class SegmentReader {
     while (at < end) {
       long address = Segment.address(segment.number(), at);
       boolean sound = FrameCodec.startsAt(in, at, segment.tag(at));
+      if (!sound && at < syncedEnd && FlippedBit.soundOrCorrected(in, at, segment.tag(at))) {
+        visitor.corrected(address);
+        sound = true;
+      }
       ByteString body = sound ? FrameCodec.body(in, at) : null;
       if (body == null && at >= syncedEnd) {
         break;

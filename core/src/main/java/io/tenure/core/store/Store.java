@@ -47,6 +47,11 @@ public interface Store {
   /** False while the disk is nearly full. Take no new bodies then, or the host may stop. */
   boolean hasRoom();
 
+  /** What a copy should leave free, so that the store goes on having room. */
+  default long clearanceBytes() {
+    return 0;
+  }
+
   /**
    * A wish that garbage take none of so much of the disk. It is asked from time to time, and is
    * given what would be free with no garbage at all.

@@ -61,6 +61,11 @@ final class Folder implements AutoCloseable {
     return root.resolve("files");
   }
 
+  /** For {@link BadPages}. */
+  Path failedRead(String name) {
+    return root.resolve("UNREADABLE-" + name);
+  }
+
   Path reserve() {
     return root.resolve("RESERVE");
   }

@@ -93,7 +93,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     if (file == null) {
       Path path = path(name);
       Long size = sizes.get(name);
-      file = new LargeFile(path, lanes, coldReads, room, grown -> resize(name, grown));
+      file = new LargeFile(path, folder.failedRead(name), lanes, coldReads, room, grown -> resize(name, grown));
       if (size == null) {
         file.create();
       } else {
@@ -126,7 +126,12 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   @Override
   public long freeBytes() {
-    return Math.clamp(quotaBytes - usedBytes, 0, space().usableBytes());
+    return Math.clamp(quotaBytes - usedBytes, 0, freeBytesPastQuota());
+  }
+
+  @Override
+  public long freeBytesPastQuota() {
+    return space().usableBytes();
   }
 
   @Override

@@ -31,6 +31,7 @@ final class LargeFile implements Disk.File {
   private final Lanes lanes;
   private final ColdReads coldReads;
   private final Room room;
+  private final BadPages badPages;
   private final LongConsumer onResize;
   private List<Write> waiting = new ArrayList<>();
   private volatile @Nullable FileChannel channel;
@@ -40,12 +41,13 @@ final class LargeFile implements Disk.File {
   private long size;
   private boolean closed;
 
-  LargeFile(Path path, Lanes lanes, ColdReads coldReads, Room room, LongConsumer onResize) {
+  LargeFile(Path path, Path failedRead, Lanes lanes, ColdReads coldReads, Room room, LongConsumer onResize) {
     this.path = path;
     this.name = path.getFileName().toString();
     this.lanes = lanes;
     this.coldReads = coldReads;
     this.room = room;
+    badPages = new BadPages(path, failedRead, this::fill);
     this.onResize = onResize;
   }
 
@@ -81,7 +83,7 @@ final class LargeFile implements Disk.File {
     long began = System.nanoTime();
     try {
       if (mapping == null || !mapping.read(offset, into)) {
-        fill(offset, into);
+        badPages.read(offset, into);
       }
     } catch (IOException failed) {
       throw new UncheckedIOException("Cannot read " + path, failed);

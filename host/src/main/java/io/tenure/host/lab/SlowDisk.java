@@ -39,6 +39,11 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   }
 
   @Override
+  public long freeBytesPastQuota() {
+    return real.freeBytesPastQuota();
+  }
+
+  @Override
   public long capacityBytes() {
     return real.capacityBytes();
   }

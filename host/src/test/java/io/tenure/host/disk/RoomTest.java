@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoomTest {
   private static final long GIB = 1 << 30;
@@ -46,6 +49,20 @@ class RoomTest {
     usable = GIB;
     assertThatThrownBy(() -> room.patiently(() -> failIf(true))).isInstanceOf(IOException.class);
     assertThat(reserve).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"No space left on device", "Disk quota exceeded"})
+  void aDiskCanBeFullWithBytesToSpare(String reason) throws IOException {
+    usable = GIB;
+    room.patiently(
+        () -> {
+          if (++tries < 4) {
+            throw new FileSystemException("draft", null, reason);
+          }
+        });
+    assertThat(tries).isEqualTo(4);
+    assertThat(reserve).doesNotExist();
   }
 
   @Test

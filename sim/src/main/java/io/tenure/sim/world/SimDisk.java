@@ -67,6 +67,7 @@ public final class SimDisk {
   private long latencyNanos = USUAL_LATENCY.toNanos();
   private long bytesPerSecond = Long.MAX_VALUE;
   private long capacityBytes = 1L << 40;
+  private long quotaBytes = Long.MAX_VALUE;
   private long foreignBytes;
   private final ArrayDeque<Runnable> writeListeners = new ArrayDeque<>();
   private boolean tampered;
@@ -97,6 +98,11 @@ public final class SimDisk {
   /** 1 TiB unless set. */
   public void capacity(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** The host is told of no more room than this leaves, but can write past it. */
+  public void quota(long bytes) {
+    quotaBytes = bytes;
   }
 
   /** Something else fills the disk until this much is left. A write past that waits for room. */
@@ -196,13 +202,18 @@ public final class SimDisk {
     return pages == null ? files.small.remove(name) != null : pages.corrupt(random);
   }
 
-  /** Flips the lowest bit of one byte of a large file. */
+  /** Flips two bits of one byte of a large file, as a checksum may correct one. */
   public void corrupt(String name, long offset) {
+    flip(name, offset, 0b11);
+  }
+
+  /** Flips some bits of one byte of a large file. */
+  public void flip(String name, long offset, int bits) {
     tampered = true;
     var one = ByteBuffer.allocate(1);
     Pages pages = files.large.computeIfAbsent(name, absent -> new Pages());
     pages.read(offset, one);
-    pages.write(offset, one.put(0, (byte) (one.get(0) ^ 1)).clear());
+    pages.write(offset, one.put(0, (byte) (one.get(0) ^ bits)).clear());
   }
 
   /** Spoils a stretch of a large file, as far as the file goes. */
@@ -222,7 +233,7 @@ public final class SimDisk {
     }
   }
 
-  /** Flips a bit of these bytes, wherever a large file has them. */
+  /** Corrupts the first of these bytes, wherever a large file has them. */
   public void corrupt(ByteString bytes) {
     whereverFound(bytes, this::corrupt);
   }
@@ -410,12 +421,17 @@ public final class SimDisk {
 
     @Override
     public long freeBytes() {
+      return Math.clamp(quotaBytes - usedBytes(), 0, freeBytesPastQuota());
+    }
+
+    @Override
+    public long freeBytesPastQuota() {
       return SimDisk.this.freeBytes();
     }
 
     @Override
     public long capacityBytes() {
-      return capacityBytes;
+      return Math.min(quotaBytes, capacityBytes);
     }
 
     /** So that the faults of a slow disk also try the path of a read that waits. */
@@ -438,7 +454,7 @@ public final class SimDisk {
       long done = busyUntil.merge(name, world.nowNanos() + took, Math::max);
       BooleanSupplier finish =
           () -> {
-            if (growth > 0 && growth > freeBytes()) {
+            if (growth > 0 && growth > freeBytesPastQuota()) {
               return false;
             }
             unsynced.remove(write);

@@ -1,0 +1,75 @@
+package io.tenure.host.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what a failed read of one file means. The first stops the host: the fault may pass, and
+ * data that was written off for it would stay lost. If the file fails the next process too, its bad
+ * pages read as zeros, which the logs take for damage and mend or copy again.
+ */
+final class BadPages {
+  /** Fills the buffer, or as much of it as the file has. */
+  interface Reader {
+    void read(long offset, ByteBuffer into) throws IOException;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(BadPages.class);
+  private static final int PAGE_BYTES = 4096;
+
+  private final Path file;
+  private final Path note;
+  private final Reader reader;
+  private boolean told;
+
+  /**
+   * @param note an empty file that says that a read has failed before
+   */
+  BadPages(Path file, Path note, Reader reader) {
+    this.file = file;
+    this.note = note;
+    this.reader = reader;
+  }
+
+  void read(long offset, ByteBuffer into) throws IOException {
+    int start = into.position();
+    try {
+      reader.read(offset, into);
+    } catch (IOException failed) {
+      if (!Files.exists(note)) {
+        try {
+          Files.createFile(note);
+        } catch (IOException alsoFailed) {
+          failed.addSuppressed(alsoFailed);
+        }
+        throw failed;
+      }
+      readPageByPage(offset, into.position(start));
+    }
+  }
+
+  private void readPageByPage(long offset, ByteBuffer into) {
+    for (long at = offset; into.hasRemaining(); ) {
+      int length = (int) Math.min(PAGE_BYTES - at % PAGE_BYTES, into.remaining());
+      ByteBuffer page = into.slice(into.position(), length);
+      try {
+        reader.read(at, page);
+      } catch (IOException failed) {
+        if (!told) {
+          LOG.error("Cannot read {} at byte {}, which counts as damage. Replace the disk", file, at);
+        }
+        told = true;
+        page.clear().put(new byte[length]);
+      }
+      into.position(into.position() + page.position());
+      if (page.hasRemaining()) {
+        return;
+      }
+      at += length;
+    }
+  }
+}
