@@ -200,7 +200,8 @@ final class Gatekeeper implements HostPolicy {
   private boolean fits(int table, long bytes, double headroom) {
     long floor = Math.min(MAX_FLOOR_BYTES, ports.disk().capacityBytes() / 100 * FLOOR_PERCENT);
     return memory.level() == Memory.Level.ROOMY
-        && ports.disk().freeBytes() - reservedBytes - bytes > Math.max(floor, store.clearanceBytes())
+        && ports.disk().freeBytes() - reservedBytes - bytes
+            > Math.max(floor, store.clearanceBytes())
         && disk.excluding(table, reservedBytes + bytes, headroom) == null;
   }
 

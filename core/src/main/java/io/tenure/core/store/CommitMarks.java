@@ -1,16 +1,18 @@
 package io.tenure.core.store;
 
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.store.MarkFiles.Mark;
 import io.tenure.core.wire.ShardEntry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
- * Follows each sync that somebody waits for with a {@linkplain MarkFiles mark}. Its note is a
- * {@link RollCall}, which tells whose frames are lost, with the {@link SegmentEnds}. The log goes
- * on syncing while a mark is written, and all that syncs meanwhile shares the next.
+ * Gives each sync that somebody waits for a {@linkplain MarkFiles mark}. Its note is a
+ * {@link RollCall}, which tells whose frames are lost, with the {@link SegmentEnds}. A small write's mark has
+ * a copy of it and is written beside it; a larger one's follows it. The log goes on syncing while a
+ * mark is written, and all that syncs meanwhile shares the next.
  */
 final class CommitMarks {
   /** The store has one log for as long as it has its disk. */
@@ -22,7 +24,7 @@ final class CommitMarks {
   private final RollCall rollCall;
   private List<Runnable> waiting = new ArrayList<>();
   private Mark asked;
-  private Mark synced;
+  private Mark due;
   private long markedEnd;
   private boolean marking;
 
@@ -33,25 +35,27 @@ final class CommitMarks {
     this.rollCall = rollCall;
     this.markedEnd = markedEnd;
     asked = new Mark(LOG, markedEnd, ShardEntry.getDefaultInstance());
-    synced = asked;
+    due = asked;
   }
 
-  /** Syncs the log, then a mark. Callbacks run in the order asked. */
-  void sync(Runnable marked) {
+  /** Syncs the log and a mark. Callbacks run in the order asked. */
+  void sync(Runnable synced) {
     if (asked.end() != log.end()) {
       rollCall.writeIfMarkIsFull();
       asked = new Mark(LOG, log.end(), rollCall.forMark());
     }
     Mark own = asked;
+    var logged = new Async<Done>();
     log.sync(
         () -> {
-          synced = own;
-          waiting.add(marked);
+          due = own;
+          waiting.add(() -> logged.always(synced));
           if (waiting.size() == 1 && !marking) {
-            // Not at once, as the others that this sync has served are yet to be told.
+            // Not at once, as others that can share this mark are yet to be told.
             scheduler.soon(this::mark);
           }
-        });
+        },
+        () -> logged.complete(Done.DONE));
   }
 
   private void mark() {
@@ -60,15 +64,15 @@ final class CommitMarks {
     }
     List<Runnable> covered = waiting;
     waiting = new ArrayList<>();
-    if (synced.end() == markedEnd) {
+    if (due.end() == markedEnd) {
       covered.forEach(Runnable::run);
       return;
     }
     marking = true;
-    markedEnd = synced.end();
-    SegmentEnds ends = Objects.requireNonNull(log.syncedEnds());
+    markedEnd = due.end();
+    SegmentEnds ends = log.endsThrough(markedEnd);
     files.write(
-        new Mark(LOG, markedEnd, ends.addTo(synced.note())),
+        new Mark(LOG, markedEnd, ends.addTo(due.note())),
         () -> {
           marking = false;
           covered.forEach(Runnable::run);

@@ -10,6 +10,7 @@ import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,10 @@ final class Log {
   /** One being written, one that ends its segment and one that begins the next. */
   private static final int LARGE_SPARES = 3;
 
-  private record Waiter(long end, Runnable synced) {}
+  /** A mark that has a copy of this much need not wait for it to sync. */
+  static final int MOST_COPIED_BYTES = 8 << 10;
+
+  private record Waiter(long end, Runnable action) {}
 
   private final Ports ports;
   private final Segments segments;
@@ -47,6 +51,7 @@ final class Log {
   private final Deque<Batch> unwritten = new ArrayDeque<>(2);
 
   private final Deque<Waiter> waiters = new ArrayDeque<>(2);
+  private final Deque<Waiter> markers = new ArrayDeque<>(2);
   private final Deque<ByteBuffer> spareBuffers = new ArrayDeque<>(2);
   private final Coalesced unawaited;
   private final LastPage lastPage = new LastPage();
@@ -91,13 +96,20 @@ final class Log {
             });
   }
 
-  /** Null if the segment that the log has synced into is missing. */
-  @Nullable SegmentEnds syncedEnds() {
-    Segment segment = segments.at(syncedEnd);
-    return segment == null
-        ? null
-        : new SegmentEnds(
-            segment.name, segment.header, new Parity.Patch(lastPage.offset(), lastPage.bytes()));
+  /** For a mark, with a copy of all that has yet to sync below an address that is markable. */
+  SegmentEnds endsThrough(long address) {
+    Segment segment = Objects.requireNonNull(segments.at(syncedEnd));
+    ByteString copy = lastPage.bytes();
+    for (Batch batch : atDisk) {
+      long wanted = address - (batch.end() - batch.bytes());
+      int bytes = Math.clamp(wanted, 0, batch.bytes());
+      copy = copy.concat(ByteString.copyFrom(batch.buffer().array(), 0, bytes));
+    }
+    return new SegmentEnds(
+        segment.name,
+        segment.header,
+        Segment.offsetOf(syncedEnd),
+        new Parity.Patch(lastPage.offset(), copy));
   }
 
   /** Told, soon after, of each new segment. */
@@ -157,6 +169,15 @@ final class Log {
   void sync(Runnable synced) {
     waiters.add(new Waiter(end, synced));
     schedulePump();
+  }
+
+  /**
+   * As {@link #sync}, but first tells when a mark can vouch for every frame so far: once they have
+   * synced, or if they are few, once their bytes are final.
+   */
+  void sync(Runnable markable, Runnable synced) {
+    markers.add(new Waiter(end, markable));
+    sync(synced);
   }
 
   /** Lets recovery skip the segments before this one, from when {@code synced} runs. */
@@ -301,9 +322,15 @@ final class Log {
     } else if (!unwritten.isEmpty()) {
       unawaited.request();
     }
+    // Never across segments, whose addresses are far apart: a new one's file may not last.
+    tell(markers, writtenEnd - syncedEnd <= MOST_COPIED_BYTES ? writtenEnd : syncedEnd);
+    tell(waiters, syncedEnd);
+  }
+
+  private static void tell(Deque<Waiter> waiting, long reached) {
     // Counted first, so that a callback that asks again does not keep the thread.
-    for (int n = waiters.size(); n > 0 && waiters.getFirst().end() <= syncedEnd; n--) {
-      waiters.removeFirst().synced().run();
+    for (int n = waiting.size(); n > 0 && waiting.getFirst().end() <= reached; n--) {
+      waiting.removeFirst().action().run();
     }
   }
 

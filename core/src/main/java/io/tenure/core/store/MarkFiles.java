@@ -28,7 +28,7 @@ public final class MarkFiles {
   private static final int TAG = 0x4d41524b;
 
   /** Holds any mark of the store's, so that after its first a file needs no more of the disk. */
-  private static final int FILE_BYTES = 2 * Batch.PAGE_BYTES;
+  private static final int FILE_BYTES = 2 * Batch.PAGE_BYTES + Log.MOST_COPIED_BYTES;
 
   private final Disk disk;
   private final List<String> names;

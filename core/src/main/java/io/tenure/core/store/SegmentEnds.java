@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A mark's copy of the two ends of the newest segment: the header, without which no frame of it can
- * be read, and the {@link LastPage}.
+ * be read, and the {@link LastPage} with any small writes that were under way.
+ *
+ * @param synced the offset up to which the file itself had synced
  */
-record SegmentEnds(String file, SegmentHeader header, Parity.Patch lastPage) {
+record SegmentEnds(String file, SegmentHeader header, int synced, Parity.Patch end) {
   /** Null for a mark of release 0.3.0 or earlier, which has none. */
   static @Nullable SegmentEnds of(MarkFiles.@Nullable Mark mark) {
     if (mark == null || mark.note().getKey().isEmpty()) {
@@ -22,19 +24,20 @@ record SegmentEnds(String file, SegmentHeader header, Parity.Patch lastPage) {
     ByteBuffer key = ByteBuffer.wrap(mark.note().getKey().toByteArray());
     SegmentHeader header = Objects.requireNonNull(SegmentHeader.parse("of a mark", key, 0));
     int offset = key.position(SegmentHeader.BYTES).getInt();
+    int synced = key.getInt();
     return new SegmentEnds(
-        UTF_8.decode(key).toString(), header, new Parity.Patch(offset, mark.note().getBody()));
+        UTF_8.decode(key).toString(), header, synced, new Parity.Patch(offset, mark.note().getBody()));
   }
 
   /** In the key and the body, which a roll call does not use. */
   ShardEntry addTo(ShardEntry rollCall) {
-    var offset = ByteBuffer.allocate(Integer.BYTES).putInt(0, lastPage.offset());
+    var offsets = ByteBuffer.allocate(2 * Integer.BYTES).putInt(end.offset()).putInt(synced);
     ByteString key =
-        header.bytes().concat(ByteString.copyFrom(offset)).concat(ByteString.copyFromUtf8(file));
-    return rollCall.toBuilder().setKey(key).setBody(lastPage.bytes()).build();
+        header.bytes().concat(ByteString.copyFrom(offsets.flip())).concat(ByteString.copyFromUtf8(file));
+    return rollCall.toBuilder().setKey(key).setBody(end.bytes()).build();
   }
 
   List<Parity.Patch> patches() {
-    return List.of(new Parity.Patch(0, header.bytes()), lastPage);
+    return List.of(new Parity.Patch(0, header.bytes()), end);
   }
 }

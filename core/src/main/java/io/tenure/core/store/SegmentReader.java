@@ -70,8 +70,8 @@ final class SegmentReader {
       at = seek(segment, frameEnds.topInt());
     }
     int marked = markedOffset(segment);
-    int copied = copiesFor(segment).stream().mapToInt(Parity.Patch::end).max().orElse(marked);
-    int unproven = Math.max(syncedEnd, copied);
+    SegmentEnds ends = endsOf(segment);
+    int unproven = Math.max(syncedEnd, ends == null ? marked : ends.synced());
     int page = LastPage.startOf(unproven);
     if (markedEnds != null) {
       // The write that was under way may have garbled all of its first page.
@@ -94,10 +94,8 @@ final class SegmentReader {
     return IntStream.range(from, to).allMatch(at -> in.get(at) == 0);
   }
 
-  private List<Parity.Patch> copiesFor(Segment segment) {
-    return markedEnds != null && markedEnds.header().equals(segment.header)
-        ? markedEnds.patches()
-        : List.of();
+  private @Nullable SegmentEnds endsOf(Segment segment) {
+    return markedEnds != null && markedEnds.header().equals(segment.header) ? markedEnds : null;
   }
 
   private int markedOffset(Segment segment) {
@@ -141,7 +139,8 @@ final class SegmentReader {
   }
 
   private void load(Segment segment) {
-    List<Parity.Patch> copies = copiesFor(segment);
+    SegmentEnds ends = endsOf(segment);
+    List<Parity.Patch> copies = ends == null ? List.of() : ends.patches();
     int bytes = Math.toIntExact(segment.file.size());
     for (Parity.Patch copy : copies) {
       bytes = Math.max(bytes, copy.end());

@@ -60,7 +60,8 @@ final class BadPages {
         reader.read(at, page);
       } catch (IOException failed) {
         if (!told) {
-          LOG.error("Cannot read {} at byte {}, which counts as damage. Replace the disk", file, at);
+          LOG.error(
+              "Cannot read {} at byte {}, which counts as damage. Replace the disk", file, at);
         }
         told = true;
         page.clear().put(new byte[length]);

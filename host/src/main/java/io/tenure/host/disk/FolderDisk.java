@@ -93,7 +93,9 @@ public final class FolderDisk implements Disk, AutoCloseable {
     if (file == null) {
       Path path = path(name);
       Long size = sizes.get(name);
-      file = new LargeFile(path, folder.failedRead(name), lanes, coldReads, room, grown -> resize(name, grown));
+      file =
+          new LargeFile(
+              path, folder.failedRead(name), lanes, coldReads, room, grown -> resize(name, grown));
       if (size == null) {
         file.create();
       } else {

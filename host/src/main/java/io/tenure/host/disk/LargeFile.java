@@ -41,7 +41,13 @@ final class LargeFile implements Disk.File {
   private long size;
   private boolean closed;
 
-  LargeFile(Path path, Path failedRead, Lanes lanes, ColdReads coldReads, Room room, LongConsumer onResize) {
+  LargeFile(
+      Path path,
+      Path failedRead,
+      Lanes lanes,
+      ColdReads coldReads,
+      Room room,
+      LongConsumer onResize) {
     this.path = path;
     this.name = path.getFileName().toString();
     this.lanes = lanes;

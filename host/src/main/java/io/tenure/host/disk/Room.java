@@ -28,7 +28,8 @@ final class Room {
   private static final long FULL_BYTES = 1 << 20;
 
   /** With bytes to spare, only the system's words tell that inodes or a user's quota ran out. */
-  private static final Pattern NO_ROOM = Pattern.compile("No space left on device|[Qq]uota exceeded");
+  private static final Pattern NO_ROOM =
+      Pattern.compile("No space left on device|[Qq]uota exceeded");
 
   private final Path reserve;
   private final Gauge usable;

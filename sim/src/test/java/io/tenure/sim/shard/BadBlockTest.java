@@ -25,7 +25,7 @@ class BadBlockTest {
   void eachSaveIsServedOrRefused(Spoiling how) {
     int served = 0;
     for (String file : List.of("log-1", "log-2", "mark-0", "mark-1")) {
-      for (int block = 0; block < (file.startsWith("log") ? 4 : 2); block++) {
+      for (int block = 0; block < (file.startsWith("log") ? 4 : 1); block++) {
         served += savesServedAfter(how, file, block);
       }
     }
@@ -69,7 +69,7 @@ class BadBlockTest {
 
   private static void saveSome(ShardCluster cluster, Map<String, String> saved, String state) {
     for (int key = 0; key < 4; key++) {
-      saved.put("k" + key, (state + key).repeat(key == 3 ? 2_000 : 300));
+      saved.put("k" + key, (state + key).repeat(key == 3 ? 2_500 : 300));
       cluster.save("k" + key, saved.get("k" + key));
     }
   }

@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LastWriteTest extends OnSpareHosts {
   private static final String LAST = "the last change";
 
-  /** Takes what is before it out of the last page, of which the mark has a copy. */
-  private static final String PAGE = "x".repeat(4096);
+  /** Takes what is before it out of what the mark has a copy of. */
+  private static final String FILLER = "x".repeat(8192);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -46,7 +46,7 @@ class LastWriteTest extends OnSpareHosts {
   void aLoneReplicaRefusesADamagedWriteAndServesTheRest() {
     standAlone();
     cluster.save("other", "sound");
-    cluster.save("k", LAST + PAGE);
+    cluster.save("k", LAST + FILLER);
     killAndDamage(a);
     cluster.machine(a).start();
 
@@ -58,7 +58,7 @@ class LastWriteTest extends OnSpareHosts {
   @Test
   void aLoneReplicaDoesNotForgetADamagedGrant() {
     standAlone();
-    cluster.world.await(cluster.primary().amend(bytes("k"), bytes(LAST + PAGE)));
+    cluster.world.await(cluster.primary().amend(bytes("k"), bytes(LAST + FILLER)));
     killAndDamage(a);
     cluster.machine(a).start();
 

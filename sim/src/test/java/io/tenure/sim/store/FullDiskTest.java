@@ -75,8 +75,7 @@ class FullDiskTest {
 
   private void change(Kind kind, int n, int bodyBytes) {
     Store.Replica replica = rig.replica(n % 4);
-    ShardEntry entry =
-        rig.entry(kind, replica.last() + 1, Rig.key(n).concat(LONG_ID), bodyBytes);
+    ShardEntry entry = rig.entry(kind, replica.last() + 1, Rig.key(n).concat(LONG_ID), bodyBytes);
     replica.append(entry);
     replica.commit(replica.last());
     if (n % 4 == 0) {

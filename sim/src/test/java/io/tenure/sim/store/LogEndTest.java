@@ -46,6 +46,24 @@ class LogEndTest {
   }
 
   @Test
+  void aSmallWriteAndItsMarkTakeOneSyncsTimeAndEitherKeepsIt() {
+    rig.put(1, 1, 100);
+    rig.sync();
+    disk.latency(Duration.ofMillis(10));
+    ShardEntry record = null;
+    long began = rig.world.nowNanos();
+    for (int n = 0; n < 20; n++) {
+      record = rig.put(1, 7, 5_000);
+      rig.sync();
+    }
+    // A simulated sync takes 12.5 ms on average, and the slower of two takes 15.
+    assertThat(Duration.ofNanos(rig.world.nowNanos() - began)).isLessThan(Duration.ofMillis(400));
+    rig.machine.kill();
+    disk.spoil("log-1", LogBytes.offsetOf(disk, "log-1", record.getHead()), 0, Spoiling.CUT_OFF);
+    assertKeptForGood(record);
+  }
+
+  @Test
   void aMissingSegmentCostsOnlyTheReplicasThatChangedInIt() {
     for (int id = 1; id <= 1_000; id++) {
       rig.put(id, 7, 10);

@@ -137,8 +137,8 @@ class StoreDamageTest {
     each.put(1, 7, BODY_BYTES);
     each.rest();
     ShardEntry record = each.put(1, 7, BODY_BYTES);
-    // Or the mark's copy of the last page would mend the record.
-    ShardEntry filler = each.put(3, 7, 4096);
+    // Or the mark's copy would mend the record.
+    ShardEntry filler = each.put(3, 7, 8192);
     each.sync();
     spoilParity(each, filler);
     badOffsets.apply(endOf(each, record)).forEach(at -> each.machine.disk().corrupt(LOG, at));
