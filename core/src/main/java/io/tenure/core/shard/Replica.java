@@ -216,13 +216,13 @@ public final class Replica {
   }
 
   public CopyRequest copyRequest() {
-    List<PositionRange> missing = missing().list();
     return CopyRequest.newBuilder()
         .setShard(id.packed())
         .addAllHistory(history.spans())
         .setCommitted(disk.committed())
         .setHorizon(horizon)
-        .addAllMissing(missing.subList(0, Math.min(missing.size(), MAX_RANGES_ASKED)))
+        .addAllMissing(missing().list().stream().limit(MAX_RANGES_ASKED).toList())
+        .addAllGaps(gaps.list().stream().limit(MAX_RANGES_ASKED).toList())
         .build();
   }
 
@@ -240,22 +240,40 @@ public final class Replica {
     }
     // A former member may never have heard that the end of its tail was committed.
     disk.commit(agreed);
-    Ranges offered =
-        new Ranges(request.getMissingList()).minus(agreed, Long.MAX_VALUE).minus(missing());
+    Ranges withheld = gaps.plus(agreed, Long.MAX_VALUE);
     if (!cleanThrough(request.getHorizon())) {
-      offered = offered.minus(0, request.getHorizon());
+      withheld = withheld.plus(0, request.getHorizon());
     }
-    for (PositionRange range : offered.list()) {
+    Ranges sound = new Ranges(request.getMissingList()).minus(withheld).minus(missing());
+    for (PositionRange range : sound.list()) {
       Store.Page page = disk.copy(range.getAfter(), range.getThrough(), maxBytes);
       if (page.through() > range.getAfter()) {
-        return CopyPage.newBuilder()
-            .setRange(Ranges.range(range.getAfter(), page.through()))
-            .addAllRecords(page.records())
-            .setHorizon(horizon)
-            .build();
+        return page(range.getAfter(), page.through(), page.records());
+      }
+    }
+    return offerDamaged(new Ranges(request.getGapsList()).minus(withheld));
+  }
+
+  /**
+   * A gap keeps its disk from serving any record, where a damaged record costs only itself. The
+   * asker goes on looking for a sound copy.
+   */
+  private CopyPage offerDamaged(Ranges wanted) {
+    for (ShardEntry head : wanted.isEmpty() ? List.<ShardEntry>of() : disk.headsOfDamaged()) {
+      if (wanted.contains(head.getPosition())) {
+        ShardEntry record = head.toBuilder().setKind(ShardEntry.Kind.PUT).setBodyLost(true).build();
+        return page(head.getPosition() - 1, head.getPosition(), List.of(record));
       }
     }
     return CopyPage.getDefaultInstance();
+  }
+
+  private CopyPage page(long after, long through, List<ShardEntry> records) {
+    return CopyPage.newBuilder()
+        .setRange(Ranges.range(after, through))
+        .addAllRecords(records)
+        .setHorizon(horizon)
+        .build();
   }
 
   /** Merges a page, unless it answers a request that no longer describes this replica. */

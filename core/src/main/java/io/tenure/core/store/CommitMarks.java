@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Gives each sync that somebody waits for a {@linkplain MarkFiles mark}. Its note is a
- * {@link RollCall}, which tells whose frames are lost, with the {@link SegmentEnds}. A small write's mark has
- * a copy of it and is written beside it; a larger one's follows it. The log goes on syncing while a
- * mark is written, and all that syncs meanwhile shares the next.
+ * Gives each sync that somebody waits for a {@linkplain MarkFiles mark}. Its note is a {@link
+ * RollCall}, which tells whose frames are lost, with the {@link SegmentEnds}. A small write's mark
+ * has a copy of it and is written beside it; a larger one's follows it. The log goes on syncing
+ * while a mark is written, and all that syncs meanwhile shares the next.
  */
 final class CommitMarks {
   /** The store has one log for as long as it has its disk. */

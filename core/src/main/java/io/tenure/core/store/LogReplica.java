@@ -246,7 +246,7 @@ final class LogReplica implements Store.Replica {
   }
 
   private void chain(Op op, ShardEntry entry, List<Logged> staged) {
-    var frame = new Frame(op, id, state.lastFrame(), committed(), entry, false);
+    var frame = new Frame(op, id, state.lastFrame(), committed(), entry, entry.getBodyLost());
     state.apply(frame, log.append(frame), staged);
     rollCall.changed(id, state.lastFrame());
   }

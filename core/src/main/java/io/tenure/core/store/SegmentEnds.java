@@ -26,14 +26,20 @@ record SegmentEnds(String file, SegmentHeader header, int synced, Parity.Patch e
     int offset = key.position(SegmentHeader.BYTES).getInt();
     int synced = key.getInt();
     return new SegmentEnds(
-        UTF_8.decode(key).toString(), header, synced, new Parity.Patch(offset, mark.note().getBody()));
+        UTF_8.decode(key).toString(),
+        header,
+        synced,
+        new Parity.Patch(offset, mark.note().getBody()));
   }
 
   /** In the key and the body, which a roll call does not use. */
   ShardEntry addTo(ShardEntry rollCall) {
     var offsets = ByteBuffer.allocate(2 * Integer.BYTES).putInt(end.offset()).putInt(synced);
     ByteString key =
-        header.bytes().concat(ByteString.copyFrom(offsets.flip())).concat(ByteString.copyFromUtf8(file));
+        header
+            .bytes()
+            .concat(ByteString.copyFrom(offsets.flip()))
+            .concat(ByteString.copyFromUtf8(file));
     return rollCall.toBuilder().setKey(key).setBody(end.bytes()).build();
   }
 

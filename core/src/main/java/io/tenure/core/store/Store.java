@@ -92,7 +92,10 @@ public interface Store {
     /** The position of the tail's last entry, or {@link #committed} if it has none. */
     long last();
 
-    /** Adds the entry at {@code last() + 1} to the tail. Reads do not show it. */
+    /**
+     * Adds the entry at {@code last() + 1} to the tail. Reads do not show it. Here and in {@link
+     * #merge}, a {@code PUT} with {@code body_lost} makes a damaged record.
+     */
     void append(ShardEntry entry);
 
     /**
@@ -182,6 +185,9 @@ public interface Store {
 
     /** With a {@code HEAD} entry turned into a {@code PUT} of the whole record. */
     ShardEntry whole(long position);
+
+    /** Without its body, so it meets no damage. */
+    ShardEntry front(long position);
 
     /** About how large {@link #whole} is. It reads nothing, so it meets only known damage. */
     int wholeBytes(long position);

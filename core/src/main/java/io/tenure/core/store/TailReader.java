@@ -38,6 +38,11 @@ final class TailReader implements Store.Tail {
   }
 
   @Override
+  public ShardEntry front(long position) {
+    return moveTo(position).front;
+  }
+
+  @Override
   public int wholeBytes(long position) {
     Change change = moveTo(position);
     if (change.kind == ShardEntry.Kind.TOMBSTONE) {

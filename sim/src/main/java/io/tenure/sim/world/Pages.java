@@ -45,19 +45,19 @@ final class Pages {
     }
   }
 
-  /** Flips one bit in a page that holds data; false if there is none. */
-  boolean corrupt(RandomGenerator random) {
+  /** A byte in the used part of a page that holds data; -1 if there is none. */
+  long pickByte(RandomGenerator random) {
     int[] written = IntStream.range(0, pages.length).filter(index -> !blank(index)).toArray();
     if (written.length == 0) {
-      return false;
+      return -1;
     }
-    byte[] page = pages[written[random.nextInt(written.length)]];
+    int index = written[random.nextInt(written.length)];
+    byte[] page = pages[index];
     int used = PAGE;
     while (used > 1 && page[used - 1] == 0) {
       used--;
     }
-    page[random.nextInt(used)] ^= (byte) (1 << random.nextInt(8));
-    return true;
+    return (long) index * PAGE + random.nextInt(used);
   }
 
   Pages copy() {

@@ -195,11 +195,34 @@ public final class SimDisk {
     return ByteString.copyFrom(bytes.flip());
   }
 
-  /** Flips a bit of a file, so that a small one fails its checksum. False if it holds no data. */
+  /**
+   * Makes a small file fail its checksum. In a large one it flips a bit or two, or zeroes or
+   * garbles a sector or a page. False if the file holds no data.
+   */
   public boolean corrupt(String name) {
+    return corrupt(name, random.nextBoolean());
+  }
+
+  /** As {@link #corrupt(String)}, with the choice between bits and a sector or page made. */
+  public boolean corrupt(String name, boolean onlyBits) {
     tampered = true;
     Pages pages = files.large.get(name);
-    return pages == null ? files.small.remove(name) != null : pages.corrupt(random);
+    long at = pages == null ? -1 : pages.pickByte(random);
+    if (at < 0) {
+      return files.small.remove(name) != null;
+    }
+    if (onlyBits) {
+      flip(name, at, (1 << random.nextInt(8)) | (random.nextBoolean() ? 1 : 0));
+    } else {
+      world.count("sim_sector_ruined");
+      int length = random.nextBoolean() ? SECTOR : PAGE;
+      spoil(
+          name,
+          at - at % length,
+          length,
+          random.nextBoolean() ? Spoiling.ZEROED : Spoiling.GARBLED);
+    }
+    return true;
   }
 
   /** Flips two bits of one byte of a large file, as a checksum may correct one. */

@@ -2,6 +2,7 @@ package io.tenure.sim.layout;
 
 import static io.tenure.sim.layout.Rig.BY_RACK;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +25,7 @@ class FreedDiskTest {
       rig.settle();
     }
     rig.host("h4").powerOff();
-    rig.world.runFor(ofSeconds(120));
+    rig.world.runFor(ofMinutes(2));
 
     assertThat(rig.loads()).containsEntry("h3", 4);
     assertThat(rig.shards()).allMatch(Rig::inPlace);

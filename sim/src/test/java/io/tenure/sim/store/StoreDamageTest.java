@@ -208,6 +208,7 @@ class StoreDamageTest {
     // The record is now in a sealed segment, so a compaction moves its head.
     rig.restart();
     rig.put(1, 9, 100);
+    rig.sync();
     rig.corrupt(record.getBody());
     rig.world.runFor(Duration.ofMinutes(2));
     assertThat(rig.replica(1).damaged()).hasSize(1);

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StoreModelTest {
   private static final int SEEDS = Integer.getInteger("store.seeds", 50);
@@ -52,8 +54,9 @@ class StoreModelTest {
     assertThat(torn).isGreaterThan(SEEDS / 2);
   }
 
-  @Test
-  void afterDamageAReplicaIsAbsentOrAnswersRightlyOrRefuses() {
+  @ParameterizedTest
+  @CsvSource({"true, 10", "false, 2"})
+  void afterDamageAReplicaIsAbsentOrAnswersRightlyOrRefuses(boolean onlyBits, int keptPerLost) {
     long lost = 0;
     long kept = 0;
     for (int seed = 0; seed < 4 * SEEDS; seed++) {
@@ -63,7 +66,7 @@ class StoreModelTest {
       rig.rest();
       List<String> files = rig.machine.disk().list();
       for (int flips = 1 + rig.random.nextInt(4); flips > 0; flips--) {
-        rig.machine.disk().corrupt(files.get(rig.random.nextInt(files.size())));
+        rig.machine.disk().corrupt(files.get(rig.random.nextInt(files.size())), onlyBits);
       }
       for (int life = 0; life < 2; life++) {
         rig.machine.restart();
@@ -75,7 +78,7 @@ class StoreModelTest {
       }
       lost += rig.world.probe("store_replica_lost");
     }
-    assertThat(lost).isPositive().isLessThan(kept / 10);
+    assertThat(lost).isPositive().isLessThan(kept / keptPerLost);
   }
 
   /**

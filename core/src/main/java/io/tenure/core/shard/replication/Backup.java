@@ -126,7 +126,7 @@ public final class Backup {
     for (int index = 0; index < run.getEntriesCount(); index++) {
       ShardEntry entry = run.getEntries(index);
       if (entry.getPosition() > disk.last()) {
-        disk.append(entry);
+        disk.append(entry.getBodyLost() ? withoutState(replica, entry) : entry);
       }
     }
     if (replica.finishJoining()) {
@@ -151,6 +151,13 @@ public final class Backup {
         .setMemory(memory)
         .setLast(has)
         .build();
+  }
+
+  /** A disk with no gaps has the body that a head belongs to. Any other may have an older one. */
+  private static ShardEntry withoutState(Replica replica, ShardEntry entry) {
+    return entry.getKind() == ShardEntry.Kind.HEAD && !replica.hasGaps()
+        ? entry.toBuilder().clearBodyLost().build()
+        : entry.toBuilder().setKind(ShardEntry.Kind.PUT).build();
   }
 
   /** Whether the primary holds its starting tail back until it hears how much of it is needed. */

@@ -200,7 +200,10 @@ final class BackupProgress {
     return run.build();
   }
 
-  /** Stops once the room is used, or before a damaged entry. Returns the bytes added. */
+  /**
+   * Stops once the room is used, or before a damaged entry that may yet be avoided. Returns the
+   * bytes added.
+   */
   private int addEntries(
       ShardRun.Builder run, long after, long through, boolean toComplete, int room) {
     Store.Tail onDisk = null;
@@ -214,8 +217,11 @@ final class BackupProgress {
         try {
           entry = whole ? onDisk.whole(position) : onDisk.entry(position);
         } catch (Refusal damaged) {
-          primary.cannotRead(damaged);
-          break;
+          if (!primary.mustDoWithoutStates()) {
+            primary.cannotRead(damaged);
+            break;
+          }
+          entry = onDisk.front(position).toBuilder().setBodyLost(true).build();
         }
       }
       run.addEntries(entry);

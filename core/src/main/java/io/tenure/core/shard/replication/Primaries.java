@@ -36,6 +36,7 @@ public final class Primaries {
   private final Long2ObjectMap<Primary> byShard = new Long2ObjectLinkedOpenHashMap<>();
   private final Tail.Budget budget = Tail.Budget.forHost();
   private final Reports reports;
+  private final Declines declines;
   private final List<Consumer<PrimaryHandle>> listeners = new ArrayList<>();
 
   public Primaries(
@@ -43,12 +44,14 @@ public final class Primaries {
       ShardMapMachine map,
       Replicas replicas,
       Outbox outbox,
-      PlacementCheck placementCheck) {
+      PlacementCheck placementCheck,
+      Declines declines) {
     this.ports = ports;
     this.map = map;
     this.replicas = replicas;
     this.outbox = outbox;
     this.placementCheck = placementCheck;
+    this.declines = declines;
     reports = new Reports(ports.scheduler(), map);
   }
 
@@ -74,6 +77,7 @@ public final class Primaries {
 
   /** Starts, carries on or stops leading a shard, as the map now says. */
   public void follow(ShardId shard) {
+    declines.follow(shard);
     ShardState state = map.state(shard);
     if (state == null || !Terms.is(Terms.primary(state), ports.self())) {
       resign(shard.packed());
@@ -140,6 +144,10 @@ public final class Primaries {
     return placementCheck;
   }
 
+  Declines declines() {
+    return declines;
+  }
+
   Probe probe() {
     return ports.probe();
   }
@@ -182,7 +190,7 @@ public final class Primaries {
     } catch (Refusal damaged) {
       resign(shard);
       decline(replica.id, term, damaged);
-      // If no other member can lead, a copy may yet mend the damage.
+      // If no other member can lead, a copy may yet mend the damage, or this one leads after all.
       ports.scheduler().after(UNREADABLE_RETRY_NANOS, () -> follow(replica.id));
     }
   }

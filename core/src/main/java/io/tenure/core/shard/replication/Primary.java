@@ -111,10 +111,15 @@ final class Primary {
     return questions;
   }
 
-  /** Seals earlier terms and sends the members this one's tail. Refused if that is damaged. */
+  /**
+   * Seals earlier terms and sends the members this one's tail. Refused if that is damaged, and
+   * another member may do better.
+   */
   void enter(ShardTerm next) {
-    // With nobody to send it to, a damaged entry costs its record and not the shard.
-    boolean large = next.getMembersCount() > 1 && checkTail() > SMALL_TAIL_BYTES;
+    boolean asksFirst =
+        next.getMembersCount() > 1
+            && (host.declines().mustDoWithoutStates(replica.id, false)
+                || checkTail() > SMALL_TAIL_BYTES);
     tail.extendTo(replica.disk().last());
     term = next;
     open = false;
@@ -123,7 +128,7 @@ final class Primary {
     termStartsAfter = start.getLast();
     retireBackups();
     for (ShardMember member : next.getMembersList().subList(1, next.getMembersCount())) {
-      backups.add(new BackupProgress(this, host.outbox().link(member), member, start, large));
+      backups.add(new BackupProgress(this, host.outbox().link(member), member, start, asksFirst));
     }
     syncSoon();
   }
@@ -140,6 +145,10 @@ final class Primary {
       }
     }
     return bytes;
+  }
+
+  boolean mustDoWithoutStates() {
+    return host.declines().mustDoWithoutStates(replica.id, open);
   }
 
   /** An entry that a member needs has turned out to be damaged. */

@@ -27,6 +27,7 @@ import io.tenure.core.shard.copying.DiskService;
 import io.tenure.core.shard.health.Judge;
 import io.tenure.core.shard.health.Lookout;
 import io.tenure.core.shard.replication.Backup;
+import io.tenure.core.shard.replication.Declines;
 import io.tenure.core.shard.replication.Outbox;
 import io.tenure.core.shard.replication.Primaries;
 import io.tenure.core.shard.terms.TermIssuer;
@@ -81,7 +82,9 @@ public final class ShardService implements Shards {
     replicas = new Replicas(store, ports.probe());
     lookout = new Lookout(ports, messenger, controller, roster, health);
     var outbox = new Outbox(ports, messenger, roster, store, lookout);
-    primaries = new Primaries(ports, map, replicas, outbox, placementCheck);
+    primaries =
+        new Primaries(
+            ports, map, replicas, outbox, placementCheck, new Declines(ports, controller, map));
     failoverWaits = new FailoverWaits(ports.scheduler());
     primaries.onServe(handle -> failoverWaits.end(handle.shard()));
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;

@@ -168,13 +168,25 @@ final class Succession {
     if (open == 0 && reached.isEmpty()) {
       return firstPlaced(state, hosts);
     }
-    return reached.stream()
+    return withoutDecliners(state, reached).stream()
         .max(
             Comparator.<Map.Entry<String, DiskReport>>comparingLong(a -> a.getValue().getTerm())
                 .thenComparingLong(answer -> answer.getValue().getLast())
                 .thenComparingInt(answer -> merit(state, answer.getKey())))
         .map(Map.Entry::getKey)
         .orElse(null);
+  }
+
+  /**
+   * Every member has all that was committed. So where two sound disks can speak for the term, what
+   * only a damaged tail has beyond them was never acknowledged.
+   */
+  private static List<Map.Entry<String, DiskReport>> withoutDecliners(
+      ShardState state, List<Map.Entry<String, DiskReport>> reached) {
+    List<Map.Entry<String, DiskReport>> willing =
+        reached.stream().filter(disk -> !state.getDeclinedList().contains(disk.getKey())).toList();
+    long sound = willing.stream().filter(disk -> !disk.getValue().getInDoubt()).count();
+    return sound < 2 || state.getRecovering() || state.hasEarly() ? reached : willing;
   }
 
   /** Lost hosts can have taken a shard over only through a member of one of its terms. */
