@@ -5,6 +5,7 @@ import io.tenure.core.controller.StateMachine;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.ShardGivenUp;
 import io.tenure.core.wire.ShardMapCommand;
 import io.tenure.core.wire.ShardMapResult;
@@ -266,20 +267,23 @@ public final class ShardMapMachine
   }
 
   /** The directory was given up whole, so it waits for no disk, and starts again empty. */
-  private static ShardState rebuilt(ShardState state, ShardRebuilt order) {
+  private ShardState rebuilt(ShardState state, ShardRebuilt order) {
     if (Terms.isRecoveringDirectory(state)) {
       return ShardState.newBuilder()
           .setPlacement(state.getPlacement())
           .setGivenUpIn(order.getVersion())
           .build();
     }
-    return state.getGivenUpIn() >= order.getVersion()
-        ? state
-        : state.toBuilder()
-            .setGivenUpIn(order.getVersion())
-            .setMayBeOlder(order.getMayBeOlder())
-            .clearLost()
-            .build();
+    if (state.getGivenUpIn() >= order.getVersion()) {
+      return state;
+    }
+    ShardState.Builder noted = state.toBuilder().setGivenUpIn(order.getVersion()).clearLost();
+    PendingRebuild pending = controller.rebuild().pending();
+    if (pending != null && pending.getRolledBack()) {
+      // The members of the last term that it knows of were put back too, and vouch for nothing.
+      noted.clearOpen().clearComplete();
+    }
+    return noted.setMayBeOlder(order.getMayBeOlder()).build();
   }
 
   private static ShardState declined(ShardState state, TermProgress progress) {
