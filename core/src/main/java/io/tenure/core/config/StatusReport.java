@@ -1,5 +1,8 @@
 package io.tenure.core.config;
 
+import io.tenure.core.config.change.Casualties;
+import io.tenure.core.config.change.Gate;
+import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.ChainId;
@@ -90,15 +93,6 @@ final class StatusReport {
     return settled ? List.of() : survey.lagging();
   }
 
-  /** The objects that a cluster holds and has not handed over, in words. */
-  List<String> stillAt(String cluster) {
-    return handovers.unfinished().stream()
-        .map(this::handover)
-        .filter(list -> list.className() != null && list.from().getFirst().equals(cluster))
-        .map(GroupStatus.Handover::what)
-        .toList();
-  }
-
   /** Calling the name safe to switch off would point the operator at the rebuilt cluster. */
   private boolean replaced(Seat seat) {
     return configuration.getSeatsList().stream()
@@ -117,6 +111,11 @@ final class StatusReport {
     SurveyReply reply = survey.replies().getOrDefault(id, SurveyReply.getDefaultInstance());
     boolean answers = survey.answers(id);
     var notes = new ArrayList<String>();
+    if (holdsUpAHandover(id)) {
+      notes.add(
+          "has lost records that were being handed over. If that does not end, upgrade every host and"
+              + " then make any change, such as 'tenure config inject' with the present list");
+    }
     if (reply.getHoldsVote()) {
       notes.add("has voted on version " + (reply.getVersion() + 1) + " and awaits the outcome");
     }
@@ -153,7 +152,7 @@ final class StatusReport {
     return new GroupStatus.Handover(
         directory
             ? "directory slot " + chain.getSubject()
-            : objectsOf(chain, handover.members().getFirst()),
+            : Casualties.objectsOf(configuration, chain, handover.members().getFirst()),
         directory ? null : handovers.className(chain),
         chain.getSubject(),
         Seats.names(handover.members()),
@@ -161,11 +160,16 @@ final class StatusReport {
         Seats.names(handover.waitsFor()));
   }
 
-  private String objectsOf(ListChain chain, Seat holder) {
-    Seat seat = Seats.byId(configuration, chain.getSubject());
-    String whose =
-        holder.getId() == seat.getId() ? "of" : "that " + holder.getCluster() + " inherited from";
-    return "%s objects %s %s (joined at version %d)"
-        .formatted(handovers.className(chain), whose, seat.getCluster(), seat.getJoinedVersion());
+  /** Until the gate opens nothing is written off, so a list that lacks members may not finish. */
+  private boolean holdsUpAHandover(long cluster) {
+    Gone gone = Gone.in(configuration);
+    return !Gate.isOpen(configuration)
+        && handovers.unfinished().stream()
+            .anyMatch(
+                each ->
+                    each.members().stream()
+                        .filter(member -> member.getClusterId() == cluster)
+                        .anyMatch(
+                            member -> gone.isGoneForAny(member.getId(), each.chain().getTable())));
   }
 }

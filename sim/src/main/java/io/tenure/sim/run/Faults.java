@@ -181,6 +181,7 @@ final class Faults {
           ABANDON,
           REBUILD,
           BACKUPS,
+          LOST_SHARDS,
           SLOW_HANDOVER ->
           throw new IllegalArgumentException(kind + " is brought about elsewhere");
     };

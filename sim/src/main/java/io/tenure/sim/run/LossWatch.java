@@ -1,20 +1,23 @@
 package io.tenure.sim.run;
 
 import io.tenure.check.Call;
+import io.tenure.core.config.change.Gone;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.group.BrokenInvariant;
+import io.tenure.sim.group.ConfigurationWatch;
 import io.tenure.sim.group.SimGroup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Checks that abandoning loses only what may have lived in the abandoned cluster. A history alone
- * cannot show that, since it says nothing of heirs.
+ * Checks that only what may have lived in an abandoned cluster, or a shard that was given up, is
+ * lost. A history alone cannot show that, since it says nothing of heirs.
  */
 final class LossWatch {
   /** For a request's last hop and its turn at the record. No wait for an owner is excused. */
@@ -77,7 +80,7 @@ final class LossWatch {
                     switch (call.op()) {
                       case ACTIVATE ->
                           call.ok()
-                              && reachesAbandoned(Ids.seatOf(call.session()))
+                              && mayBeLostAt(Ids.seatOf(call.session()), call.object())
                               && call.endUs() > last.startUs();
                       case DELETE -> call.minted() && call.mayHaveHappened();
                       case WRITE, READ, RELEASE, PREFETCH, HELD -> false;
@@ -104,16 +107,38 @@ final class LossWatch {
                 request.sentUs() > seen.startUs() - UNDER_WAY_US
                     && seen.object()
                         .equals(classes.get(request.table() - 1).getName() + "/" + request.id())
-                    && reachesAbandoned(request.forSeat()));
+                    && mayBeLostAt(request.forSeat(), seen.object()));
   }
 
-  /** Whether the seat, or one in its line of heirs, was abandoned. */
-  private boolean reachesAbandoned(int id) {
-    Configuration configuration = group.configurations().latest();
-    Seat seat = configuration.getSeats(id - 1);
-    while (seat.getAbandonedVersion() == 0 && seat.getRemovedVersion() != 0) {
-      seat = configuration.getSeats(seat.getHeir() - 1);
-    }
-    return seat.getAbandonedVersion() != 0;
+  /** Whether the seat, or one in its line of heirs, was abandoned or lost the object's shard. */
+  private boolean mayBeLostAt(int seat, String object) {
+    Configuration latest = group.configurations().latest();
+    ObjectClass type =
+        latest.getClassesList().stream()
+            .filter(each -> object.startsWith(each.getName() + "/"))
+            .findAny()
+            .orElseThrow();
+    long hash = Ids.hash(object.substring(type.getName().length() + 1));
+    Gone gone = Gone.in(latest);
+    long clustersGone =
+        latest.getSeatsList().stream()
+            .filter(each -> gone.isGone(each.getId(), type.getTable(), hash))
+            .map(Seat::getClusterId)
+            .distinct()
+            .count();
+    boolean copySurvives = clustersGone < 2 && alwaysHadStandbys(type);
+    return IntStream.iterate(seat, id -> id != 0, id -> latest.getSeats(id - 1).getHeir())
+        .anyMatch(
+            id ->
+                gone.isAbandoned(id) || (gone.forgot(id, type.getTable(), hash) && !copySurvives));
+  }
+
+  private boolean alwaysHadStandbys(ObjectClass type) {
+    return group.configurations().decided().stream()
+        .filter(each -> each.getClassesCount() >= type.getTable())
+        .allMatch(
+            each ->
+                each.getClasses(type.getTable() - 1).getSurvivesCluster()
+                    && ConfigurationWatch.joined(each).size() > 1);
   }
 }

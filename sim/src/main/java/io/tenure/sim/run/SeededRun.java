@@ -28,12 +28,14 @@ public final class SeededRun {
   private static final long MAX_EVENTS = 10_000_000;
 
   private static final int BACKUPS_ONE_IN = 8;
+  private static final int LOST_SHARDS_ONE_IN = 6;
 
   private final long seed;
   private final Dice dice;
   private final Plan plan;
   private final World world;
   private final SimGroup group;
+  private final @Nullable ShardLosses shardLosses;
   private final LossWatch losses;
   private final Disaster disaster;
   private final @Nullable Archivist archivist;
@@ -57,6 +59,13 @@ public final class SeededRun {
     archivist =
         allowed.contains(Trouble.BACKUPS) && own.oneIn(BACKUPS_ONE_IN)
             ? new Archivist(group, own)
+            : null;
+    shardLosses =
+        allowed.contains(Trouble.LOST_SHARDS)
+                && archivist == null
+                && ShardLosses.fits(plan)
+                && own.oneIn(LOST_SHARDS_ONE_IN)
+            ? new ShardLosses(group, own, plan)
             : null;
   }
 
@@ -107,6 +116,9 @@ public final class SeededRun {
     load.start();
     faults.start();
     operators.start();
+    if (shardLosses != null) {
+      shardLosses.start();
+    }
     if (archivist == null) {
       world.runFor(plan.span());
     } else {
@@ -125,6 +137,9 @@ public final class SeededRun {
     operators.stop();
     faults.heal();
     load.heal();
+    if (shardLosses != null) {
+      shardLosses.finish();
+    }
     world.runFor(RECOVERY.dividedBy(2));
     load.stop();
     world.runFor(RECOVERY.dividedBy(2));
@@ -182,7 +197,7 @@ public final class SeededRun {
   private String[] steadyClusters() {
     List<Configuration> decided = group.configurations().decided();
     var steady = new ArrayList<>(group.clusters());
-    if (plan.troubles().stream().anyMatch(Trouble::isFault)) {
+    if (shardLosses != null || plan.troubles().stream().anyMatch(Trouble::isFault)) {
       steady.removeAll(plan.exposed());
       if (decided.stream().skip(1).anyMatch(one -> ConfigurationWatch.joined(one).size() < 3)) {
         steady.clear();

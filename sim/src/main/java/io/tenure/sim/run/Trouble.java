@@ -36,7 +36,8 @@ public enum Trouble {
   ABANDON,
   REBUILD,
   SLOW_HANDOVER,
-  BACKUPS;
+  BACKUPS,
+  LOST_SHARDS;
 
   /** Whether it is something that breaks, and not an operator's doing. */
   boolean isFault() {

@@ -11,6 +11,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.config.GroupStatus;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardsDrained;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimGroup;
@@ -31,9 +32,8 @@ class GoneHoldersTest {
     stage.put("a", "escrow", lost, "gold");
     stage.put("a", "escrow", kept, "silver");
     stage.darken("a");
+    var stalled = forgetting.drop(ClusterRequest::hasRecallCopy);
     stage.retire("c", "a", "c");
-    stage.run(12);
-    var stalled = forgetting.stallSweeps();
     forgetting.giveUp("b", ESCROW, 0);
     stage.abandon("c", "a");
     stalled.heal();
@@ -64,6 +64,20 @@ class GoneHoldersTest {
       assertThat(stage.get("c", "escrow", first)).isEqualTo("gold");
     }
     stage.group.check();
+  }
+
+  @Test
+  void anEmptiedHolderDoesNotFinishItsListForTheStandbys() {
+    var stage = Stage.of("a", "b", "c");
+    var forgetting = new Forgetting(stage);
+    String id = idIn(ESCROW, 0, "p");
+    stage.put("a", "escrow", id, "gold");
+    var unread = forgetting.drop(ClusterRequest::hasRecallCopy);
+    forgetting.giveUp("a", ESCROW, 0);
+    stage.run(2 * OWNERS_STOP_SECONDS);
+    unread.heal();
+
+    assertThat(stage.get("c", "escrow", id)).isEqualTo("gold");
   }
 
   @Test

@@ -248,13 +248,12 @@ class LostShardsTest {
     String id = idIn(victim, "p");
     wipe();
     Machine<Node> stale = bystander();
-    SimNetwork.Fault cut = group.isolate(List.of(stale));
+    stale.pause();
     putDisksBack();
     put("a", "inventory", id, "sword");
 
     Async<ChangeOutcome> outcome = giveUpAt(stale);
-    world.runFor(Duration.ofMillis(200));
-    cut.heal();
+    stale.resume();
 
     assertThatThrownBy(() -> world.await(outcome)).isInstanceOf(Refusal.class);
     assertThat(get("a", "inventory", id)).isEqualTo("sword");
