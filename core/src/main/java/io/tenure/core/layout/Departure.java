@@ -68,6 +68,9 @@ final class Departure {
                         needed == 1 ? "no complete copy" : "fewer than two complete copies"));
           }
           String unmet = unmetWithout(this::takesNoWrites, table, shards);
+          if (unmet == null && leavesOneRack(table)) {
+            unmet = TwoRacks.REFUSAL;
+          }
           if (unmet != null) {
             reasons.add(table.name() + ": writes would be refused, as " + unmet);
           }
@@ -79,6 +82,11 @@ final class Departure {
     }
     return new StopCheck(
         target.toString(), List.copyOf(hosts), reasons.isEmpty(), replicas, reasons);
+  }
+
+  private boolean leavesOneRack(Table table) {
+    List<String> best = terrain.placer(table, site -> !takesNoWrites(site.name())).place(List.of());
+    return best != null && new TwoRacks(terrain, table).refuses(best);
   }
 
   /** The planner falls back on a full or stopping host, but no save can count on one. */

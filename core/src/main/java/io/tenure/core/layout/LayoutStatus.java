@@ -43,7 +43,7 @@ public record LayoutStatus(
    *
    * @param conforming shards that serve, with all their replicas complete, within every rule
    * @param underReplicated shards short of complete copies in reach, even with nowhere to put more
-   * @param relaxed shards that bend a {@code prefer} rule
+   * @param relaxed shards that bend a {@code prefer} rule, or are in one rack and need not be
    * @param unmet shards that refuse writes, as no layout meets the strict rules
    * @param reasons the rules that are bent or unmet
    */

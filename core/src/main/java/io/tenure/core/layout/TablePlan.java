@@ -35,6 +35,7 @@ final class TablePlan {
   private final Ramp.Ages ages;
   private final Predicate<String> mayReturn;
   private final Placer placer;
+  private final TwoRacks racks;
   private final PrimaryChooser primaries;
   private final List<ShardState> shards = new ArrayList<>();
   private final Map<Integer, ShardPlacement> changes = new TreeMap<>();
@@ -62,6 +63,7 @@ final class TablePlan {
     this.affordable = affordable;
     this.mayReturn = mayReturn;
     placer = terrain.placer(table);
+    racks = new TwoRacks(terrain, table);
     List<ShardState> known = terrain.shards(table.number());
     primaries = new PrimaryChooser(terrain, known, ages);
     for (int index = 0, next = 0; index < shardCount; index++) {
@@ -257,6 +259,7 @@ final class TablePlan {
     return usable.size() != policy.replicas()
         || usable.size() != placed(shard).size()
         || policy.broken(terrain.sites(usable)) != null
+        || (racks.refuses(usable) && !racks.refuses(best))
         || usable.stream().anyMatch(host -> !best.contains(host) && unwilling(shard, host));
   }
 
@@ -341,9 +344,16 @@ final class TablePlan {
             .setTable(now.getTable())
             .setIndex(now.getIndex())
             .addAllHosts(hosts)
-            .setReplicas(policy.replicas())
-            .setRelaxed(met && !policy.bent(terrain.sites(hosts)).isEmpty())
-            .setUnmet(met ? "" : unmet(now));
+            .setReplicas(policy.replicas());
+    if (!met) {
+      next.setUnmet(unmet(now));
+    } else if (racks.refuses(hosts)) {
+      next.setUnmet(table.name() + ": " + TwoRacks.REFUSAL);
+    } else {
+      next.setRelaxed(
+          racks.judge(hosts) == TwoRacks.Verdict.RELAXED
+              || !policy.bent(terrain.sites(hosts)).isEmpty());
+    }
     if (change(now, withOthers(next, shard))) {
       terrain.moved(placed(shard), hosts);
       primaries.moved(placed(shard), hosts);

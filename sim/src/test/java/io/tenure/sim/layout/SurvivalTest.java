@@ -54,15 +54,15 @@ class SurvivalTest {
 
     SimClient client = rig.group.client("use", ofMillis(500));
     List<Holding> held = rig.holdAll(client);
+    assertThat(held).allMatch(each -> rig.world.await(client.write(each, "x")).getRelaxed());
     rig.ask(layout -> layout.pause(false));
     for (int round = 0; round < 50; round++) {
-      for (Holding each : held) {
-        assertThat(rig.world.await(client.write(each, "x")).getRelaxed()).isFalse();
-      }
+      held.forEach(each -> rig.world.await(client.write(each, "x")));
       rig.world.runFor(ofMillis(100));
     }
 
     assertThat(rig.settle().layouts()).allMatch(hosts -> hosts.contains("h5"));
+    assertThat(held).noneMatch(each -> rig.world.await(client.write(each, "x")).getRelaxed());
     assertThat(status(rig).conforming()).isEqualTo(32);
     assertThat(status(rig).reasons()).isEmpty();
   }
@@ -108,7 +108,7 @@ class SurvivalTest {
     }
   }
 
-  private static Rig racked(int replicas, List<String> racks, String... rules) {
+  static Rig racked(int replicas, List<String> racks, String... rules) {
     var group = new SimGroup(new World(1), Settings.DEFAULTS);
     racks.forEach(rack -> group.addHost("use", Map.of("rack", rack)));
     return found(group, replicas, rules);
