@@ -81,7 +81,9 @@ class OneRackLeftTest {
     SimClient client = rig.group.client("use");
     List<Holding> held = rig.holdAll(client);
     try {
-      return held.stream().map(each -> rig.world.await(client.write(each, "x")).getRelaxed()).toList();
+      return held.stream()
+          .map(each -> rig.world.await(client.write(each, "x")).getRelaxed())
+          .toList();
     } finally {
       rig.world.await(client.close());
     }
