@@ -4,8 +4,8 @@
 
 **Cause.** Each listener got a thread, started on the client's own, and an `Error` there ended it with nobody told.
 
-**Fix.** Listeners share up to 256 threads, and wait if none can be started. An address that is no name needs no thread to look up. If an `Error` does end the client's thread, open calls fail and owners hear `CLIENT_CLOSED`.
+**Fix.** `onLost` listeners share up to 256 threads, and any listener waits if none can be started. The same cap on `onWanted` was [a bug of its own](bug-listeners-miss-their-time.md). An address that is no name needs no thread to look up. If an `Error` does end the client's thread, open calls fail and owners hear `CLIENT_CLOSED`.
 
-**Cost.** Past 256 blocked listeners the rest run late.
+**Cost.** Past 256 blocked `onLost` listeners the rest run late.
 
 **Tests.** `ListenersTest`, `SocketTest.anErrorOnItsThreadFailsTheOpenCallsAndTellsTheOwners`.

@@ -17,18 +17,20 @@ import java.util.function.Supplier;
 final class Bridge {
   private static final int MAX_OPEN_CALLS = 200_000;
   private static final long THREAD_RETRY_NANOS = 100_000_000L;
+  private static final int THREADS_FOR_LOSSES = 256;
 
   private final EventLoop loop;
   private final Set<Callback<?>> open = ConcurrentHashMap.newKeySet();
-  private final Listeners listeners;
+  private final Listeners wanted;
+  private final Listeners lost;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   Bridge(EventLoop loop) {
     this.loop = loop;
-    listeners =
-        new Listeners(
-            Executors.newCachedThreadPool(EventLoop.daemons("tenure-listener")),
-            again -> tryRun(() -> loop.after(THREAD_RETRY_NANOS, again)));
+    var threads = Executors.newCachedThreadPool(EventLoop.daemons("tenure-listener"));
+    Consumer<Runnable> later = again -> tryRun(() -> loop.after(THREAD_RETRY_NANOS, again));
+    wanted = new Listeners(Integer.MAX_VALUE, threads, later);
+    lost = new Listeners(THREADS_FOR_LOSSES, threads, later);
   }
 
   <T, R> CompletableFuture<R> call(Consumer<Callback<T>> call, Function<T, R> convert) {
@@ -111,9 +113,14 @@ final class Bridge {
     }
   }
 
-  /** Listeners get threads of their own, since they may well block to save. */
-  void tell(Runnable listener) {
-    listeners.run(listener);
+  /** The owner has 2 s to save, so its listener waits only if the process can start no thread. */
+  void tellWanted(Runnable listener) {
+    wanted.run(listener);
+  }
+
+  /** The end of a session concerns every object, and has no deadline. */
+  void tellLost(Runnable listener) {
+    lost.run(listener);
   }
 
   /** Completes once the client is closed, and no call is open. */

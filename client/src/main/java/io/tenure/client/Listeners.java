@@ -7,12 +7,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the application's listeners, which may block, on a bounded number of threads. One event can
- * concern every object at once, and a process may start only so many threads.
+ * Runs the application's listeners, which may block, on threads of their own. One event can
+ * concern every object at once, so those for which no thread can be had wait in line.
  */
 final class Listeners {
-  static final int MAX_THREADS = 256;
-
+  private final int maxThreads;
   private final Executor threads;
   private final Consumer<Runnable> later;
   private final Queue<Runnable> waiting = new ArrayDeque<>();
@@ -23,7 +22,8 @@ final class Listeners {
    * @param threads gives each task a thread at once
    * @param later runs a task after a short while
    */
-  Listeners(Executor threads, Consumer<Runnable> later) {
+  Listeners(int maxThreads, Executor threads, Consumer<Runnable> later) {
+    this.maxThreads = maxThreads;
     this.threads = threads;
     this.later = later;
   }
@@ -34,7 +34,7 @@ final class Listeners {
   }
 
   private synchronized void addWorker() {
-    if (working == MAX_THREADS || retrying) {
+    if (working == maxThreads || retrying) {
       return;
     }
     try {
@@ -48,7 +48,7 @@ final class Listeners {
 
   private synchronized void retry() {
     retrying = false;
-    for (int wanted = Math.min(waiting.size(), MAX_THREADS); wanted > 0; wanted--) {
+    for (int wanted = Math.min(waiting.size(), maxThreads); wanted > 0 && !retrying; wanted--) {
       addWorker();
     }
   }

@@ -53,13 +53,13 @@ public final class Owned implements AutoCloseable {
 
   /** Sets what runs, once and on a thread that may block, when someone waits for the object. */
   public Owned onWanted(Runnable listener) {
-    bridge.tryRun(() -> holding.onWanted(() -> bridge.tell(listener)));
+    bridge.tryRun(() -> holding.onWanted(() -> bridge.tellWanted(listener)));
     return this;
   }
 
   /** Sets what runs, once and on a thread that may block, if ownership ends unasked. */
   public Owned onLost(Consumer<Loss> listener) {
-    bridge.tryRun(() -> holding.onLost(loss -> bridge.tell(() -> listener.accept(loss))));
+    bridge.tryRun(() -> holding.onLost(loss -> bridge.tellLost(() -> listener.accept(loss))));
     return this;
   }
 
