@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the application's listeners, which may block, on threads of their own. One event can
- * concern every object at once, so those for which no thread can be had wait in line.
+ * Runs the application's listeners, which may block, on threads of their own. One event can concern
+ * every object at once, so those for which no thread can be had wait in line.
  */
 final class Listeners {
   private final int maxThreads;

@@ -25,7 +25,6 @@ final class Clearer {
 
   private final ConfigView configView;
   private final SeatRecords records;
-
   private final Rewriter rewriter;
   private final Map<ServedShard, Sweep> sweeps = new HashMap<>();
 
@@ -50,7 +49,6 @@ final class Clearer {
   Clearer(ConfigView configView, ClusterRpc rpc, SeatRecords records, Rewriter rewriter) {
     this.configView = configView;
     this.records = records;
-
     this.rewriter = rewriter;
     configView.group().onChange(this::forgetEarlierSweeps);
     rpc.serve(
@@ -121,6 +119,45 @@ final class Clearer {
   }
 
   private Async<Done> clear(ServedShard served, int seat, String id, long restore) {
+    return isLostMint(served, seat, id)
+        .then(lost -> lost ? Async.DONE : clearRecord(served, seat, id, restore));
+  }
+
+  /**
+   * A backup does not say what was lost before it. So all records of a minted id that is lost now,
+   * and was not restored, stay as they are: without them it would be {@code NOT_FOUND}, which means
+   * deleted. As no seat changes them, every seat comes to the same answer, in any order.
+   */
+  private Async<Boolean> isLostMint(ServedShard served, int seat, String id) {
+    int table = served.table();
+    if (rewriter.firstHomeIfMinted(id) == 0
+        || configView.chains(table).stream()
+            .noneMatch(chain -> configView.losses().mayHaveTaken(table, chain.getSubject(), id))) {
+      return Async.of(false);
+    }
+    return records
+        .toRestore(served, seat, id, record -> Async.of(record.head()))
+        .then(
+            own ->
+                rewriter.isRewritten(own) || (own.getKind() != Head.Kind.MOVED && !own.getLost())
+                    ? Async.of(false)
+                    : rewriter
+                        .latest(table, id)
+                        .map(
+                            latest ->
+                                latest
+                                    .filter(each -> isALoss(table, id, each.head()))
+                                    .isPresent()));
+  }
+
+  private boolean isALoss(int table, String id, Head latest) {
+    return !rewriter.isRewritten(latest)
+        && (latest.getLost()
+            || (latest.getKind() == Head.Kind.MOVED
+                && configView.losses().mayHaveTaken(table, latest.getMovedTo(), id)));
+  }
+
+  private Async<Done> clearRecord(ServedShard served, int seat, String id, long restore) {
     return records
         .toRestore(served, seat, id, record -> clear(record, restore).map(done -> record.head()))
         .then(

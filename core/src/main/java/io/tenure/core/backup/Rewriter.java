@@ -23,6 +23,7 @@ import io.tenure.core.wire.SavedObject;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.Optional;
 
 /**
  * Gives one object the state that a restore wants, or deletes it. Every rewritten record has the
@@ -111,21 +112,30 @@ final class Rewriter {
     return configView.minted(id).map(minted -> Ids.seatOf(minted.session())).orElse(0);
   }
 
-  private Async<Done> follow(int table, int seat, String id, Rewrite rewrite) {
-    if (!configView.losses().mayHaveTaken(table, seat, id)) {
-      return rewriteAt(table, seat, id, rewrite);
-    }
-    // The pointer onward may be among what was lost.
+  /** The latest record that any seat has, once every one has answered. */
+  Async<Optional<Survey.Sighting>> latest(int table, String id) {
     return survey
         .ask(table, id, Peek.getDefaultInstance())
-        .then(
+        .map(
             sightings -> {
               for (Survey.Sighting sighting : sightings.all()) {
                 if (sighting.refusal() != null) {
                   throw Refusals.unavailable(sighting.refusal().reason());
                 }
               }
-              Survey.Sighting latest = sightings.latest().orElse(null);
+              return sightings.latest();
+            });
+  }
+
+  private Async<Done> follow(int table, int seat, String id, Rewrite rewrite) {
+    if (!configView.losses().mayHaveTaken(table, seat, id)) {
+      return rewriteAt(table, seat, id, rewrite);
+    }
+    // The pointer onward may be among what was lost.
+    return latest(table, id)
+        .then(
+            found -> {
+              Survey.Sighting latest = found.orElse(null);
               if (latest == null || latest.head().getGeneration() < rewrite.getPromised()) {
                 return rewriteAt(table, seat, id, rewrite);
               }
