@@ -1,6 +1,6 @@
 # Replicas went to and fro near a `freedisk` bound
 
-**Found by** the first builders, who left it [open](stale-disk-readings.md). It failed `DiskTest` once taking early terms out had shifted the timing.
+**Found by** the models that first built it, who left it [open](stale-disk-readings.md). It failed `DiskTest` once taking early terms out had shifted the timing.
 
 **How it showed.** About once a minute a host 22% clear of its bound was given nine replicas, turned one away, and lost all nine again.
 
