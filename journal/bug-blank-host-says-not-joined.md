@@ -8,4 +8,4 @@
 
 **Cost.** A round trip to the leader, shared by the calls that wait, on those refusals only. A retired cluster with no leader says `UNAVAILABLE`. The message is one that 0.2.0 serves.
 
-**Test.** `DenialsTest.aBlankHostDoesNotCallItsClusterUnjoined`; `DENIALS_ARE_TRUE` in the seeds.
+**Test.** `DenialsTest.aBlankHostDoesNotCallItsClusterUnjoined`; `DENIALS_ARE_TRUE` in the seeds, which failed 3 of the first 60 without the fix.

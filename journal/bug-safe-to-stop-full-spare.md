@@ -6,7 +6,7 @@
 
 **Fix.** Full and stopping hosts are left out of the check. In `status` and in previews, a shard that is placed on a full host is unmet, and the host is named.
 
-**Not done.** The leader does not know whose memory is full, so such a spare still counts.
+A spare whose memory is full was suspected too. In the simulator it turns copies away but takes saves, so it counts (`oneWhoseMemoryIsFullDoesSinceItStillTakesSaves`).
 
 **Cost.** None.
 

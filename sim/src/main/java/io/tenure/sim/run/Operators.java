@@ -38,6 +38,13 @@ final class Operators {
   }
 
   void start() {
+    if (plan.allows(Trouble.MAINTENANCE)) {
+      new Inquirer(group, dice, plan, () -> stopped).start();
+    }
+    keepActing();
+  }
+
+  private void keepActing() {
     world.after(
         dice.millis(500, 25_000),
         () -> {
@@ -46,7 +53,7 @@ final class Operators {
             world.after(dice.millis(0.1, 300), this::act);
           }
           if (!stopped) {
-            start();
+            keepActing();
           }
         });
   }

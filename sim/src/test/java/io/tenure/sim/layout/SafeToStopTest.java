@@ -15,6 +15,7 @@ import io.tenure.core.layout.LayoutStatus.ClassStatus;
 import io.tenure.core.layout.StopCheck;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.VoterAppointment;
+import io.tenure.core.work.Memory;
 import io.tenure.sim.world.Machine;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +130,27 @@ class SafeToStopTest {
     ClassStatus status = rig.status().classes().getLast();
     assertThat(status.unmet()).isEqualTo(8);
     assertThat(status.reasons()).anyMatch(reason -> reason.contains("h4"));
+  }
+
+  @Test
+  void oneWhoseMemoryIsFullDoesSinceItStillTakesSaves() {
+    Rig rig = Rig.of(3, 3, 8, BY_RACK).populate(32, 100);
+    rig.ask(layout -> layout.pause(true));
+    Memory memory = rig.group.addHost("use", Map.of("rack", "r4")).start().get().work().memory();
+    rig.settle();
+    memory.keep(() -> memory.keepableBytes() / 100 * 105);
+    rig.world.runFor(ofSeconds(2));
+
+    assertThat(check(rig, "h2").safe()).isTrue();
+    rig.ask(layout -> layout.pause(false));
+    rig.host("h2").kill();
+    rig.world.runFor(ofSeconds(90));
+
+    var client = rig.group.client("use");
+    for (var held : rig.holdAll(client)) {
+      rig.world.await(client.write(held, "later"));
+    }
+    rig.group.check();
   }
 
   @Test
