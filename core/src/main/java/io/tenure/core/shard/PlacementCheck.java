@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  * rules say: a full disk, and a full memory.
  */
 public final class PlacementCheck {
+  /**
+   * The objection at which a shard takes no new records either. Other hosts know it by its words.
+   */
+  public static final String NO_ROOM_FOR_RECORDS = "its disk is nearly full, even for new objects";
+
   private final Scheduler scheduler;
   private final Store store;
   private final Memory memory;
@@ -37,6 +42,10 @@ public final class PlacementCheck {
     return store.hasRoom();
   }
 
+  public boolean isOvergrown() {
+    return store.isOvergrown();
+  }
+
   public MemoryState memory() {
     return switch (memory.level()) {
       case ROOMY -> MemoryState.MEMORY_ROOMY;
@@ -46,6 +55,9 @@ public final class PlacementCheck {
   }
 
   private String shortage() {
+    if (store.isOvergrown()) {
+      return NO_ROOM_FOR_RECORDS;
+    }
     if (memory.level() == Memory.Level.OVERDRAWN) {
       return "its memory is nearly used up";
     }

@@ -62,6 +62,9 @@ final class Compactor {
 
   private boolean hasRoom = true;
 
+  /** What the records needed when there last was room, or at the start. */
+  private long neededWithRoom = -1;
+
   Compactor(
       Ports ports,
       WorkScheduler work,
@@ -81,6 +84,15 @@ final class Compactor {
     return hasRoom;
   }
 
+  /** Whether new records have begun to take the reserve. A grant needs no more than was counted. */
+  boolean isOvergrown() {
+    return !hasRoom && neededBytes() - neededWithRoom > workingBytes() / 4;
+  }
+
+  private long neededBytes() {
+    return segments.liveBytes() + segments.futureHeadBytes() + segments.rows() * Row.BYTES;
+  }
+
   /** More than the reserve, so that a copy does not take the store to where it has no room. */
   long clearanceBytes() {
     return reserveBytes() + workingBytes();
@@ -92,11 +104,16 @@ final class Compactor {
    */
   private long reserveBytes() {
     long underWay = Math.min(UNDER_WAY_BYTES, segments.liveBytes() / UNDER_WAY_PARTS);
-    return underWay + segments.futureHeadBytes() + workingBytes();
+    return underWay + inFiles(segments.futureHeadBytes()) + workingBytes();
   }
 
   private long workingBytes() {
-    return 2 * checkpointBytes() + 2L * SLACK_SEGMENTS * segments.targetBytes();
+    return inFiles(2 * checkpointBytes() + 2L * SLACK_SEGMENTS * segments.targetBytes());
+  }
+
+  /** Each file takes up to a page more than its frames, which counts on a small disk. */
+  private long inFiles(long frameBytes) {
+    return frameBytes + frameBytes / segments.targetBytes() * Batch.PAGE_BYTES;
   }
 
   long owedBytes(long moreBytes) {
@@ -115,6 +132,9 @@ final class Compactor {
   /** Cheap, for when the log has not grown and only others can have used the disk. */
   void checkRoom() {
     hasRoom = segments.roomBytes() > reserveBytes();
+    if (hasRoom || neededWithRoom < 0) {
+      neededWithRoom = neededBytes();
+    }
     owedBytes = segments.spares.missingBytes(segments.targetBytes());
   }
 
@@ -139,12 +159,13 @@ final class Compactor {
       // Only a compaction can bring the log back within a quota that it has come up against.
       room = Math.min(workingBytes(), ports.disk().freeBytesPastQuota() + segments.spares.bytes());
     }
-    if (room < checkpoint + segmentBytes) {
+    long writable = room / inFiles(segmentBytes) * segmentBytes;
+    if (writable < checkpoint + segmentBytes) {
       hold(0, 0);
       return;
     }
     // A compaction that may move less than this could never be worth its checkpoint.
-    long leastMovable = Math.min(checkpoint / 2 + slack, (room - checkpoint) / 2);
+    long leastMovable = Math.min(checkpoint / 2 + slack, (writable - checkpoint) / 2);
     long live = segments.liveBytes();
     long least = Compaction.withClientsBytes(checkpoint + Math.min(leastMovable, live));
     if (compaction != null) {
@@ -177,7 +198,7 @@ final class Compactor {
     if (due || garbage > allowed) {
       long borrowable = kept == 0 ? 0 : segments.futureHeadBytes();
       long movable = Math.min(stride, leastMovable + borrowable + usable / 2);
-      movable = Math.min(movable, (room - checkpoint) / 2);
+      movable = Math.min(movable, (writable - checkpoint) / 2);
       List<Segment> condemned = sparsest(sealed, garbage + lasting - allowed * 3 / 4, movable);
       if (due || garbageBytes(condemned) > wasteBytes(condemned, checkpoint)) {
         sweepBytes = writtenBytes(condemned, checkpoint);

@@ -106,6 +106,11 @@ public final class LogStore implements Store {
   }
 
   @Override
+  public boolean isOvergrown() {
+    return compactor.isOvergrown();
+  }
+
+  @Override
   public long clearanceBytes() {
     return compactor.clearanceBytes();
   }

@@ -25,7 +25,10 @@ public final class MarkFiles {
    */
   public record Mark(long log, long end, ShardEntry note) {}
 
-  private static final int TAG = 0x4d41524b;
+  /** Release 0.3.0 must pass these marks over, as it would believe them without their copies. */
+  private static final int TAG = 0x4d524b32;
+
+  private static final int TAG_OF_0_3_0 = 0x4d41524b;
 
   /** Holds any mark of the store's, so that after its first a file needs no more of the disk. */
   private static final int FILE_BYTES = 2 * Batch.PAGE_BYTES + Log.MOST_COPIED_BYTES;
@@ -66,7 +69,9 @@ public final class MarkFiles {
   private static @Nullable Mark read(Disk.File file) {
     var in = ByteBuffer.allocate(Math.toIntExact(file.size()));
     file.read(0, in);
-    ByteString body = FrameCodec.startsAt(in.flip(), 0, TAG) ? FrameCodec.body(in, 0) : null;
+    in.flip();
+    boolean sound = FrameCodec.startsAt(in, 0, TAG) || FrameCodec.startsAt(in, 0, TAG_OF_0_3_0);
+    ByteString body = sound ? FrameCodec.body(in, 0) : null;
     if (body == null) {
       return null;
     }

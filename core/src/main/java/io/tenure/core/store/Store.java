@@ -47,6 +47,11 @@ public interface Store {
   /** False while the disk is nearly full. Take no new bodies then, or the host may stop. */
   boolean hasRoom();
 
+  /** Whether it has no room and has gone on growing. Take no new records then, however small. */
+  default boolean isOvergrown() {
+    return false;
+  }
+
   /** What a copy should leave free, so that the store goes on having room. */
   default long clearanceBytes() {
     return 0;

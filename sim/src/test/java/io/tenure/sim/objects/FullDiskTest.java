@@ -11,6 +11,7 @@ import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,31 @@ class FullDiskTest {
     assertThat(again.contents().getState().toStringUtf8()).isEqualTo("sharp");
     world.await(next.write(again, "polished"));
     group.check();
+  }
+
+  @Test
+  void newObjectsAreRefusedBeforeTheyTakeTheRoomThatDeletingNeeds() {
+    group.hosts().forEach(host -> host.disk().capacity(3 << 20));
+    group.hosts().forEach(Machine::restart);
+    world.runFor(ofSeconds(20));
+    SimClient next = group.client("use");
+    var created = new ArrayList<String>();
+    assertThatThrownBy(
+            () -> {
+              while (world.probe("sim_disk_overflowed") == 0) {
+                String id = created.size() + "x".repeat(200);
+                Holding held = world.await(next.activate("inventory", id, Claim.FAIL.orCreate()));
+                world.await(next.release(held));
+                created.add(id);
+              }
+            })
+        .hasMessageContaining("disk is nearly full");
+
+    for (String id : created) {
+      world.await(next.delete(world.await(next.activate("inventory", id, Claim.FAIL))));
+    }
+    assertThat(created).hasSizeGreaterThan(1_000);
+    assertThat(world.probe("sim_disk_overflowed")).isZero();
   }
 
   private Holding activate(SimClient client) {

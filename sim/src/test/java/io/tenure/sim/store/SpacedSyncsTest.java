@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class SpacedSyncsTest {
   private static final int CHANGES = 300;
-  private static final int MARK_TAG = 0x4d41524b;
+  private static final int MARK_TAG = 0x4d524b32;
 
   private final Rig rig = new Rig(1, 1L << 33);
   private int writes;

@@ -5,6 +5,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Need;
+import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
@@ -237,14 +238,23 @@ final class Primary {
     return null;
   }
 
-  /** Names a member whose memory has come to that state; null if there is none. */
+  /**
+   * Names a member whose memory has come to that state, or whose disk takes no new records; null if
+   * there is none.
+   */
   @Nullable Refusal whyCannotGrow(MemoryState limit) {
     if (host.placementCheck().memory().compareTo(limit) >= 0) {
       return outOfMemory(term.getMembers(0));
     }
+    if (host.placementCheck().isOvergrown()) {
+      return objected(term.getMembers(0), PlacementCheck.NO_ROOM_FOR_RECORDS);
+    }
     for (BackupProgress backup : backups) {
       if (backup.memory().compareTo(limit) >= 0) {
         return outOfMemory(backup.member);
+      }
+      if (backup.objection().equals(PlacementCheck.NO_ROOM_FOR_RECORDS)) {
+        return objected(backup.member, backup.objection());
       }
     }
     return null;
