@@ -37,6 +37,11 @@ public record Policy(int replicas, List<Rule> rules) {
     return new Policy(replicas, rules.stream().map(Rule::asText).toList());
   }
 
+  /** With each rule that {@link Rule#countsDisks} tightened until hosts can keep it alone. */
+  public Policy forEachHost() {
+    return new Policy(replicas, rules.stream().map(rule -> rule.forEachHost(replicas)).toList());
+  }
+
   /** The rules whose tag is neither built in nor among those given: most likely a typing slip. */
   public List<Rule> withUnknownTag(Collection<String> known) {
     return rules.stream()

@@ -2,6 +2,7 @@ package io.tenure.placement;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One parsed placement rule. Its {@code toString} is the text that the operator wrote, on one line.
@@ -33,6 +34,45 @@ public final class Rule {
 
   Rule asText() {
     return new Rule(text, strict, AsText.of(form));
+  }
+
+  /** Whether release 0.2 takes it as meant on these hosts, and it has no pattern for others. */
+  public boolean readsAlikeAsText(List<Site> sites) {
+    if (form.condition() instanceof Condition.OneOf oneOf
+        && oneOf.values().stream().anyMatch(Value::isPattern)) {
+      return false;
+    }
+    Form old = AsText.of(form);
+    if (form instanceof Form.Spread) {
+      return sites.stream().allMatch(site -> excludes(site, 1) == asText().excludes(site, 1))
+          && sites.stream().map(form::group).distinct().count()
+              == sites.stream().map(old::group).distinct().count();
+    }
+    return sites.stream().allMatch(site -> form.group(site).equals(old.group(site)));
+  }
+
+  /**
+   * Whether it is strict, and lets only some replicas be on one side of a {@code freedisk} bound.
+   * Nobody can keep that: a host knows only its own disk, and the leader's readings are old.
+   */
+  public boolean countsDisks(int replicas) {
+    return strict
+        && tag().equals(Site.FREEDISK)
+        && form instanceof Form.Count
+        && Stream.of(Form.PASSES, Form.FAILS)
+            .map(group -> form.cap(group, replicas))
+            .anyMatch(cap -> cap > 0 && cap < replicas);
+  }
+
+  /** A rule that implies this one, and that each host can keep by looking at its own disk. */
+  Rule forEachHost(int replicas) {
+    if (!countsDisks(replicas) || !(form instanceof Form.Count(int min, int max, var condition))) {
+      return this;
+    }
+    return new Rule(
+        text + " (a count of disks cannot be kept, so every replica is held to it)",
+        strict,
+        new Form.Count(min > 0 ? replicas : 0, max < replicas ? 0 : max, condition));
   }
 
   /** False for a {@code prefer} rule. */

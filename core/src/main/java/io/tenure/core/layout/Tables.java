@@ -56,7 +56,7 @@ final class Tables {
   private long version;
   private List<ObjectClass> classes = List.of();
   private long edition;
-  private boolean byMeaning;
+  private Release readAs = Release.V0_2;
 
   Tables(Group group, Roster roster, Controller controller) {
     this.controller = controller;
@@ -76,8 +76,8 @@ final class Tables {
       version = configuration.getVersion();
       classes = configuration.getClassesList();
     }
-    if (tables == null || byMeaning != controller.clusterRuns(Release.V0_3)) {
-      byMeaning = controller.clusterRuns(Release.V0_3);
+    if (tables == null || !readAs.equals(controller.leastRelease())) {
+      readAs = controller.leastRelease();
       edition++;
       domainsOfHosts.clear();
       tables = new ArrayList<>();
@@ -92,13 +92,17 @@ final class Tables {
 
   /**
    * The planner and the primaries must agree on what a rule forbids, or saves would be refused for
-   * a move that never comes. So all read it as release 0.2 does for as long as any may run that.
+   * a move that never comes. So all read it as the oldest release that any may run.
    */
   Table read(ObjectClass objects) {
     Table table = Table.of(objects);
-    return controller.clusterRuns(Release.V0_3)
-        ? table
-        : new Table(table.number(), table.name(), table.policy().asText(), table.domains());
+    Policy policy = table.policy();
+    if (controller.clusterRuns(Release.V0_3_1)) {
+      policy = policy.forEachHost();
+    } else if (!controller.clusterRuns(Release.V0_3)) {
+      policy = policy.asText();
+    }
+    return new Table(table.number(), table.name(), policy, table.domains());
   }
 
   /** Changes whenever the rules or the roster may have. */

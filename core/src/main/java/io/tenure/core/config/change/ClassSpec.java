@@ -40,6 +40,11 @@ public record ClassSpec(
         throw new IllegalArgumentException(
             "'%s' can never be met with %d replicas".formatted(rule, replicas));
       }
+      if (rule.countsDisks(replicas)) {
+        throw new IllegalArgumentException(
+            "'%s' cannot be kept, as a host knows only its own disk; bound the freedisk of every replica, or begin the rule with 'prefer'"
+                .formatted(rule));
+      }
     }
     if (!survivesCluster && !standbys.isEmpty()) {
       throw new IllegalArgumentException("only a class with 'survive: cluster' has standbys");
