@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,6 +50,7 @@ public final class ClassCommand implements Subcommand {
       var body =
           new ClassRoutes.Apply(
               ClassFile.read(file), force, only.after, change.comment, change.dryRun);
+      OldHost.refuse(host.client());
       change.carryOut(
           host.client(),
           out,
@@ -62,9 +62,7 @@ public final class ClassCommand implements Subcommand {
     }
 
     private String describe(ClassRoutes.Applied applied) {
-      ClassReview review =
-          Objects.requireNonNullElse(
-              applied.review(), new ClassReview(List.of(), List.of(), List.of()));
+      ClassReview review = applied.review();
       var text = new StringBuilder();
       review.changes().forEach(line -> text.append(line).append('\n'));
       text.append(describe(applied.placement()));

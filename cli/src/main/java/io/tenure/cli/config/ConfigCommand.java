@@ -150,6 +150,7 @@ public final class ConfigCommand implements Subcommand {
               null,
               force.given,
               change.dryRun);
+      OldHost.refuse(host.client());
       send("/v1/config", body, removal.strand);
     }
   }
@@ -165,6 +166,7 @@ public final class ConfigCommand implements Subcommand {
     public void run() {
       var body =
           new ChangeBodies.Add(clusters, only.after, change.comment, force.given, change.dryRun);
+      OldHost.refuse(host.client());
       send("/v1/config/add", body);
     }
   }

@@ -30,7 +30,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster at one moment, in the placer's terms. Plans and reports both start from it. */
-final class Terrain {
+public final class Terrain {
   /** By how much a host should clear a {@code freedisk} bound; see {@link Placer}. */
   static final double HEADROOM = 0.1;
 
@@ -71,7 +71,7 @@ final class Terrain {
   }
 
   /** A host's fixed tags, built-in ones included. */
-  static Site site(Roster.Host host) {
+  public static Site site(Roster.Host host) {
     var tags = new TreeMap<>(host.tags());
     String address = host.peer().address().text();
     int port = address.lastIndexOf(':');

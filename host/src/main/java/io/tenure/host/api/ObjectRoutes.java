@@ -3,13 +3,17 @@ package io.tenure.host.api;
 import static io.tenure.host.api.GameCalls.unsigned;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.core.controller.Controller;
 import io.tenure.core.gateway.Gateway;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Bulky;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
 import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.IfOwned;
@@ -81,13 +85,16 @@ public final class ObjectRoutes {
     }
   }
 
-  public void addTo(Router router, Gateway gateway) {
+  public void addTo(Router router, Gateway gateway, Controller controller) {
     var calls = new GameCalls(gateway);
     router.post(
         OBJECT + "activate",
         Role.GAME_SERVER,
         Claim.class,
-        (call, body) -> calls.send(call, activate(call, body)).map(ObjectRoutes::granted));
+        (call, body) ->
+            calls
+                .send(call, activate(call, body, controller.leastRelease()))
+                .map(ObjectRoutes::granted));
     router.post(
         "/v1/objects/{class}",
         Role.GAME_SERVER,
@@ -147,7 +154,14 @@ public final class ObjectRoutes {
             calls.send(call, Request.newBuilder().setDelete(hold(call, body))).map(_ -> Done.DONE));
   }
 
-  private static Request.Builder activate(Call call, Claim claim) {
+  static Request.Builder activate(Call call, Claim claim, Release clusterRuns) {
+    // A primary of 0.2 would ignore both, and grant what was withdrawn. The binary protocol lets
+    // them pass, as its clients send them by themselves and release such a grant.
+    if ((claim.withdraw() || claim.replaceOwn()) && !clusterRuns.atLeast(Release.V0_3)) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE,
+          "withdraw and replaceOwn need release 0.3.0 on every host of the cluster; until then, repeat the activation without them and release its grant");
+    }
     Choice choice = Objects.requireNonNullElse(claim.ifOwned(), Choice.FAIL);
     return Request.newBuilder()
         .setActivate(

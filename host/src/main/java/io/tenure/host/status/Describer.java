@@ -3,9 +3,11 @@ package io.tenure.host.status;
 import com.google.protobuf.ByteString;
 import io.tenure.core.Node;
 import io.tenure.core.controller.ClusterController;
+import io.tenure.core.controller.ClusterController.Member;
 import io.tenure.core.handover.HandoverTally.Progress;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
@@ -14,6 +16,7 @@ import io.tenure.core.wire.DescribeCluster;
 import io.tenure.core.wire.Seat;
 import io.tenure.host.json.Json;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,10 @@ final class Describer {
 
   Describer(Node node) {
     this.node = node;
+  }
+
+  /** Once, before the node starts. */
+  void serve() {
     node.messenger()
         .serve(
             DescribeCluster.class,
@@ -54,7 +61,36 @@ final class Describer {
     Address leader = node.controller().leader();
     return leader == null || node.controller().leading()
         ? asKnownHere()
-        : ask(leader, true, LEADER_NANOS).recover(_ -> asKnownHere());
+        : ask(leader, true, LEADER_NANOS)
+            .map(
+                inside ->
+                    withKnownReleases(inside, node.ports().self().name(), node.ports().release()))
+            .recover(_ -> asKnownHere());
+  }
+
+  /** A leader that names no releases runs 0.2, and has noted none. That leaves two to be known. */
+  static Inside withKnownReleases(Inside leaders, String self, Release own) {
+    ClusterController.Status told = leaders.controller();
+    var hosts = new ArrayList<Member>();
+    for (Member host : told.hosts()) {
+      String release = host.release();
+      if (release == null && host.name().equals(self)) {
+        release = own.toString();
+      } else if (release == null && host.name().equals(told.leader())) {
+        release = Release.V0_2.toString();
+      }
+      hosts.add(
+          new Member(host.name(), host.address(), host.up(), host.tags(), host.voter(), release));
+    }
+    var controller =
+        new ClusterController.Status(
+            told.formed(),
+            told.leader(),
+            told.voters(),
+            told.votersWanted(),
+            hosts,
+            told.problem());
+    return new Inside(controller, leaders.layout(), leaders.handover(), leaders.notes());
   }
 
   /** Through a second contact if the first is silent. Never refused. */

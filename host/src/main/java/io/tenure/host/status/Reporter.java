@@ -20,6 +20,7 @@ public final class Reporter {
   public Reporter(Node node) {
     this.node = node;
     describer = new Describer(node);
+    describer.serve();
   }
 
   /** Why this host grants nothing; null if it is ready. */

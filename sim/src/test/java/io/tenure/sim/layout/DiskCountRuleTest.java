@@ -25,7 +25,13 @@ class DiskCountRuleTest {
   @Test
   void oneThatAnEarlierReleaseStoredIsAskedOfEveryReplica() {
     var stored =
-        List.of(ObjectClass.newBuilder().setTable(1).setName(Rig.CLASS).setReplicas(3).addRules(RULE).build());
+        List.of(
+            ObjectClass.newBuilder()
+                .setTable(1)
+                .setName(Rig.CLASS)
+                .setReplicas(3)
+                .addRules(RULE)
+                .build());
     assertThat(rig.ask(layout -> layout.preview(stored)).getFirst().feasible()).isTrue();
 
     rig.host("h3").disk().capacity(90 << 20);

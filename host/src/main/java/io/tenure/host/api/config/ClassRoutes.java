@@ -10,6 +10,7 @@ import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
+import io.tenure.host.status.OlderReaders;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,10 +25,9 @@ public final class ClassRoutes implements RouteSet {
    * The new configuration, and what its new or changed classes mean.
    *
    * @param placement for each cluster's replicas
-   * @param review null from a host of release 0.2
    */
   public record Applied(
-      ConfigDocument configuration, List<ClassEffect> placement, @Nullable ClassReview review) {}
+      ConfigDocument configuration, List<ClassEffect> placement, ClassReview review) {}
 
   /**
    * {@code POST /v1/classes}.
@@ -73,7 +73,8 @@ public final class ClassRoutes implements RouteSet {
         .then(
             planned -> {
               Configuration present = node.group().configuration();
-              return ClassReviewer.review(node.layout(), present, planned.configuration())
+              return OlderReaders.requireReadAlike(node, present, planned.configuration())
+                  .then(_ -> ClassReviewer.review(node.layout(), present, planned.configuration()))
                   .then(
                       found -> {
                         Async<ChangeOutcome> outcome = Async.of(planned);
