@@ -151,20 +151,19 @@ public final class BulkHandover {
 
   /** New duties get a sweep of their own, since an older one may be stuck for long. */
   private Async<Done> takeUp(PrimaryHandle primary, List<Cohort> news) {
-    var untaken = new ArrayList<Cohort>(1);
+    // So do lists that need different clusters, of which some may be dark.
+    var untaken = new LinkedHashMap<List<Integer>, List<Cohort>>();
     for (Cohort cohort : news) {
       if (cohort.table() == primary.shard().table()) {
         cohort
             .withOwners()
             .forEach(duty -> Async.attempt(() -> notices.give(served(primary), duty)));
         if (taken.add(new Task(primary, cohort))) {
-          untaken.add(cohort);
+          untaken.computeIfAbsent(cohort.readFrom(), _ -> new ArrayList<>(1)).add(cohort);
         }
       }
     }
-    if (!untaken.isEmpty()) {
-      queue.add(new Sweep(primary, untaken));
-    }
+    untaken.values().forEach(together -> queue.add(new Sweep(primary, together)));
     return Async.DONE;
   }
 

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Cohort {
   /** What a cohort's duties share. */
-  record Kind(int table, int member, boolean partial) {
+  record Kind(int table, int member, List<Integer> readFrom, boolean partial) {
     static Kind of(Duty duty) {
-      return new Kind(duty.table(), duty.member(), duty.partial());
+      return new Kind(duty.table(), duty.member(), duty.readFrom(), duty.partial());
     }
   }
 
@@ -62,6 +62,10 @@ final class Cohort {
 
   int table() {
     return kind.table();
+  }
+
+  List<Integer> readFrom() {
+    return kind.readFrom();
   }
 
   /** The duties whose records may still be owned here. */

@@ -21,10 +21,18 @@ import java.util.List;
  *
  * @param holderSince in the directory, the list's part of its entries' keys
  * @param member the seat as which this cluster is on the list
+ * @param readFrom for a stand-in, the list's members, whom the heir needs; otherwise empty
  * @param partial whether it ends without the shards that the member has given up
  */
 record Duty(
-    Role role, int table, int subject, int index, int holderSince, int member, boolean partial) {
+    Role role,
+    int table,
+    int subject,
+    int index,
+    int holderSince,
+    int member,
+    List<Integer> readFrom,
+    boolean partial) {
   enum Role {
     /** The holder stays, and commits its records again with the new standbys. */
     RECOMMIT,
@@ -74,6 +82,7 @@ record Duty(
                   list.getIndex(),
                   ChainId.isDirectory(chain) ? Places.keyIndex(list) : list.getHolderSince(),
                   member,
+                  role == Role.STAND_IN ? list.getMembersList() : List.of(),
                   partial));
         }
       }

@@ -98,6 +98,29 @@ class GoneHoldersTest {
   }
 
   @Test
+  void aListThatWaitsForADarkStandbyHoldsUpNeitherOtherListsNorAnAbandonment() {
+    var stage = Stage.of("a", "b", "c", "d", "e");
+    var standbys = Map.of("c", List.of("a", "b"), "d", List.of("a", "c"));
+    var escrow = new ClassSpec("escrow", 3, true, SimGroup.ESCROW.rules(), standbys);
+    stage.group.change("a", new Change.ApplyClasses(List.of(escrow)));
+    stage.awaitHandover("a");
+    stage.put("c", "escrow", "of c", "gold");
+    stage.put("d", "escrow", "of d", "silver");
+    stage.darken("c", "d");
+    stage.group.change("a", new Change.Retire(List.of("c", "d"), true, "e"));
+    stage.run(60);
+
+    GroupStatus status = stage.await(stage.group.node("a").group().operator().status());
+    assertThat(status.unfinished()).isEqualTo(status.stranded());
+
+    stage.abandon("a", "d");
+    stage.abandon("a", "c");
+    GoneKeepersTest.assertHandedOver(stage, "a");
+    assertThat(stage.get("a", "escrow", "of c")).isEqualTo("gold");
+    assertLost(stage, "a", "escrow", "of d");
+  }
+
+  @Test
   void aClusterThatReturnsAfterItsHeirGaveUpRevivesNothing() {
     var stage = Stage.of("a", "b", "c");
     var forgetting = new Forgetting(stage);

@@ -14,6 +14,8 @@ import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Giving up a retired cluster, and with it the objects that it never handed over. */
 final class Abandonment {
@@ -126,11 +128,20 @@ final class Abandonment {
     }
   }
 
+  /**
+   * A class's lists share sweeps, so beside one that is stuck the others may not end until this
+   * very change. They lose nothing by it, as they can do without the cluster.
+   */
   private static void requireNothingToSave(Handovers handovers, List<Seat> seats) {
+    Set<Integer> stuckTables =
+        handovers.unfinished().stream()
+            .filter(handover -> !handover.waitsFor().isEmpty())
+            .map(handover -> handover.chain().getTable())
+            .collect(Collectors.toSet());
     for (Handovers.Unfinished handover : handovers.unfinished()) {
       if (!ChainId.isDirectory(handover.chain())
           && seats.contains(handover.members().getFirst())
-          && handover.waitsFor().isEmpty()) {
+          && !stuckTables.contains(handover.chain().getTable())) {
         throw new Refusal(
             ErrorCode.CHANGE_PENDING,
             ("the %s objects of %s are within reach and still being handed over, and abandoning"
