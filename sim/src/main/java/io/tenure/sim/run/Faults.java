@@ -53,6 +53,7 @@ final class Faults {
                 kind -> kind.isFault() && kind != Trouble.GAME_SERVERS && kind != Trouble.DISASTER)
             .toList();
     plan.exposed().forEach(cluster -> forgetful.put(cluster, dice.pick(group.hosts(cluster))));
+    group.hosts().forEach(host -> host.disk().garbleTornPages());
   }
 
   void start() {

@@ -3,6 +3,7 @@ package io.tenure.sim.shard;
 import static io.tenure.sim.shard.ShardCluster.SHARD;
 import static io.tenure.sim.shard.ShardCluster.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.rpc.Refusal;
@@ -78,6 +79,18 @@ class DamagedStateTest extends OnSpareHosts {
     replaceAMemberAndRestartTheOthers();
 
     assertOnlyItsRecordIsRefused();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "damaged-head-blocks-handover: a scan stops for good at a key with two wrong bits",
+      withExceptions = AssertionError.class)
+  void aScanGetsPastAHeadThatNoReplicaCanRead() {
+    cluster.world.await(cluster.primary().save(bytes("k"), bytes(ROT), bytes("state")));
+    List.of(a, b, c).forEach(name -> cluster.machine(name).disk().corrupt(bytes(ROT)));
+    cluster.world.runFor(Duration.ofMinutes(2));
+
+    assertThatCode(() -> cluster.primary().scan().fronts(10)).doesNotThrowAnyException();
   }
 
   private void replaceAMemberAndRestartTheOthers() {

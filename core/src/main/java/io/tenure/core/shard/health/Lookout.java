@@ -45,6 +45,7 @@ public final class Lookout {
   private final Map<ShardMember, Long> complainedAtTick = new HashMap<>();
   private final Set<Address> broken = new LinkedHashSet<>();
   private long ticks;
+  private long tickDueNanos;
   private boolean ticking;
 
   public Lookout(
@@ -75,6 +76,7 @@ public final class Lookout {
   }
 
   void answered(PeerTimer timer, long tookNanos, boolean evidence) {
+    noteOwnStall();
     slowPeers.record(timer, tookNanos);
     PeerComplaint complaint = evidence ? slowPeers.weigh(timer, tookNanos) : null;
     if (complaint != null && health.verdict(timer.peer.getHost()) == null) {
@@ -85,11 +87,19 @@ public final class Lookout {
   void tickSoon() {
     if (!ticking) {
       ticking = true;
+      tickDueNanos = ports.scheduler().nowNanos() + Lateness.TICK_NANOS;
       ports.scheduler().after(Lateness.TICK_NANOS, this::tick);
     }
   }
 
+  private void noteOwnStall() {
+    if (ticking) {
+      slowPeers.stoodStill(ports.scheduler().nowNanos() - tickDueNanos);
+    }
+  }
+
   private void tick() {
+    noteOwnStall();
     ticking = false;
     ticks++;
     timers.removeIf(PeerTimer::closed);

@@ -22,6 +22,8 @@ final class SlowPeers {
   private final List<PeerTimer> timers;
   private final RecentAnswers recent = new RecentAnswers();
   private final Map<ShardMember, Long> complainedAtNanos = new HashMap<>();
+  private long stallNanos;
+  private long stalledAtNanos;
 
   SlowPeers(Ports ports, Controller controller, List<PeerTimer> timers) {
     this.ports = ports;
@@ -33,6 +35,18 @@ final class SlowPeers {
     recent.add(timer, tookNanos);
   }
 
+  /** This host's own timer ran late. Its grace shows that only at a beat, which may be too late. */
+  void stoodStill(long nanos) {
+    if (nanos > Math.max(Lateness.TICK_NANOS, latestStallNanos())) {
+      stallNanos = nanos;
+      stalledAtNanos = ports.scheduler().nowNanos();
+    }
+  }
+
+  private long latestStallNanos() {
+    return ports.scheduler().nowNanos() - stalledAtNanos < LATELY_NANOS ? stallNanos : 0;
+  }
+
   /** Null unless the answer is late itself, so that a peer is not accused of its past. */
   @Nullable PeerComplaint weigh(PeerTimer timer, long tookNanos) {
     long usual = tookNanos > Lateness.slowNanos(0) ? recent.usualNanos(timer) : 0;
@@ -40,7 +54,8 @@ final class SlowPeers {
       return null;
     }
     // If this host is short of CPU, it may be the one that makes the answers late.
-    long limit = Lateness.slowNanos(usual) + controller.ownGraceNanos();
+    long limit =
+        Lateness.slowNanos(usual) + Math.max(controller.ownGraceNanos(), latestStallNanos());
     if (tookNanos <= limit) {
       if (tookNanos > Lateness.slowNanos(0)) {
         ports.probe().count("shard_lateness_shared");
