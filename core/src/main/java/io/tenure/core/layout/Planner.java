@@ -79,6 +79,7 @@ final class Planner {
   // The tables that wait for the budget to mend something.
   private final Set<Integer> mendingWaits = new HashSet<>();
   private final Ramp ramp = new Ramp();
+  private final Absences absences = new Absences();
   private final Coalesced rampStep;
   private final Coalesced stoppingStep;
   private List<Object> diskVerdicts = List.of();
@@ -155,6 +156,7 @@ final class Planner {
       ramp.forget();
     }
     ramp.noteWell(well(), ports.scheduler().nowNanos());
+    absences.note(roster.hosts(), ports.scheduler().nowNanos());
     if (next != null && hasUnplannedLoss()) {
       // A further host is lost, so the planner's rest is over.
       next.cancel();
@@ -442,11 +444,14 @@ final class Planner {
   }
 
   private void noteLosses(HostSurvey survey) {
+    long now = ports.scheduler().nowNanos();
     for (SurveyedHost host : survey.getHostsList()) {
       if (host.getWhyUnusable().isEmpty() && host.getWhySick().isEmpty()) {
         lostAtNanos.remove(host.getName());
-      } else if (lostAtNanos.putIfAbsent(host.getName(), ports.scheduler().nowNanos()) == null) {
-        ports.scheduler().after(GRACE_NANOS, this::planSoon);
+      } else if (!lostAtNanos.containsKey(host.getName())) {
+        long since = absences.since(host.getName(), now);
+        lostAtNanos.put(host.getName(), since);
+        ports.scheduler().after(Math.max(0, GRACE_NANOS - (now - since)), this::planSoon);
         tables.all().reversed().forEach(table -> rescues.add(table.number()));
       }
     }

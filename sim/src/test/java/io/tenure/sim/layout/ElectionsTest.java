@@ -1,0 +1,64 @@
+package io.tenure.sim.layout;
+
+import static io.tenure.sim.layout.Rig.BY_RACK;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.sim.group.SimClient;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What the leader waits for, while the leader keeps changing. */
+class ElectionsTest {
+  @Test
+  void aDeadHostIsRebuiltAfterAMinuteThoughNoLeaderLastsThatLong() {
+    Rig rig = Rig.of(5, 5, 8, BY_RACK).populate(32, 100).settle();
+    String dead = leader(rig).equals("h5") ? "h4" : "h5";
+    rig.host(dead).kill();
+
+    unseatLeader(rig, 40);
+    assertThat(awaiting(rig, dead)).isPositive();
+    rig.world.runFor(ofSeconds(30));
+
+    assertThat(awaiting(rig, dead)).isZero();
+    assertThat(rig.status().replicasToCopy()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "elections-put-off-leases: each leader gives a dead game server a whole lease again",
+      withExceptions = AssertionError.class)
+  void aDeadGameServersSessionEndsThoughNoLeaderLastsALease() {
+    Rig rig = Rig.of(5, 5, 8, BY_RACK);
+    SimClient client = rig.group.client("use");
+    long session = rig.world.await(client.session());
+    client.machine().kill();
+
+    for (int election = 0; election < 10; election++) {
+      unseatLeader(rig, 3);
+    }
+
+    assertThat(rig.group.node("use").sessions().live(session)).isNull();
+  }
+
+  private static void unseatLeader(Rig rig, int afterSeconds) {
+    rig.world.runFor(ofSeconds(afterSeconds));
+    var leader = rig.host(leader(rig));
+    leader.pause();
+    rig.world.runUntil(
+        () -> rig.hosts().stream().anyMatch(host -> host != leader && host.running() && host.get().controller().leading()));
+    leader.resume();
+  }
+
+  private static String leader(Rig rig) {
+    return rig.hosts().stream()
+        .filter(host -> host.running() && host.get().controller().leading())
+        .findFirst()
+        .orElseThrow()
+        .name();
+  }
+
+  private static long awaiting(Rig rig, String host) {
+    return rig.shards().stream().filter(shard -> shard.getPlacement().getAwaitedList().contains(host)).count();
+  }
+}
