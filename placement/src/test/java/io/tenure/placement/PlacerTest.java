@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlacerTest {
   private static final Policy BY_RACK = Policy.parse(3, List.of("at most 1 per rack"));
@@ -87,6 +88,40 @@ class PlacerTest {
    */
   @Test
   void aPuzzleIsGivenUpAndSaidToBe() {
+    List<Site> sites = eightRooms();
+    Policy policy = noTwoOnALine();
+    Placer placer = Placer.over(policy, sites);
+
+    assertThat(placer.place(List.of())).isNull();
+
+    long first = placer.effort();
+    assertThat(placer.place(List.of())).isNull();
+
+    assertThat(placer.effort() - first).isLessThan(100);
+    assertThat(Explainer.unmet(policy, placer.open())).contains("too tangled");
+  }
+
+  /** A ninth host completes the puzzle, but not beside the host that has a copy now. */
+  @Test
+  @ExpectedToFail(
+      value = "tangled-rules: the search gives up before it undoes its first choice",
+      withExceptions = AssertionError.class)
+  void aPuzzleThatHasALayoutIsSolved() {
+    var sites = new ArrayList<>(eightRooms());
+    var tags = new HashMap<String, String>();
+    IntStream.range(0, 8).forEach(slope -> tags.put("t" + slope, "apart"));
+    tags.put("t0", "0-0");
+    sites.add(Site.of("spare", tags));
+    List<Site> layout =
+        IntStream.rangeClosed(0, 8).mapToObj(room -> sites.get(room == 0 ? 7 : room * 49)).toList();
+    if (noTwoOnALine().broken(layout) != null) {
+      throw new IllegalStateException("the puzzle is meant to have this layout");
+    }
+
+    assertThat(Placer.over(noTwoOnALine(), sites).place(Copy.complete(List.of("h0")))).isNotNull();
+  }
+
+  private static List<Site> eightRooms() {
     var sites = new ArrayList<Site>();
     for (int host = 0; host < 8 * 49; host++) {
       int x = host % 7;
@@ -97,17 +132,11 @@ class PlacerTest {
       }
       sites.add(Site.of("h" + host, tags));
     }
-    Policy policy =
-        Policy.parse(9, IntStream.range(0, 8).mapToObj(t -> "at most 1 per t" + t).toList());
-    Placer placer = Placer.over(policy, sites);
+    return sites;
+  }
 
-    assertThat(placer.place(List.of())).isNull();
-
-    long first = placer.effort();
-    assertThat(placer.place(List.of())).isNull();
-
-    assertThat(placer.effort() - first).isLessThan(100);
-    assertThat(Explainer.unmet(policy, placer.open())).contains("too tangled");
+  private static Policy noTwoOnALine() {
+    return Policy.parse(9, IntStream.range(0, 8).mapToObj(t -> "at most 1 per t" + t).toList());
   }
 
   @Test

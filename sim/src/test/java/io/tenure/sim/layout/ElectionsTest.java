@@ -46,7 +46,10 @@ class ElectionsTest {
     var leader = rig.host(leader(rig));
     leader.pause();
     rig.world.runUntil(
-        () -> rig.hosts().stream().anyMatch(host -> host != leader && host.running() && host.get().controller().leading()));
+        () ->
+            rig.hosts().stream()
+                .anyMatch(
+                    host -> host != leader && host.running() && host.get().controller().leading()));
     leader.resume();
   }
 
@@ -59,6 +62,8 @@ class ElectionsTest {
   }
 
   private static long awaiting(Rig rig, String host) {
-    return rig.shards().stream().filter(shard -> shard.getPlacement().getAwaitedList().contains(host)).count();
+    return rig.shards().stream()
+        .filter(shard -> shard.getPlacement().getAwaitedList().contains(host))
+        .count();
   }
 }
