@@ -1,10 +1,10 @@
 package io.tenure.core.move;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Gate;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
@@ -22,6 +22,7 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.LeaseTerms;
+import io.tenure.core.wire.Seat;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
@@ -127,12 +128,7 @@ public final class Salvage {
     if (lostIn == 0) {
       return;
     }
-    LeaseTerms terms = configuration.getLeases();
-    long renewedFor =
-        Math.max(Timings.TIME_TO_LEAVE_NANOS, MILLISECONDS.toNanos(terms.getHostLeaseMs()));
-    long leftNanos =
-        Settings.outwaitNanos(Duration.ofMillis(terms.getSessionTtlMs()).plusNanos(renewedFor))
-            - configView.group().heldForNanos(lostIn);
+    long leftNanos = leftToOutwaitNanos(configuration, lostIn);
     if (leftNanos > 0) {
       throw notYetLost(
           "in %d s, when any owner will have stopped"
@@ -145,6 +141,34 @@ public final class Salvage {
                 .formatted(configView.seat(sighting.seat()).getCluster()));
       }
     }
+  }
+
+  private long leftToOutwaitNanos(Configuration configuration, long lostIn) {
+    LeaseTerms terms = configuration.getLeases();
+    long savingMs = terms.getHostLeaseMs() + terms.getSessionTtlMs();
+    long leftNanos =
+        leftNanos(Duration.ofMillis(Math.max(savingMs, terms.getStandingMs())), lostIn);
+    // No answer tells of the sessions at an older host, or of a retired cluster whose heir lost.
+    long untoldSince = Gate.isOpen(configuration) ? lastRetirement(configuration, lostIn) : lostIn;
+    Duration lastLeaseEnds =
+        Duration.ofMillis(terms.getSessionTtlMs()).plusNanos(Timings.TIME_TO_LEAVE_NANOS);
+    return untoldSince == 0
+        ? leftNanos
+        : Math.max(leftNanos, leftNanos(lastLeaseEnds, untoldSince));
+  }
+
+  private long leftNanos(Duration lease, long sinceVersion) {
+    return Settings.outwaitNanos(lease) - configView.group().heldForNanos(sinceVersion);
+  }
+
+  /** The last version before that one to pass a seat on to another cluster; 0 if none did. */
+  private long lastRetirement(Configuration configuration, long before) {
+    return configuration.getSeatsList().stream()
+        .filter(seat -> seat.getRemovedVersion() != 0 && seat.getRemovedVersion() < before)
+        .filter(seat -> configView.seat(seat.getHeir()).getClusterId() != seat.getClusterId())
+        .mapToLong(Seat::getRemovedVersion)
+        .max()
+        .orElse(0);
   }
 
   private static Refusal notYetLost(String when) {
