@@ -8,6 +8,11 @@ figures are those of the code and the machine on which the decision was made; th
 A "model" is a small simulation of one layer, made for the first design before there was any code. The
 models are not in this repository.
 
+## Bugs
+
+Each file named `bug-*.md` tells of one bug: who found it, how it showed, its cause, the fix or the attempts that failed, the cost, and its test.
+[Known issues](../docs/known-issues.md) lists those that are open.
+
 ## Across clusters
 
 | Entry | Decision |

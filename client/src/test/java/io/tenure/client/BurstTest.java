@@ -3,6 +3,7 @@ package io.tenure.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.Request.CallCase;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,19 @@ class BurstTest {
     rig.pass(1);
     int sent = rig.unanswered.stream().mapToInt(each -> Requests.stateBytes(each.request())).sum();
     assertThat(sent).isBetween(2 * (4 << 20), 2 * ((4 << 20) + 60_000));
+  }
+
+  @Test
+  void aLargeStateTakesItsTurnAmongSmallOnes() {
+    List<Holding> held = hold(401);
+    held.subList(0, 400).forEach(holding -> rig.write(holding, "x".repeat(60_000)));
+    rig.write(held.get(400), "x".repeat(70_000));
+    rig.pass(1);
+    for (int answered = 0; answered < 20; answered++) {
+      rig.next(CallCase.WRITE).succeed();
+      rig.pass(1);
+    }
+    assertThat(rig.unanswered).anyMatch(each -> Requests.stateBytes(each.request()) == 70_000);
   }
 
   private List<Holding> hold(int count) {

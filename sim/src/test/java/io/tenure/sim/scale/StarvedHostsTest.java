@@ -16,15 +16,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A starved host gets the processor only now and then, and then does all that was waiting. */
 class StarvedHostsTest {
-  private final World world = new World(1);
-  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
-  private final SimClient game;
-  private final List<Holding> held;
+  private World world;
+  private SimGroup group;
+  private SimClient game;
+  private List<Holding> held;
 
   StarvedHostsTest() {
+    found(1);
+  }
+
+  private void found(long seed) {
+    world = new World(seed);
+    group = new SimGroup(world, Settings.DEFAULTS);
     group.addCluster("use", 8, 4);
     group.init(32);
     group.found(List.of("use"), List.of(SimGroup.INVENTORY));
@@ -84,6 +91,17 @@ class StarvedHostsTest {
     assertThat(world.probe("controller_host_down")).isEqualTo(lost.size());
     assertThat(world.probe("shard_host_blamed")).isLessThanOrEqualTo(lost.size());
     group.check("use");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "starved-rack-evicts: the election and a renewal together outlast the lease",
+      withExceptions = AssertionError.class)
+  void soItDoesWhateverTheTiming() {
+    for (long seed = 2; seed <= 40; seed++) {
+      found(seed);
+      aStarvedClusterStillReplacesASilentRackAndOnlyThat();
+    }
   }
 
   @Test

@@ -100,6 +100,20 @@ class ProtectedWhileHeldTest {
   }
 
   @Test
+  void aClaimThatWaitedAcrossTheChangeIsToldThatItNeedsStanding() {
+    start(Duration.ofMinutes(2), Release.CURRENT);
+    SimClient owner = group.client("a");
+    Holding first = hold(owner);
+    Async<Holding> waiter = group.client("a").activate("inventory", "p", Claim.WAIT);
+    world.runFor(ofSeconds(1));
+    group.change("b", PROTECT);
+    world.runFor(ofSeconds(1));
+    world.await(owner.release(first));
+
+    assertThat(world.await(waiter).grant().getNeedsStanding()).isTrue();
+  }
+
+  @Test
   void noClassIsProtectedWhileAHostWouldNotTellItsOwners() {
     start(ofSeconds(10), Release.V0_3);
     assertThatExceptionOfType(Refusal.class)
