@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 final class Uploads {
   private static final int WINDOW_BYTES = 4 << 20;
 
-  /** Smaller states go first. */
+  /** Smaller states go ahead of one this large, until as many bytes have as it has. */
   private static final int LARGE_BYTES = 64 << 10;
 
   /** A call that has not been sent. */
@@ -29,6 +29,7 @@ final class Uploads {
   private final Queue<Held> small = new ArrayDeque<>();
   private final Queue<Held> large = new ArrayDeque<>();
   private int sentBytes;
+  private long bytesLetAhead;
 
   Uploads(ClientPorts ports, Link link) {
     this.ports = ports;
@@ -58,13 +59,26 @@ final class Uploads {
 
   private void sendMore() {
     while (!isEmpty() && sentBytes < WINDOW_BYTES) {
-      Held next = (small.isEmpty() ? large : small).remove();
+      Held next = takeNext();
       if (ports.nowNanos() - next.expiry() >= 0) {
         next.answer().accept(link.tooMuchWaits());
       } else {
         send(next);
       }
     }
+  }
+
+  /** While both kinds wait each gets half of the link, so that neither can starve the other. */
+  private Held takeNext() {
+    if (large.isEmpty()) {
+      return small.remove();
+    }
+    if (small.isEmpty() || bytesLetAhead >= Requests.stateBytes(large.element().call())) {
+      bytesLetAhead = 0;
+      return large.remove();
+    }
+    bytesLetAhead += Requests.stateBytes(small.element().call());
+    return small.remove();
   }
 
   /** Its time starts afresh, so that waiting here does not turn into an unknown outcome. */

@@ -6,6 +6,7 @@ import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Mints;
 import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.ownership.Owners;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -23,6 +24,7 @@ import io.tenure.protocol.wire.Response;
 
 /** A call about an object, at the host that serves it: checks the session and starts the work. */
 record ObjectCalls(
+    ConfigView configView,
     Sessions sessions,
     Owners owners,
     Grants grants,
@@ -43,12 +45,9 @@ record ObjectCalls(
     if (caller.connected()) {
       owners.reachable(session.id(), caller::tellWanted);
     }
-    // This host may have yet to hear of a class's protection that the session counts on.
-    boolean needsStanding =
-        objectClass.getSurvivesCluster() || session.alwaysNeedsStanding(objectClass);
     return switch (request.getCallCase()) {
-      case ACTIVATE -> granted(activate(served, request.getActivate()), needsStanding);
-      case MINT -> granted(mint(served, request.getMint(), target), needsStanding);
+      case ACTIVATE -> granted(activate(served, request.getActivate()), objectClass, session);
+      case MINT -> granted(mint(served, request.getMint(), target), objectClass, session);
       case RESERVE ->
           mints.reserve(served, target.id(), request.getReserve()).map(ObjectCalls::done);
       case PREFETCH -> {
@@ -85,7 +84,17 @@ record ObjectCalls(
     return mints.mint(served, target.id(), call).map(grant -> grant.setId(target.id()));
   }
 
-  private Async<Response.Builder> granted(Async<Grant.Builder> grant, boolean needsStanding) {
-    return grant.map(g -> Response.newBuilder().setGrant(g.setNeedsStanding(needsStanding)));
+  /**
+   * The class is looked at again, as it may have been protected while the claim waited. This host
+   * may also have yet to hear of a protection that the session counts on.
+   */
+  private Async<Response.Builder> granted(
+      Async<Grant.Builder> grant, ObjectClass claimed, Sessions.Session session) {
+    return grant.map(
+        made -> {
+          ObjectClass now = configView.objectClass(claimed.getTable());
+          boolean needsStanding = now.getSurvivesCluster() || session.alwaysNeedsStanding(now);
+          return Response.newBuilder().setGrant(made.setNeedsStanding(needsStanding));
+        });
   }
 }

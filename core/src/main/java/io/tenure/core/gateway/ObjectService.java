@@ -177,6 +177,7 @@ public final class ObjectService {
             new RouteWatchers(
                 ports.scheduler(), new RouteTable(controller, roster, group, shards, map)),
             new ObjectCalls(
+                configView,
                 callers,
                 owners,
                 grants,

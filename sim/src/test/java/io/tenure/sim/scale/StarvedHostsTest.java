@@ -78,6 +78,10 @@ class StarvedHostsTest {
 
   @Test
   void aStarvedClusterStillReplacesASilentRackAndOnlyThat() {
+    loseTheLeadersRackWhileStarved();
+  }
+
+  private void loseTheLeadersRackWhileStarved() {
     String rack = group.tags(leader()).get("rack");
     List<Machine<Node>> lost =
         group.hosts().stream().filter(host -> group.tags(host).get("rack").equals(rack)).toList();
@@ -100,7 +104,7 @@ class StarvedHostsTest {
   void soItDoesWhateverTheTiming() {
     for (long seed = 2; seed <= 40; seed++) {
       found(seed);
-      aStarvedClusterStillReplacesASilentRackAndOnlyThat();
+      loseTheLeadersRackWhileStarved();
     }
   }
 
