@@ -44,4 +44,5 @@ New optional fields, and a new state machine that needs 0.3.1 on the survivors.
 Dropping such a write needs a primary that knows it was never acknowledged, which a new one does not; securing every grant would stop
 activations while a rack is down. `RebuildTest.aStateThatAGrantShowedStays` is expected to fail, and the seeds leave such objects out.
 
-**Tests.** `RebuildTest`, with planted bugs for its rules. The `disaster` seeds keep the survivors away first, after kills, pauses and cuts.
+**Tests.** `RebuildTest`, with planted bugs for its rules. The `disaster` seeds keep the survivors away first, after kills, pauses and cuts. Of 230 such seeds none fails; with the heir
+believing what it finds, one of 30 gives an epoch twice.
