@@ -113,7 +113,7 @@ final class Activation extends Call {
       return;
     }
     if (verdict.hasGrant()) {
-      Grant grant = verdict.getGrant();
+      Grant grant = slot.withUntoldCreation(verdict.getGrant());
       var holding =
           new Holding(
               slot, claimant.wasQueued() ? grant.toBuilder().setContended(true).build() : grant);

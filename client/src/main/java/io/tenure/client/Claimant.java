@@ -114,6 +114,10 @@ final class Claimant implements Callback<Session> {
     withdrawing = false;
   }
 
+  void creationWasTold() {
+    mayHaveCreated = false;
+  }
+
   void noteQueued() {
     queued = true;
   }

@@ -3,6 +3,7 @@ package io.tenure.client;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,10 @@ final class Slot {
   private @Nullable Activation activation;
   private @Nullable Holding holding;
   private boolean leaving;
+  private @Nullable Creation untold;
+
+  /** A grant that created the object, and was let go before the application saw it. */
+  private record Creation(long epoch, Claimant by) {}
 
   Slot(Session session, ObjectName name) {
     this.session = session;
@@ -98,6 +103,23 @@ final class Slot {
   void begin(Claimant claimant, long request) {
     activation = new Activation(this, claimant, request);
     activation.start();
+  }
+
+  void noteWithdrawn(Grant grant, Claimant by) {
+    if (grant.getCreated()) {
+      untold = new Creation(grant.getEpoch(), by);
+    }
+  }
+
+  /** The very next owner is the first that the application has, so it is the one to be told. */
+  Grant withUntoldCreation(Grant grant) {
+    Creation creation = untold;
+    untold = null;
+    if (creation == null || grant.getEpoch() != creation.epoch() + 1) {
+      return grant;
+    }
+    creation.by().creationWasTold();
+    return grant.toBuilder().setCreated(true).build();
   }
 
   void hold(Holding granted, boolean wanted) {

@@ -63,6 +63,7 @@ abstract class Tidying extends Call {
     void finish(Response verdict) {
       claimant.withdrawn(Failures.is(verdict, ErrorCode.STALE_EPOCH));
       if (verdict.hasGrant()) {
+        slot.noteWithdrawn(verdict.getGrant(), claimant);
         // Nobody learned a minted id, so nobody else could ever delete its object.
         slot.leave(new LetGo(slot, verdict.getGrant().getEpoch(), claimant.mints()));
       } else {

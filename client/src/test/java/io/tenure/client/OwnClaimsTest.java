@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.IfOwned;
+import io.tenure.protocol.wire.Response;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +48,23 @@ class OwnClaimsTest {
     rig.next(RELEASE).succeed();
     rig.next(ACTIVATE).refuse(ErrorCode.OWNED);
     assertThat(waiter.code).isEqualTo(ErrorCode.OWNED);
+  }
+
+  @Test
+  void aTakeIsToldOfTheCreationByTheWaitThatItOvertook() {
+    var waiter = rig.activate("p", Claim.WAIT.orCreate());
+    rig.next(ACTIVATE);
+    var taker = rig.activate("p", Claim.TAKE.orCreate());
+    rig.next(ACTIVATE)
+        .answer(Response.newBuilder().setGrant(Grant.newBuilder().setEpoch(1).setCreated(true)));
+    rig.next(RELEASE).succeed();
+    rig.next(ACTIVATE).grant(2);
+    assertThat(taker.value.grant().getCreated()).isTrue();
+
+    taker.value.release(new Rig.Result<>());
+    rig.next(RELEASE).succeed();
+    rig.next(ACTIVATE).grant(3);
+    assertThat(waiter.value.grant().getCreated()).isFalse();
   }
 
   @Test
