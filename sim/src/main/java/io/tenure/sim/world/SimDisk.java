@@ -139,7 +139,7 @@ public final class SimDisk {
     return Math.max(0, capacityBytes - foreignBytes - usedBytes());
   }
 
-  /** Shown the bytes of each write to a large file as it syncs, or what a crash leaves of it. */
+  /** Shown the bytes of each write to a large file as it syncs, or if a crash leaves all of it. */
   public void watch(Consumer<ByteBuffer> listener) {
     watcher = listener;
   }
@@ -310,7 +310,7 @@ public final class SimDisk {
       case 1 -> keep(pages, offset, data);
       case 2 -> {
         world.count("sim_write_torn");
-        keep(pages, offset, data.slice(data.position(), random.nextInt(length + 1)));
+        pages.write(offset, data.slice(data.position(), random.nextInt(length + 1)));
       }
       case 4 -> {
         world.count("sim_page_garbled");
@@ -326,7 +326,7 @@ public final class SimDisk {
         for (int done = 0; done < length; ) {
           int part = (int) Math.min(SECTOR - (offset + done) % SECTOR, length - done);
           if (random.nextBoolean()) {
-            keep(pages, offset + done, data.slice(data.position() + done, part));
+            pages.write(offset + done, data.slice(data.position() + done, part));
           }
           done += part;
         }
