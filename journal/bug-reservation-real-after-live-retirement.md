@@ -7,7 +7,7 @@
 **Cause.** Once the holder's standing was outwaited, any refusal sent the heir to the standbys, which had each reservation as an
 empty object.
 
-**Fix.** That of [K13](bug-K13-reservations-become-objects.md): the standbys have the same record as the holder.
+**Fix.** That of [reservations that became objects](bug-K13-reservations-become-objects.md): the standbys have the same record as the holder.
 
 **Cost.** See there.
 

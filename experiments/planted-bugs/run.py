@@ -27,15 +27,16 @@ def build() -> None:
     """Builds the product and its tests, and fetches what runs a test outside Maven."""
     subprocess.run([ROOT / "bin/tenure", "--help"], stdout=subprocess.DEVNULL, check=True)
     pom = (ROOT / "pom.xml").read_text()
-    junit, assertj = (
+    junit, assertj, pioneer = (
         re.findall(rf"{name}</artifactId>\s*<version>([^<]+)", pom)[0]
-        for name in ("junit-bom", "assertj-core")
+        for name in ("junit-bom", "assertj-core", "junit-pioneer")
     )
     copy = ["-N", "dependency:copy", f"-DoutputDirectory={TOOLS}", "-Dmdep.stripVersion"]
     for goal in (
         ["-pl", "sim", "-am", "test-compile"],
         [*copy, f"-Dartifact=org.junit.platform:junit-platform-console-standalone:{junit}"],
         [*copy, f"-Dartifact=org.assertj:assertj-core:{assertj}"],
+        [*copy, f"-Dartifact=org.junit-pioneer:junit-pioneer:{pioneer}"],
     ):
         env = os.environ | {"JAVA_HOME": str(JDK)}
         subprocess.run(["mvn", "-q", "-B", *goal], cwd=ROOT, env=env, check=True)
