@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The large rack has most of the voters, so the cluster goes on when the others are down. */
 class OneRackLeftTest {
@@ -43,6 +44,23 @@ class OneRackLeftTest {
     rig.world.runFor(ofSeconds(3));
 
     assertThat(relaxed(rig)).containsOnly(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "drain-stops-saves-in-one-rack: the drain goes on, and leaves every copy in one rack",
+      withExceptions = AssertionError.class)
+  void aDrainStallsRatherThanLeaveOneRack() {
+    Rig rig =
+        SurvivalTest.racked(3, List.of("r1", "r1", "r1", "r1", "r1", "r2", "r3", "r3"))
+            .populate(8, 10);
+    kill(rig, "h6");
+    kill(rig, "h7");
+
+    rig.ask(layout -> layout.drain("h8"));
+    rig.world.runFor(ofSeconds(90));
+
+    assertThat(rig.layouts()).allMatch(hosts -> hosts.contains("h8"));
   }
 
   @Test
