@@ -13,4 +13,6 @@ open: a follower cannot know when the last renewal was confirmed, so counting fr
 
 **Cost.** None.
 
+The tester of this fix, a model, saw repair take 83 s, and thinks that one freshly restarted leader is enough to begin the wait again.
+
 **Test.** `ElectionsTest`, which also has the lease's case, as expected to fail.
