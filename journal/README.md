@@ -11,7 +11,7 @@ models are not in this repository.
 ## Bugs
 
 Each file named `bug-*.md` tells of one bug: who found it, how it showed, its cause, the fix or the attempts that failed, the cost, and its test.
-[Known issues](../docs/known-issues.md) lists those that are open.
+[Known issues](../docs/known-issues.md) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 
 ## Across clusters
 
