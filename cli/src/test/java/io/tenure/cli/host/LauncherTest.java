@@ -13,6 +13,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code bin/tenure}, in a built checkout whose Java only says which locale it was given. */
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -39,8 +41,28 @@ class LauncherTest {
   }
 
   @Test
-  void aLockThatNamesTheStartingProcessItselfIsBroken() throws IOException {
-    assertThat(hostAfter("ln -s $$ target/run/lock")).contains("started");
+  void anOldLockThatNamesTheStartingProcessItselfIsBroken() throws IOException {
+    assertThat(hostAfter("ln -s $$ target/run/lock; touch -h -t 202001010000 target/run/lock"))
+        .contains("started");
+  }
+
+  /** In another container, its holder has this process's id, or one that nothing has here. */
+  @ParameterizedTest
+  @ValueSource(strings = {"$$", "999999999"})
+  void aFreshLockIsAwaitedWhateverProcessItNames(String holder) throws IOException {
+    launch("ln -s " + holder + " target/run/lock; touch -h -t 209901010000 target/run/lock");
+    var said = launcher.inputReader(UTF_8);
+    assertThat(said.readLine()).contains("waiting for another command");
+    Files.delete(root.resolve("target/run/lock"));
+    assertThat(said.lines()).anyMatch(line -> line.contains("started"));
+  }
+
+  @Test
+  void aHolderWhoseLockWasBrokenLeavesTheNextHoldersLockAndRehearsal() throws IOException {
+    script("jdk/bin/java", "#!/bin/sh\nln -sf next target/run/lock; echo started; exit 1");
+    assertThat(hostAfter("mkdir target/run/rehearsal-next")).contains("started");
+    assertThat(Files.readSymbolicLink(root.resolve("target/run/lock"))).hasToString("next");
+    assertThat(root.resolve("target/run/rehearsal-next")).exists();
   }
 
   @Test
@@ -55,12 +77,16 @@ class LauncherTest {
   }
 
   private String hostAfter(String commands) throws IOException {
+    launch(commands);
+    return new String(launcher.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  private void launch(String commands) throws IOException {
     launcher =
         new ProcessBuilder("bash", "-c", commands + "; exec bin/tenure host host.yaml")
             .directory(root.toFile())
             .redirectErrorStream(true)
             .start();
-    return new String(launcher.getInputStream().readAllBytes(), UTF_8);
   }
 
   private void script(String name, String text) throws IOException {
