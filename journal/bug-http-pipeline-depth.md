@@ -7,6 +7,9 @@
 **Fix.** The connection keeps the limit itself: the request past it is refused in its turn, later ones are not run, and the connection then closes. An
 unknown expectation is ignored, as HTTP allows. Lifting the limit was not taken, since a decoder reads on while a body is incomplete, so nothing else bounds the queue.
 
+A later tester, a model, sent 5,000, and got a reset in place of the refusal: closing a socket with bytes unread destroys the answers on their way. The host now
+ends its own side, and reads on for up to a minute.
+
 **Cost.** None.
 
-**Tests.** `HttpConnectionTest.aPipelineThatIsTooDeepIsRefusedInItsTurn` and `anUnknownExpectationIsNotAnsweredOutOfTurn`.
+**Tests.** `HttpConnectionTest.aPipelineThatIsTooDeepIsRefusedInItsTurn`, `soIsOneThatIsStillBeingSent` and `anUnknownExpectationIsNotAnsweredOutOfTurn`.

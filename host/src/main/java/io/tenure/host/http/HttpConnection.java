@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -34,6 +35,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private static final int IDLE_SECONDS = 300;
 
   private static final int MAX_WAITING = 128;
+
+  private static final long LINGER_NANOS = 60_000_000_000L;
 
   private final Loop loop;
   private final Router router;
@@ -77,6 +80,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
     if (overrun) {
+      limiter.completed();
       request.release();
       return;
     }
@@ -137,11 +141,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     channel.config().setAutoRead(waiting.isEmpty());
   }
 
-  private void carryOut(FullHttpRequest request, boolean keepAlive) {
-    if (!admitted) {
-      listener.requireRoom();
-      admitted = true;
-    }
+  private void carryOut(FullHttpRequest request, boolean mayKeep) {
+    admitted = admitted || listener.hasRoom();
+    boolean keepAlive = mayKeep && admitted;
     Throwable fault = request.decoderResult().cause();
     if (fault != null) {
       throw fault instanceof Refusal refusal
@@ -153,6 +155,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     for (Router.Match match : matches) {
       Router.Route route = match.route();
       if (route.method().equals(request.method().name())) {
+        // A health check that failed at a full port would have a sound host restarted.
+        if (!admitted && route.role() != Role.PUBLIC) {
+          listener.requireRoom();
+        }
         String principal = access.admit(request, route.role());
         var call = new Call(match.parts(), target.parameters(), principal);
         byte[] body = ByteBufUtil.getBytes(request.content());
@@ -185,7 +191,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         .addListener(
             written -> {
               sent.complete(Done.DONE);
-              if (!keepAlive || !written.isSuccess()) {
+              if (!keepAlive && overrun && written.isSuccess()) {
+                closeOnceDrained();
+              } else if (!keepAlive || !written.isSuccess()) {
                 channel.close();
               } else if (waiting.isEmpty()) {
                 busy = false;
@@ -195,6 +203,13 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
               }
             });
     return sent;
+  }
+
+  /** A close with requests unread is a reset, which destroys the answers still on their way. */
+  private void closeOnceDrained() {
+    ((DuplexChannel) channel).shutdownOutput();
+    channel.config().setAutoRead(true);
+    loop.after(LINGER_NANOS, channel::close);
   }
 
   private void resume() {

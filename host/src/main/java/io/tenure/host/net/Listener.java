@@ -51,7 +51,7 @@ public final class Listener {
     this(loop, address, probe, affordableCallers());
   }
 
-  Listener(Loop loop, Address address, Probe probe, int maxCallers) throws IOException {
+  public Listener(Loop loop, Address address, Probe probe, int maxCallers) throws IOException {
     this.maxCallers = maxCallers;
     this.probe = probe;
     // Those of one turn are all open before the first is looked at.
@@ -107,9 +107,13 @@ public final class Listener {
     }
   }
 
+  public boolean hasRoom() {
+    return connections.get() - strangers.size() <= maxCallers;
+  }
+
   /** Refuses a new caller that is one too many. Other hosts are not asked. */
   public void requireRoom() {
-    if (connections.get() - strangers.size() > maxCallers) {
+    if (!hasRoom()) {
       probe.count("connection_refused_at_limit");
       throw new Refusal(
           ErrorCode.OVERLOADED, "this port has its limit of " + maxCallers + " connections", 1_000);

@@ -14,6 +14,7 @@ import io.tenure.host.net.Loop;
 import io.tenure.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -50,6 +51,8 @@ class HttpConnectionTest {
     }
   }
 
+  private static final int MAX_CALLERS = 8;
+
   private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
   private final Loop loop = new Loop(bugs::add);
   private final Loop http = new Loop("http", bugs::add);
@@ -77,8 +80,9 @@ class HttpConnectionTest {
         Role.ANYONE,
         Parsed.class,
         (_, body) -> Async.of(new Large(body.thread() + " " + thread(), new byte[1 << 20])));
+    router.get("/live", Role.PUBLIC, _ -> Async.of("alive"));
     var handlers = new Handlers(loop, http, memory, (refusal, send) -> send.accept(refusal));
-    listener = new Listener(http, new Address("127.0.0.1:0"), _ -> {});
+    listener = new Listener(http, new Address("127.0.0.1:0"), _ -> {}, MAX_CALLERS);
     loop.execute(
         () ->
             listener.accept(
@@ -141,6 +145,43 @@ class HttpConnectionTest {
           .contains("429", "at most 128 requests may wait");
     } finally {
       stuck.complete(null);
+    }
+  }
+
+  @Test
+  void soIsOneThatIsStillBeingSent() throws IOException {
+    // More than the kernel's buffers hold, so the host is past its limit with much left to read.
+    String request = "GET /later HTTP/1.1\r\nPadding: " + "x".repeat(1_000) + "\r\n\r\n";
+    try (var socket = new Socket()) {
+      socket.connect(Endpoints.resolve(listener.address()));
+      var stuck = new CompletableFuture<Void>();
+      http.execute(stuck::join);
+      socket.getOutputStream().write("GET /later HTTP/1.1\r\n\r\n".repeat(400).getBytes(UTF_8));
+      stuck.complete(null);
+      socket.getOutputStream().write(request.repeat(30_000).getBytes(UTF_8));
+      socket.shutdownOutput();
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("at most 128 requests may wait");
+    }
+  }
+
+  @Test
+  void aFullPortStillAnswersHealthChecks() throws IOException {
+    var callers = new ArrayList<Socket>();
+    try {
+      for (int i = 0; i < MAX_CALLERS; i++) {
+        var caller = new Socket();
+        callers.add(caller);
+        caller.connect(Endpoints.resolve(listener.address()));
+        caller.getOutputStream().write("GET /live HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+        assertThat(caller.getInputStream().read()).isPositive();
+      }
+      assertThat(exchange("GET /live HTTP/1.1\r\n\r\n")).contains("alive", "connection: close");
+      assertThat(exchange("GET /later HTTP/1.1\r\n\r\n")).contains("its limit of 8 connections");
+    } finally {
+      for (Socket caller : callers) {
+        caller.close();
+      }
     }
   }
 
