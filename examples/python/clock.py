@@ -5,7 +5,9 @@ import time
 
 
 def lease_clock() -> float:
-    """On Linux the monotonic clock stops during a suspension, and the boot clock does not."""
+    """On Linux and macOS `time.monotonic` stops during a suspension, and these clocks do not."""
     if sys.platform == "linux":
         return time.clock_gettime(time.CLOCK_BOOTTIME)
+    if sys.platform == "darwin":
+        return time.clock_gettime(time.CLOCK_MONOTONIC)
     return time.monotonic()

@@ -2,7 +2,9 @@ package io.tenure.client.net;
 
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
+import io.tenure.protocol.LookUps;
 import io.tenure.protocol.Names;
+import io.tenure.protocol.SleepWatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -18,8 +20,6 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -39,15 +39,13 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
   private final @Nullable SSLContext tls;
   private final Selector selector;
   private final Thread thread;
-  private final ExecutorService resolver =
-      Executors.newCachedThreadPool(daemons("tenure-resolver"));
   private final RandomGenerator random = new SplittableRandom();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<SocketConnection> unflushed = new ArrayDeque<>();
   private final Queue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.due() - b.due()));
   private final Map<String, Integer> dials = new HashMap<>();
   private final AtomicBoolean asleep = new AtomicBoolean();
-  private final SleepWatch sleep = SleepWatch.ofThisMachine();
+  private final SleepWatch sleep = SleepWatch.forOwner();
   private volatile boolean closed;
   private volatile Runnable onCrash = () -> {};
 
@@ -134,20 +132,12 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
    * this one.
    */
   void lookUp(String host, Consumer<List<InetAddress>> then) {
-    Consumer<List<InetAddress>> answer =
+    LookUps.SHARED.ask(
+        host,
         found -> {
           tasks.add(() -> then.accept(found));
           selector.wakeup();
-        };
-    if (!Names.isName(host)) {
-      answer.accept(Names.lookUp(host));
-      return;
-    }
-    try {
-      resolver.execute(() -> answer.accept(Names.lookUp(host)));
-    } catch (OutOfMemoryError noThread) {
-      answer.accept(List.of());
-    }
+        });
   }
 
   /** Sets what runs last on the thread, if it ends without having been closed. */
@@ -186,8 +176,6 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
-    } finally {
-      resolver.shutdown();
     }
   }
 

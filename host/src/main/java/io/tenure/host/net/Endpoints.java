@@ -2,11 +2,14 @@ package io.tenure.host.net;
 
 import io.netty.util.NetUtil;
 import io.tenure.core.port.Address;
+import io.tenure.protocol.LookUps;
 import io.tenure.protocol.Names;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -30,7 +33,8 @@ public final class Endpoints {
 
   /** May wait for DNS, so it is never called on the core's thread. */
   public static InetSocketAddress resolve(Address address) {
-    List<InetSocketAddress> found = resolveAll(parse(address));
+    InetSocketAddress named = parse(address);
+    List<InetSocketAddress> found = atPortOf(named, Names.lookUp(named.getHostString()));
     if (found.isEmpty()) {
       // Not the caller's mistake: a resolver that is down says the same.
       throw new UncheckedIOException(
@@ -39,19 +43,20 @@ public final class Endpoints {
     return found.getFirst();
   }
 
-  /** What the address stands for just now, which may be nothing. It may wait for DNS too. */
-  static List<InetSocketAddress> resolveAll(Address address) {
+  /** Gives {@code then}, on any thread, what the address stands for now, which may be nothing. */
+  static void resolveAll(Address address, Consumer<List<InetSocketAddress>> then) {
+    InetSocketAddress named;
     try {
-      return resolveAll(parse(address));
+      named = parse(address);
     } catch (IllegalArgumentException malformed) {
-      return List.of();
+      then.accept(List.of());
+      return;
     }
+    LookUps.SHARED.ask(named.getHostString(), ips -> then.accept(atPortOf(named, ips)));
   }
 
-  private static List<InetSocketAddress> resolveAll(InetSocketAddress named) {
-    return Names.lookUp(named.getHostString()).stream()
-        .map(ip -> new InetSocketAddress(ip, named.getPort()))
-        .toList();
+  private static List<InetSocketAddress> atPortOf(InetSocketAddress named, List<InetAddress> ips) {
+    return ips.stream().map(ip -> new InetSocketAddress(ip, named.getPort())).toList();
   }
 
   static boolean isNamed(Address address) {

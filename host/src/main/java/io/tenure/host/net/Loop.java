@@ -20,6 +20,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.port.Scheduler;
+import io.tenure.protocol.SleepWatch;
 import java.nio.channels.spi.SelectorProvider;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
@@ -44,14 +45,18 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   private static final long GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private final long originNanos = System.nanoTime();
+  /** One for the process, so that all its loops tell the same time. */
+  private static final SleepWatch CLOCK = SleepWatch.forHost();
+
+  private final SleepWatch clock;
+  private final long originNanos;
   private final boolean epoll = Epoll.isAvailable();
   private final EventLoopGroup group;
   private final EventLoop thread;
   private final Consumer<Throwable> onBug;
   private final ArrayDeque<Runnable> putOff = new ArrayDeque<>();
   private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
-  private final Gathering gathering = new Gathering(originNanos);
+  private final Gathering gathering;
   private final @Nullable Loop served;
   private boolean endOfTurnQueued;
 
@@ -62,10 +67,13 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   /** The thread starts with its first task. */
   public Loop(String name, Consumer<Throwable> onBug) {
-    this(name, onBug, null);
+    this(name, onBug, CLOCK, null);
   }
 
-  private Loop(String name, Consumer<Throwable> onBug, @Nullable Loop served) {
+  Loop(String name, Consumer<Throwable> onBug, SleepWatch clock, @Nullable Loop served) {
+    this.clock = clock;
+    originNanos = clock.nowNanos();
+    gathering = new Gathering(originNanos);
     this.onBug = onBug;
     this.served = served;
     SelectStrategyFactory resting = () -> this::select;
@@ -81,7 +89,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   /** A loop that feeds this one, and so may as well rest while this one is behind. */
   public Loop feeder(String name) {
-    return new Loop(name, onBug, this);
+    return new Loop(name, onBug, clock, this);
   }
 
   @Override
@@ -89,9 +97,10 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     return gathering.spacingNanos();
   }
 
+  /** Runs on while the machine is suspended, so that to the core a suspension is just a pause. */
   @Override
   public long nowNanos() {
-    return System.nanoTime();
+    return clock.nowNanos();
   }
 
   @Override

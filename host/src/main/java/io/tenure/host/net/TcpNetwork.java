@@ -11,7 +11,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Lane;
 import io.tenure.core.port.Network;
@@ -29,8 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +48,6 @@ public final class TcpNetwork implements Network {
   private final Guard guard;
   private final Probe probe;
   private final Outbox.Pool outboxes;
-  private final Executor resolver =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
   private final Map<Lane, Map<Address, Link>> lanes =
       Map.of(Lane.CONTROL, new HashMap<>(), Lane.DATA, new HashMap<>());
   private final Set<Link> connected = new LinkedHashSet<>();
@@ -200,11 +195,7 @@ public final class TcpNetwork implements Network {
   }
 
   private void resolve(Address address, Consumer<List<InetSocketAddress>> then) {
-    resolver.execute(
-        () -> {
-          List<InetSocketAddress> found = Endpoints.resolveAll(address);
-          loop.execute(() -> then.accept(found));
-        });
+    Endpoints.resolveAll(address, found -> loop.execute(() -> then.accept(found)));
   }
 
   private void connect(Link link, Address to, Iterator<InetSocketAddress> left, boolean refused) {

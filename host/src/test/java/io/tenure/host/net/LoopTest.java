@@ -2,9 +2,11 @@ package io.tenure.host.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.protocol.SleepWatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -13,6 +15,17 @@ import org.junit.jupiter.api.Timeout;
 class LoopTest {
   private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
   @AutoClose private final Loop loop = new Loop(bug::complete);
+
+  @Test
+  void theTimeForWhichTheMachineWasSuspendedHasPassed() {
+    var slept = new AtomicLong();
+    var clock = new SleepWatch(() -> 7, slept::get, slept::get);
+    try (var suspended = new Loop("suspended", bug::complete, clock, null)) {
+      long before = suspended.nowNanos();
+      slept.set(3_600_000_000_000L);
+      assertThat(suspended.nowNanos() - before).isEqualTo(slept.get());
+    }
+  }
 
   @Test
   void anExceptionInATimerIsReportedAsABug() {

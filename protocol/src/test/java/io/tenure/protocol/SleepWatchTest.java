@@ -1,4 +1,4 @@
-package io.tenure.client.net;
+package io.tenure.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +16,15 @@ class SleepWatchTest {
     wall += MINUTE;
     boot += MINUTE;
     assertThat(watch.sleptNanos()).isEqualTo(MINUTE);
+  }
+
+  @Test
+  void withOnlyAWallClockASuspensionCountsEvenAfterThatWasSetBack() {
+    var offLinux = new SleepWatch(() -> -5, () -> wall, () -> wall);
+    wall -= 60 * MINUTE;
+    assertThat(offLinux.sleptNanos()).isZero();
+    wall += MINUTE;
+    assertThat(offLinux.sleptNanos()).isEqualTo(MINUTE);
   }
 
   @Test

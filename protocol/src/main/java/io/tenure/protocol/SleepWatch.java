@@ -1,4 +1,4 @@
-package io.tenure.client.net;
+package io.tenure.protocol;
 
 import java.io.File;
 import java.io.FileInputStream;
@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * clock. That one is slow to read, so it is read only when the wall clock has jumped, as it does at
  * every waking. A wall clock that is merely set changes nothing.
  */
-final class SleepWatch {
+public final class SleepWatch {
   /** Far above the clocks' grain, and well within the tenth by which leases are outwaited. */
   private static final long TOLERANCE_NANOS = 50_000_000L;
 
@@ -21,28 +21,48 @@ final class SleepWatch {
   private final LongSupplier monotonic;
   private final LongSupplier wall;
   private final LongSupplier boot;
-  private final long firstBootLead;
+  private long bootLead;
   private volatile long wallLead;
   private volatile long sleptNanos;
 
   /** Each clock gives nanoseconds. */
-  SleepWatch(LongSupplier monotonic, LongSupplier wall, LongSupplier boot) {
+  public SleepWatch(LongSupplier monotonic, LongSupplier wall, LongSupplier boot) {
     this.monotonic = monotonic;
     this.wall = wall;
     this.boot = boot;
     wallLead = leadOf(wall);
-    firstBootLead = leadOf(boot);
+    bootLead = leadOf(boot);
   }
 
-  static SleepWatch ofThisMachine() {
-    // Only Linux offers Java a boot clock. Elsewhere no sleep is seen.
-    LongSupplier boot = UPTIME.canRead() ? SleepWatch::uptimeNanos : System::nanoTime;
-    return new SleepWatch(System::nanoTime, () -> System.currentTimeMillis() * 1_000_000, boot);
+  /** For one who waits leases out, and so must never count too much. Off Linux it sees no sleep. */
+  public static SleepWatch forHost() {
+    return ofThisMachine(System::nanoTime);
+  }
+
+  /** For one who only holds leases. Off Linux, a wall clock that is set ahead counts as sleep. */
+  public static SleepWatch forOwner() {
+    return ofThisMachine(SleepWatch::wallNanos);
+  }
+
+  /** Only Linux offers Java a boot clock. */
+  private static SleepWatch ofThisMachine(LongSupplier elsewhere) {
+    LongSupplier boot = UPTIME.canRead() ? SleepWatch::uptimeNanos : elsewhere;
+    return new SleepWatch(System::nanoTime, SleepWatch::wallNanos, boot);
+  }
+
+  /** The monotonic clock, with the sleep added. From any thread. */
+  public long nowNanos() {
+    long now = monotonic.getAsLong();
+    return now + sleptBy(now);
   }
 
   /** All the sleep so far. From any thread. */
-  long sleptNanos() {
-    if (Math.abs(wall.getAsLong() - monotonic.getAsLong() - wallLead) > TOLERANCE_NANOS) {
+  public long sleptNanos() {
+    return sleptBy(monotonic.getAsLong());
+  }
+
+  private long sleptBy(long now) {
+    if (Math.abs(wall.getAsLong() - now - wallLead) > TOLERANCE_NANOS) {
       try {
         measure();
       } catch (UncheckedIOException outOfDescriptors) {
@@ -54,9 +74,10 @@ final class SleepWatch {
 
   private synchronized void measure() {
     long lead = leadOf(wall);
-    long slept = leadOf(boot) - firstBootLead;
-    if (slept - sleptNanos > TOLERANCE_NANOS / 2) {
-      sleptNanos = slept;
+    long gained = leadOf(boot) - bootLead;
+    if (Math.abs(gained) > TOLERANCE_NANOS / 2) {
+      bootLead += gained;
+      sleptNanos = sleptNanos + Math.max(gained, 0);
     }
     // Last, so that a thread which sees no jump has seen its effect.
     wallLead = lead;
@@ -71,6 +92,10 @@ final class SleepWatch {
         return reading - before;
       }
     }
+  }
+
+  private static long wallNanos() {
+    return System.currentTimeMillis() * 1_000_000;
   }
 
   private static long uptimeNanos() {
