@@ -8,4 +8,4 @@
 
 **Cost.** A short name's first move is seen later than before.
 
-**Tests.** `NamesTest.aShortNamesSpellingsOutlastTheJvmsCache`.
+**Tests.** `NamesTest.aShortNamesSpellingsOutlastTheJvmsCache`; `aShortNameIsAsFreshAsAnyOther` is expected to fail.

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Origin;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Addresses that lead to a host of another group or cluster. */
 class StrangerTest {
@@ -69,6 +71,23 @@ class StrangerTest {
             before -> before.silent.addAll(List.of("b:1", "c:1")));
     rig.pass(2_000);
     assertThat(rig.client.hasSession()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stranger-believed-at-first: nothing that a new client knows tells the two apart",
+      withExceptions = AssertionError.class)
+  void butNotIfItIsAStranger() {
+    var rig =
+        new Rig(
+            Options.of(List.of("a:1", "b:1", "c:1")),
+            before -> {
+              before.lease.setMintPrefix("~test-1-").setApiLevel(2);
+              before.origins.putAll(Map.of("a:1", OTHER_GROUP, "b:1", OURS, "c:1", OURS));
+              before.silent.addAll(List.of("b:1", "c:1"));
+            });
+    rig.pass(2_000);
+    assertThat(rig.client.hasSession()).isFalse();
   }
 
   @Test

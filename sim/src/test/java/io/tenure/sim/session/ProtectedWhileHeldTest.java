@@ -19,12 +19,11 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A class gains {@code survive: cluster} while an object is held, whose cluster then retires. */
 class ProtectedWhileHeldTest {
-  private static final Change PROTECT =
-      new Change.ApplyClasses(
-          List.of(new ClassSpec("inventory", 3, true, SimGroup.INVENTORY.rules())));
+  private static final Change PROTECT = apply("inventory", true);
   private static final Change RETIRE = new Change.Retire(List.of("a"), true, "b");
 
   private final World world = new World(1);
@@ -51,6 +50,30 @@ class ProtectedWhileHeldTest {
     group.isolate(group.site("a"));
     world.runFor(ofSeconds(60));
     assertThat(held.isOwned()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "older-http-session-evicted: its whole lease is cut to the standing",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatIsOlderThanAnotherClassesProtection() {
+    start(ofSeconds(10), Release.CURRENT);
+    group.change("b", apply("mail", false));
+    assertKeptWhenCutOffAfter(apply("mail", true));
+  }
+
+  private void assertKeptWhenCutOffAfter(Change change) {
+    Holding held = hold(group.client("a").likeHttp());
+    group.change("b", change);
+    world.runFor(ofSeconds(20));
+    group.isolate(group.site("a"));
+    world.runFor(ofSeconds(60));
+    assertThat(held.isOwned()).isTrue();
+  }
+
+  private static Change apply(String name, boolean survivesCluster) {
+    return new Change.ApplyClasses(
+        List.of(new ClassSpec(name, 3, survivesCluster, SimGroup.INVENTORY.rules())));
   }
 
   @Test
