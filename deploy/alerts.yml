@@ -84,7 +84,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.cluster }}/{{ $labels.host }} has no memory for more objects"
-          action: Restart it with a larger heap, or add hosts. Its objects are still served.
+          action: Restart it with a larger heap, or add hosts. Its objects are still served, but at 130% its shards save nothing.
 
       - alert: TenureHostsDown
         expr: max by (cluster) (tenure_cluster_hosts{state="down"}) > 0
@@ -203,4 +203,4 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.cluster }}/{{ $labels.host }} found damaged data on its disk"
-          action: It is rebuilt from the other replicas. Drain the host, and check its disk.
+          action: It is rebuilt from the other replicas, if one is intact; otherwise see the runbook. Drain the host, and check its disk.
