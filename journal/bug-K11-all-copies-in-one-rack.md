@@ -14,7 +14,7 @@ two racks it is marked `relaxed`. `safe-to-stop` asks the same judge.
 short of copies just when it is most exposed, and a class of two replicas would stop granting too. And primaries do not know
 the other hosts' disks, so they would go on demanding a rack that a `freedisk` rule forbids.
 
-**Cost.** With one rack of three left, saves stop until a second returns or the others are drained. A drained host is not
-called back for this. No format or message changes; the judgement holds whenever the controller's leader runs 0.3.1.
+**Cost.** With one rack of three left, saves stop until a second returns or the others are drained. A drained host is
+[called back](bug-drain-stops-saves-in-one-rack.md) for this. No format or message changes; the judgement holds whenever the controller's leader runs 0.3.1.
 
 **Test.** `OneRackLeftTest`. The seeded runs give every class `at most 1 per rack`, and do not reach this.

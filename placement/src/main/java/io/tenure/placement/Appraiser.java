@@ -17,12 +17,14 @@ final class Appraiser {
 
   private final Policy policy;
   private final double headroom;
+  private final List<Safeguard> safeguards;
   private final List<SharedCap> shared;
   private final Map<String, Integer> groupNumbers = new HashMap<>();
 
   Appraiser(Policy policy, List<Safeguard> safeguards, double headroom) {
     this.policy = policy;
     this.headroom = headroom;
+    this.safeguards = safeguards;
     Stream<SharedCap> ofRules =
         policy.rules().stream()
             .filter(rule -> !(rule.form() instanceof Form.Every))
@@ -32,6 +34,19 @@ final class Appraiser {
 
   List<SharedCap> shared() {
     return shared;
+  }
+
+  /** The same caps in the same order, with the racks' vital safeguard as a strict one. */
+  List<SharedCap> demandingTwoRacks() {
+    Stream<SharedCap> ofSafeguards =
+        safeguards.stream()
+            .map(
+                each ->
+                    each.vital() && each.domain().equals(Domain.RACK)
+                        ? SharedCap.of(each).demanded()
+                        : SharedCap.of(each));
+    return Stream.concat(shared.stream().limit(shared.size() - safeguards.size()), ofSafeguards)
+        .toList();
   }
 
   /**

@@ -3,11 +3,13 @@ package io.tenure.placement;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,9 +50,15 @@ public final class Placer {
     }
   }
 
+  /** See {@link Solver#cheapest}. */
+  private interface Chooser {
+    Search.@Nullable Found cheapest(Collection<Candidate> pool, int size, List<Candidate> present);
+  }
+
   private final Policy policy;
   private final Appraiser appraiser;
   private final Solver solver;
+  private final Solver acrossRacks;
   private final boolean impossible;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final TreeSet<Candidate> offers = new TreeSet<>();
@@ -70,6 +78,7 @@ public final class Placer {
     this.policy = policy;
     appraiser = new Appraiser(policy, safeguards, headroom);
     solver = new Solver(appraiser.shared());
+    acrossRacks = new Solver(appraiser.demandingTwoRacks());
     impossible = policy.broken(List.of()) != null;
   }
 
@@ -95,7 +104,7 @@ public final class Placer {
 
   /** How much searching it has done, in steps of some microseconds; the same on every run. */
   public long effort() {
-    return solver.effort();
+    return solver.effort() + acrossRacks.effort();
   }
 
   /** Whether the strict rules proved too tangled to settle. Later searches are then brief. */
@@ -122,7 +131,26 @@ public final class Placer {
 
   /** The best start on a layout: {@code size} of its hosts, which break no strict rule. */
   public @Nullable List<String> place(List<Copy> copies, int size) {
-    Search.Found found = search(copies, size, null);
+    Search.Found found = search(copies, size, null, solver::cheapest);
+    return found == null ? null : names(found);
+  }
+
+  /**
+   * The best of the hosts that pass the test, if the safeguard that keeps a shard in two racks were
+   * a strict rule. It may use hosts that are leaving, which {@link #place} would not do for that.
+   */
+  public @Nullable List<String> placeAcrossRacks(List<Copy> copies, Predicate<String> able) {
+    Predicate<Candidate> kept = host -> able.test(host.site.name());
+    Search.Found found =
+        search(
+            copies,
+            policy.replicas(),
+            null,
+            (pool, size, present) ->
+                acrossRacks.cheapest(
+                    pool.stream().filter(kept).toList(),
+                    size,
+                    present.stream().filter(kept).toList()));
     return found == null ? null : names(found);
   }
 
@@ -133,7 +161,7 @@ public final class Placer {
   @Nullable List<String> relieve(List<String> layout, String from) {
     List<Copy> copies = Copy.complete(layout);
     Search.Found now = layout.size() == policy.replicas() ? price(copies) : null;
-    Search.Found moved = now == null ? null : search(copies, layout.size(), from);
+    Search.Found moved = now == null ? null : search(copies, layout.size(), from, solver::cheapest);
     if (moved == null || now == null) {
       return null;
     }
@@ -212,7 +240,8 @@ public final class Placer {
         .toList();
   }
 
-  private Search.@Nullable Found search(List<Copy> copies, int size, @Nullable String without) {
+  private Search.@Nullable Found search(
+      List<Copy> copies, int size, @Nullable String without, Chooser chooser) {
     if (impossible) {
       return null;
     }
@@ -237,7 +266,7 @@ public final class Placer {
         }
       }
     }
-    Search.Found found = solver.cheapest(offers, size, present);
+    Search.Found found = chooser.cheapest(offers, size, present);
     lent.forEach(offers::remove);
     offers.addAll(withdrawn);
     return found;

@@ -21,6 +21,11 @@ record SharedCap(
         form::group, group -> form.cap(group, replicas), rule.strict(), PREFERENCE);
   }
 
+  /** The same cap, which may not be exceeded at any price. */
+  SharedCap demanded() {
+    return new SharedCap(group, cap, true, weight);
+  }
+
   static SharedCap of(Safeguard safeguard) {
     return new SharedCap(
         safeguard.domain()::of,

@@ -85,8 +85,27 @@ final class Departure {
   }
 
   private boolean leavesOneRack(Table table) {
-    List<String> best = terrain.placer(table, site -> !takesNoWrites(site.name())).place(List.of());
-    return best != null && new TwoRacks(terrain, table).refuses(best);
+    var racks = new TwoRacks(terrain, table);
+    List<String> best =
+        racks.place(terrain.placer(table, site -> !takesNoWrites(site.name())), List.of());
+    return best != null && racks.refuses(best);
+  }
+
+  /** Whether these hosts are some shard's second rack, and no host that stays can be. */
+  private boolean keptForASecondRack(Table table, List<ShardState> shards) {
+    var racks = new TwoRacks(terrain, table);
+    Placer placer = terrain.placer(table, site -> !terrain.draining(site.name()));
+    for (ShardState shard : shards) {
+      List<String> placed = shard.getPlacement().getHostsList();
+      if (!racks.refuses(placed)
+          && racks.refuses(placed.stream().filter(host -> !hosts.contains(host)).toList())) {
+        List<String> instead = racks.place(placer, Progress.copies(shard, placed));
+        if (instead != null && racks.refuses(instead)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The planner falls back on a full or stopping host, but no save can count on one. */
@@ -108,6 +127,9 @@ final class Departure {
     String unmet = unmetWithout(terrain::draining, table, shards);
     if (unmet != null) {
       return "without drained hosts, " + unmet + ". Add a host, change the rules, or undrain it";
+    }
+    if (keptForASecondRack(table, shards)) {
+      return "without drained hosts, " + TwoRacks.REFUSAL;
     }
     if (shards.stream().allMatch(shard -> terrain.completeInReach(shard).isEmpty())) {
       return "no complete copy of " + shards.size() + " shards is in reach; bring their hosts back";

@@ -209,7 +209,7 @@ final class TablePlan {
     List<String> placed = placed(shard);
     List<String> usable = placed.stream().filter(terrain::usable).toList();
     List<Copy> copies = copies(shard, usable);
-    List<String> best = placer.place(copies);
+    List<String> best = racks.place(placer, copies);
     if (best == null && onlySlow(shard)) {
       return null;
     }
@@ -240,14 +240,17 @@ final class TablePlan {
 
   private Draft revise(Draft draft) {
     placer.move(draft.hosts(), draft.usable());
-    List<String> hosts = Objects.requireNonNullElse(placer.place(draft.copies()), draft.hosts());
+    List<String> hosts =
+        Objects.requireNonNullElse(racks.place(placer, draft.copies()), draft.hosts());
     placer.move(draft.usable(), hosts);
     return new Draft(draft.shard(), draft.usable(), draft.copies(), hosts);
   }
 
   private boolean improve(ShardState shard, List<String> hosts) {
     boolean allowed =
-        warmEnough(placed(shard), hosts) && affordable.take(Purpose.BALANCE, placed(shard), hosts);
+        !racks.refuses(hosts)
+            && warmEnough(placed(shard), hosts)
+            && affordable.take(Purpose.BALANCE, placed(shard), hosts);
     if (allowed) {
       record(shard, hosts, true);
     }

@@ -2,6 +2,7 @@ package io.tenure.core.layout;
 
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.shard.ShardId;
+import io.tenure.placement.Copy;
 import io.tenure.placement.Domain;
 import io.tenure.placement.Placer;
 import io.tenure.placement.Placer.Access;
@@ -10,13 +11,15 @@ import io.tenure.placement.Rule;
 import io.tenure.placement.Safeguard;
 import io.tenure.placement.Site;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What becomes of a class's saves when a shard is placed in a single rack. Hosts that are down
  * count as racks that it could have, or an outage would lower the bar that it is measured by.
  *
- * <p>This is no rule for the placer: a shard that takes no saves still gets all its copies.
+ * <p>It is a strict rule only where it can be met: a shard that takes no saves still gets all its
+ * copies.
  */
 final class TwoRacks {
   enum Verdict {
@@ -54,6 +57,16 @@ final class TwoRacks {
 
   boolean refuses(List<String> hosts) {
     return judge(hosts) == Verdict.REFUSED;
+  }
+
+  /** The placer's choice, unless that would refuse saves and a host that is leaving can help. */
+  @Nullable List<String> place(Placer placer, List<Copy> copies) {
+    List<String> best = placer.place(copies);
+    if (best == null || !refuses(best)) {
+      return best;
+    }
+    return Objects.requireNonNullElse(
+        placer.placeAcrossRacks(copies, host -> !terrain.exhausted(host)), best);
   }
 
   private Verdict judgeOneRack() {

@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The large rack has most of the voters, so the cluster goes on when the others are down. */
 class OneRackLeftTest {
@@ -47,9 +46,6 @@ class OneRackLeftTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "drain-stops-saves-in-one-rack: the drain goes on, and leaves every copy in one rack",
-      withExceptions = AssertionError.class)
   void aDrainStallsRatherThanLeaveOneRack() {
     Rig rig =
         SurvivalTest.racked(3, List.of("r1", "r1", "r1", "r1", "r1", "r2", "r3", "r3"))
@@ -61,6 +57,26 @@ class OneRackLeftTest {
     rig.world.runFor(ofSeconds(90));
 
     assertThat(rig.layouts()).allMatch(hosts -> hosts.contains("h8"));
+    assertThat(relaxed(rig)).containsOnly(false);
+    assertThat(rig.ask(layout -> layout.drainProgress("h8")).toString()).contains("two racks");
+
+    rig.host("h7").start();
+    rig.settle();
+    assertThat(rig.layouts()).noneMatch(hosts -> hosts.contains("h8"));
+    assertThat(relaxed(rig)).containsOnly(false);
+  }
+
+  @Test
+  void aDrainedHostIsCalledBackToBeTheSecondRack() {
+    Rig rig =
+        SurvivalTest.racked(3, List.of("r1", "r1", "r1", "r1", "r1", "r2", "r3", "r3"))
+            .populate(8, 10);
+    rig.ask(layout -> layout.drain("h8"));
+    rig.settle();
+    kill(rig, "h6");
+    kill(rig, "h7");
+
+    assertThat(relaxed(rig)).containsOnly(false);
   }
 
   @Test
