@@ -1,5 +1,11 @@
-# Adding a cluster whose heap cannot open a class stops saves
+# Adding a cluster whose heap could not open a class stopped saves
 
-**Open, with no test.** Found by the tester of the commands' fixes, a model, twice of two. The new cluster was the only standby, and `config add` asked no `--force`.
+**Found by** the tester of the commands' fixes, a model, twice of two. The new cluster was the only standby, and `config add` asked no `--force`.
 
-**Cause.** `Previews.preview` does not ask `ShardRoom` which classes it would withhold. No fix has been tried.
+**Cause.** A preview named the lack of heap only in a field that `class apply` reads, and called the class feasible.
+
+**Fix.** Every shard of a class that `ShardRoom` would withhold counts as unmet in the preview, which all changes are reviewed by. A cluster that has no configuration yet counts the directory that it would open first.
+
+**Cost.** None.
+
+**Test.** `SaveReviewTest.anAddedClusterMayHaveNoHeapForTheClass`.

@@ -10,6 +10,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClassPreview;
 import io.tenure.core.wire.ClassPreviewReply;
 import io.tenure.core.wire.ClassPreviewRequest;
@@ -23,8 +24,11 @@ import io.tenure.placement.Rule;
 import io.tenure.placement.Stray;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -216,21 +220,32 @@ final class Previews {
         .get()
         .map(
             now -> {
-              var reply = ClassPreviewReply.newBuilder().setNoRoom(whyNoRoom(now, tables));
-              tables.forEach(table -> reply.addClasses(preview(now, table)));
+              Map<Integer, String> withheld = room.withheld(now.survey(), withPresent(tables));
+              var reply = ClassPreviewReply.newBuilder();
+              for (Table table : tables) {
+                String noRoom = withheld.getOrDefault(table.number(), "");
+                if (!noRoom.isEmpty() && present.find(table.number()) == null) {
+                  reply.setNoRoom(noRoom);
+                }
+                reply.addClasses(preview(now, table, noRoom));
+              }
               return reply.build();
             });
   }
 
-  private String whyNoRoom(Terrain now, List<Table> asked) {
-    List<Table> added = asked.stream().filter(each -> present.find(each.number()) == null).toList();
-    List<Table> all = Stream.concat(present.all().stream(), added.stream()).toList();
-    return added.isEmpty()
-        ? ""
-        : room.withheld(now.survey(), all).getOrDefault(added.getLast().number(), "");
+  /** In the order in which the planner would open them. */
+  private List<Table> withPresent(List<Table> asked) {
+    var all = new TreeMap<Integer, Table>();
+    all.put(ShardId.DIRECTORY, present.directory(List.of()));
+    Stream.concat(present.all().stream(), asked.stream())
+        .forEach(table -> all.put(table.number(), table));
+    return List.copyOf(all.values());
   }
 
-  private ClassPreview preview(Terrain now, Table table) {
+  /**
+   * @param noRoom why the table would not be opened; empty if it would be
+   */
+  private ClassPreview preview(Terrain now, Table table, String noRoom) {
     var plan =
         new TablePlan(
             table,
@@ -263,7 +278,20 @@ final class Previews {
     outcome.forEach(placement -> exposure.count(placement.getHostsList()));
     reasons.addAll(exposure.remarks());
     reasons.addAll(Stray.unjudged(table.policy(), now.sites()));
-    int unmet = (int) outcome.stream().filter(placement -> !now.unmet(placement).isEmpty()).count();
+    var refusing = new BitSet();
+    outcome.forEach(each -> refusing.set(each.getIndex(), !now.unmet(each).isEmpty()));
+    for (ShardState shard : now.shards(table.number())) {
+      String outOfReach = now.outOfReach(shard);
+      if (!outOfReach.isEmpty()) {
+        refusing.set(shard.getPlacement().getIndex());
+        reasons.add(outOfReach);
+      }
+    }
+    if (!noRoom.isEmpty()) {
+      refusing.set(0, outcome.size());
+      reasons.add(noRoom);
+    }
+    int unmet = refusing.cardinality();
     return ClassPreview.newBuilder()
         .setFeasible(unmet == 0)
         .setUnmetShards(unmet)

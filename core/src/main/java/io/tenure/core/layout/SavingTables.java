@@ -23,6 +23,9 @@ final class SavingTables {
       return terrain.placer(table).place(List.of()) != null;
     }
     return shards.stream()
-        .allMatch(shard -> !shard.getLost() && terrain.unmet(shard.getPlacement()).isEmpty());
+        .allMatch(
+            shard ->
+                terrain.outOfReach(shard).isEmpty()
+                    && terrain.unmet(shard.getPlacement()).isEmpty());
   }
 }

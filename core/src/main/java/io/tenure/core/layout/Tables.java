@@ -133,7 +133,7 @@ final class Tables {
   }
 
   /** Every class needs the directory, so it must outlive whatever any of them does. */
-  private Table directory(List<Domain> domains) {
+  Table directory(List<Domain> domains) {
     int replicas = Math.clamp(roster.hosts().size(), 1, DIRECTORY_REPLICAS);
     return new Table(ShardId.DIRECTORY, "(directory)", new Policy(replicas, List.of()), domains);
   }

@@ -188,6 +188,16 @@ public final class Terrain {
     return full.isEmpty() ? "" : "the disk of " + String.join(" and ", full) + " is full";
   }
 
+  /** Why no placement would let the shard take a save just now; empty if some would. */
+  String outOfReach(ShardState shard) {
+    if (shard.getLost()) {
+      return "some of its shards are LOST";
+    }
+    return shard.hasOpen() && provenCopies(shard).isEmpty()
+        ? "some of its shards have no current copy in reach"
+        : "";
+  }
+
   /** The rules that a placement leaves unmet or bends, in words. */
   List<String> complaints(Table table, ShardPlacement placement) {
     String unmet = unmet(placement);

@@ -14,6 +14,7 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +87,57 @@ class SaveReviewTest {
         .singleElement()
         .asString()
         .contains("class inventory would stop saving");
+  }
+
+  @Test
+  void anAddedClusterMayHaveNoHeapForTheClass() {
+    group.addCluster("a", 3, 3);
+    group.addCluster("b", 3, 3);
+    group.host("b/h3").heap(4 << 20);
+    group.host("b/h3").restart();
+    group.init(128);
+    group.found(List.of("a"), List.of(ESCROW));
+
+    assertThat(harms(new Change.Add(List.of("b"))))
+        .singleElement()
+        .asString()
+        .contains("stop saving in a", "-Xmx");
+  }
+
+  @Test
+  void aClusterWithShardsOutOfReachIsNeitherStandbyNorHeir() {
+    group.addCluster("a", 3, 3);
+    group.addCluster("b", 3, 3);
+    group.addCluster("c", 12, 3);
+    world.network().roundTrip("a", "b", Duration.ofMillis(80));
+    world.network().roundTrip("b", "c", Duration.ofMillis(10));
+    group.init(8);
+    group.found(List.of("a", "b", "c"), List.of(ESCROW));
+    world.runFor(ofSeconds(10));
+    assertThat(unprotected()).isEmpty();
+
+    List<String> voters = group.node("c").roster().voters();
+    group.node("c").shards().map().states().stream()
+        .filter(shard -> shard.getPlacement().getTable() == 1)
+        .map(shard -> shard.getPlacement().getHostsList())
+        .min(Comparator.comparingLong(hosts -> hosts.stream().filter(voters::contains).count()))
+        .orElseThrow()
+        .forEach(host -> group.host("c/" + host).kill());
+    world.runFor(ofSeconds(15));
+
+    assertThat(unprotected()).containsExactly("escrow");
+    assertThat(
+            plan(new Change.Retire(List.of("b"), false, null))
+                .getHistoryList()
+                .getLast()
+                .getSummary())
+        .isEqualTo("retire b (heir a)");
+    assertThat(harms(new Change.Retire(List.of("b"), false, "c")))
+        .anyMatch(harm -> harm.contains("stop saving in c") && harm.contains("in reach"));
+  }
+
+  private List<String> unprotected() {
+    return world.await(node().group().operator().status()).unprotected();
   }
 
   /** The small cluster has too few racks for either class, and is the nearest to b. */
