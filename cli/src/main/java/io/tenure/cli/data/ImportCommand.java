@@ -68,10 +68,12 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
     // Sent again, each object is compared with what its home has, which also finds an id that the
     // file gives twice with different states.
     Loader.Tally verified = pass(true, homes);
+    // Verifying creates a line from before --from-line that no run has loaded.
+    long created = loaded.created() + verified.created();
     var report =
         new Loader.Tally(
-            loaded.created(),
-            Math.max(0, total - loaded.created() - verified.kept()),
+            created,
+            Math.max(0, total - created - verified.kept()),
             verified.kept(),
             verified.minted(),
             verified.examples());

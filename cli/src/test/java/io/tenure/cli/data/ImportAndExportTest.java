@@ -69,6 +69,14 @@ class ImportAndExportTest {
   }
 
   @Test
+  void aLineThatOnlyTheVerificationLoadsCountsAsCreated() throws IOException {
+    Ran resumed =
+        run("import", "resumed", file(List.of(line("one", 1), line("two", 1))), "--from-line=2");
+
+    assertThat(resumed.out()).contains("2 created and verified, 0 were there already");
+  }
+
+  @Test
   void mintedIdsAreLeftOutForTheTrueReason() {
     try (var tenure = Tenure.connect(lab.host("use/h1").address())) {
       tenure.mint("minted").writeAndRelease(new byte[1]);
