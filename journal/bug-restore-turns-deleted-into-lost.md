@@ -1,7 +1,15 @@
-# A restore turns some deleted escrows into `LOST`
+# A restore turned some deleted escrows into `LOST`
 
-**Open, with no test.** Found by the tester of the listings' fixes, a model: 54 of 60 deleted escrows that had once passed through an abandoned cluster.
+**Found by** the tester of the listings' fixes, a model: 54 of 60 deleted escrows that had once passed through an abandoned cluster.
 
-**Cause**, from reading. It comes of [keeping lost ids lost](bug-restore-turns-lost-into-not-found.md). The last home removes its tombstone before the first home asks, so the latest record left is the pointer to the abandoned seat.
+**Cause.** It came of [keeping lost ids lost](bug-restore-turns-lost-into-not-found.md). Each seat judged by the latest record that was left, and the sweep itself
+removed that one. Once the last home had purged its tombstone, the latest was the first home's pointer to the abandoned seat. The test showed a second
+way: where the first home itself was abandoned and had no record, the sweep left none anywhere, which also means lost.
 
-No fix has been tried. The earlier one stays: the bug that it ended duplicated items, and this one makes a trade wait.
+**Fix.** The latest record goes last. Its seat first has every earlier one cleared, and has a blank first home write a tombstone.
+
+**Not taken.** Two sweeps, pointers first: the commands of 0.3.0 make one, and a partial restore has none.
+
+**Cost.** Where a seat may have lost an id, a survey for each of its records that the restore removes, and not only for pointers.
+
+**Tests.** `LossesAcrossARestoreTest.oneThatLeftTheLostClusterInTime…` and `oneThatWasMintedSince…`.

@@ -7,9 +7,8 @@
 
 **Fix.** Before it removes a pointer or such a tombstone, the sweep asks every seat. If the latest record is a loss, or points to a seat that may have lost it, all of them stay. Names were treated so already.
 
-**Not fixed.** A backup still records no losses. So an object that was started again after the backup is restored as deleted, and in another group a lost name is
-new. That needs the losses in the backup, and a way to name those of which no record is left; it has not been tried.
+**Left over.** The backup [recorded no losses](bug-backup-records-no-losses.md), and this fix [turned some deleted ids into lost ones](bug-restore-turns-deleted-into-lost.md).
 
 **Cost.** In a group that has had a loss, a survey for each minted id that has moved and is not in the backup.
 
-**Tests.** `LossesAcrossARestoreTest`, whose last case is expected to fail.
+**Tests.** `LossesAcrossARestoreTest`.

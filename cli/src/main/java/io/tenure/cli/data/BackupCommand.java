@@ -5,12 +5,14 @@ import io.tenure.cli.HostClient;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
+import io.tenure.core.backup.LostIds;
 import io.tenure.host.api.BackupRoutes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -58,10 +60,15 @@ public final class BackupCommand implements Subcommand, Runnable {
         Pending.begin(
             out::progress, () -> named.post("/v1/backup", Map.of(), BackupRoutes.Taken.class));
     String taken = Instant.now().toString();
-    try (var reader = new CutReader(named, cut, out::progress)) {
+    try (var reader = new CutReader(named, cut, out::progress);
+        var absent = folder.absentWriter()) {
       reader.findHosts();
       out.progress(
           "The cut is made. Answers to writes paused for at most " + cut.pausedMs() + " ms");
+      List<LostIds> lostIds = cut.lostIds();
+      List<ClassSize> parts =
+          reader.readInto(folder, lostIds == null ? _ -> {} : absent::appendAbsent);
+      long absentIds = absent.finish();
       var manifest =
           new BackupFolder.Manifest(
               BackupFolder.FORMAT,
@@ -71,7 +78,8 @@ public final class BackupCommand implements Subcommand, Runnable {
               cut.clusters(),
               cut.classes(),
               cut.pausedMs(),
-              reader.readInto(folder));
+              parts,
+              lostIds == null ? null : new BackupFolder.Losses(absentIds, lostIds));
       folder.seal(manifest);
       return manifest;
     }

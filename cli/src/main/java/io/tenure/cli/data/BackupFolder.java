@@ -2,6 +2,7 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
+import io.tenure.core.backup.LostIds;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.BackupRoutes;
 import io.tenure.host.api.config.ClassEntry;
@@ -29,15 +30,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
- * A backup on disk: a file of JSON Lines for each class and cluster, a manifest, and the checksums
- * of them all. The checksums are written last, so a folder without them is incomplete.
+ * A backup on disk: a file of JSON Lines for each class and cluster, one of the ids that were lost,
+ * a manifest, and the checksums of them all. The checksums are written last, so a folder without
+ * them is incomplete.
  */
 final class BackupFolder {
   static final int FORMAT = 1;
   private static final String MANIFEST = "backup.json";
+  private static final String ABSENT = "absent.jsonl";
   private static final String SUMS = "SHA256SUMS";
 
   /** About what a line has besides its id and state. */
@@ -53,6 +57,7 @@ final class BackupFolder {
    * What a backup has.
    *
    * @param version of the configuration at the cut
+   * @param losses null if a release before 0.3.1 took part
    */
   record Manifest(
       int format,
@@ -62,11 +67,19 @@ final class BackupFolder {
       List<String> clusters,
       Map<String, ClassEntry> classes,
       int pausedMs,
-      List<ClassSize> parts) {
+      List<ClassSize> parts,
+      @Nullable Losses losses) {
     long objects() {
       return parts.stream().mapToLong(ClassSize::objects).sum();
     }
   }
+
+  /**
+   * What was lost before a backup.
+   *
+   * @param absent how many lines name an id that was lost, or that is among {@code ids} and was not
+   */
+  record Losses(long absent, List<LostIds> ids) {}
 
   private record Format(int format) {}
 
@@ -74,10 +87,9 @@ final class BackupFolder {
     this.folder = folder;
   }
 
-  /** Takes a part's objects, from several threads. */
+  /** Takes one file's lines, from several threads. */
   final class Writer implements Closeable {
-    private final String className;
-    private final String cluster;
+    private final String name;
     private final MessageDigest digest = sha256();
     private final FileChannel file;
     private long objects;
@@ -85,9 +97,12 @@ final class BackupFolder {
     private long unsynced;
 
     Writer(String className, String cluster) throws IOException {
-      this.className = className;
-      this.cluster = cluster;
-      file = create(name(className, cluster));
+      this(name(className, cluster));
+    }
+
+    private Writer(String name) throws IOException {
+      this.name = name;
+      file = create(name);
     }
 
     /** Base64 needs no escapes, and the JDK's is many times faster than a JSON writer's. */
@@ -102,9 +117,22 @@ final class BackupFolder {
         text.writeBytes(Base64.getEncoder().encode(line.getState().toByteArray()));
         text.writeBytes(ascii("\"}\n"));
       }
-      byte[] block = text.toByteArray();
+      long stateBytes = lines.stream().mapToLong(line -> line.getState().size()).sum();
+      append(text.toByteArray(), lines.size(), stateBytes);
+    }
+
+    void appendAbsent(List<BackupRoutes.Absent> lines) {
+      var text = new ByteArrayOutputStream();
+      for (BackupRoutes.Absent line : lines) {
+        text.writeBytes(Json.write(line));
+        text.write('\n');
+      }
+      append(text.toByteArray(), lines.size(), 0);
+    }
+
+    private void append(byte[] block, int lines, long stateBytes) {
       try {
-        if (write(block, lines)) {
+        if (write(block, lines, stateBytes)) {
           file.force(false);
         }
       } catch (IOException failure) {
@@ -113,27 +141,35 @@ final class BackupFolder {
     }
 
     /** True if it is time for a sync. */
-    private synchronized boolean write(byte[] block, List<SavedObject> lines) throws IOException {
+    private synchronized boolean write(byte[] block, int lines, long stateBytes)
+        throws IOException {
       Channels.newOutputStream(file).write(block);
       digest.update(block);
-      objects += lines.size();
-      for (SavedObject line : lines) {
-        bytes += line.getState().size();
-      }
+      objects += lines;
+      bytes += stateBytes;
       unsynced = unsynced < SYNC_BYTES ? unsynced + block.length : 0;
       return unsynced == 0 && block.length > 0;
     }
 
-    synchronized ClassSize finish() throws IOException {
+    /** Gives the number of lines. */
+    synchronized long finish() throws IOException {
       file.force(true);
-      sums.put(name(className, cluster), HexFormat.of().formatHex(digest.digest()));
-      return new ClassSize(className, cluster, objects, bytes);
+      sums.put(name, HexFormat.of().formatHex(digest.digest()));
+      return objects;
+    }
+
+    synchronized long stateBytes() {
+      return bytes;
     }
 
     @Override
     public void close() throws IOException {
       file.close();
     }
+  }
+
+  Writer absentWriter() throws IOException {
+    return new Writer(ABSENT);
   }
 
   /** Makes the backup whole, once every part is finished. */
@@ -187,16 +223,22 @@ final class BackupFolder {
 
   /** Hands out a part's objects, and fails at the end unless they were the ones that were saved. */
   void read(ClassSize part, Consumer<BackupRoutes.Line> each) {
-    String name = name(part.className(), part.cluster());
+    read(name(part.className(), part.cluster()), part.objects(), BackupRoutes.Line.class, each);
+  }
+
+  /** The same for the ids that had no object. Some come more than once. */
+  void readAbsent(Losses losses, Consumer<BackupRoutes.Absent> each) {
+    read(ABSENT, losses.absent(), BackupRoutes.Absent.class, each);
+  }
+
+  private <T> void read(String name, long saved, Class<T> type, Consumer<T> each) {
     MessageDigest digest = sha256();
     long objects = 0;
     try (var file = new DigestInputStream(Files.newInputStream(folder.resolve(name)), digest);
         var lines = new BufferedReader(new InputStreamReader(file, StandardCharsets.UTF_8))) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         objects++;
-        each.accept(
-            Json.bind(
-                Json.TOLERANT, line.getBytes(StandardCharsets.UTF_8), BackupRoutes.Line.class));
+        each.accept(Json.bind(Json.TOLERANT, line.getBytes(StandardCharsets.UTF_8), type));
       }
     } catch (NoSuchFileException missing) {
       throw damaged(name, "it is missing");
@@ -206,8 +248,8 @@ final class BackupFolder {
       throw damaged(name, "line " + objects + ": " + Json.explain(malformed));
     }
     requireSum(name, HexFormat.of().formatHex(digest.digest()));
-    if (objects != part.objects()) {
-      throw damaged(name, "it has " + objects + " objects, not " + part.objects());
+    if (objects != saved) {
+      throw damaged(name, "it has " + objects + " objects, not " + saved);
     }
   }
 

@@ -37,6 +37,8 @@ final class CutReader implements AutoCloseable {
   private final long shards;
   private final Watch watch = new Watch();
 
+  private record Part(String className, String cluster, BackupFolder.Writer writer) {}
+
   CutReader(HostClient named, BackupRoutes.Taken cut, Consumer<String> progress) {
     this.named = named;
     this.cut = cut;
@@ -57,8 +59,9 @@ final class CutReader implements AutoCloseable {
   }
 
   /** After {@link #findHosts}. */
-  List<ClassSize> readInto(BackupFolder folder) throws IOException {
-    var writers = new ArrayList<BackupFolder.Writer>();
+  List<ClassSize> readInto(BackupFolder folder, Consumer<List<BackupRoutes.Absent>> absent)
+      throws IOException {
+    var writers = new ArrayList<Part>();
     var clusters = new Workers(cut.sources().size());
     try {
       // A retired cluster and the one rebuilt under its name are two sources, and share their
@@ -69,20 +72,25 @@ final class CutReader implements AutoCloseable {
               .entrySet()) {
         var byClass = new HashMap<String, BackupFolder.Writer>();
         for (String className : cut.classes().keySet()) {
-          writers.add(folder.new Writer(className, namesakes.getKey()));
-          byClass.put(className, writers.getLast());
+          String cluster = namesakes.getKey();
+          writers.add(new Part(className, cluster, folder.new Writer(className, cluster)));
+          byClass.put(className, writers.getLast().writer());
         }
-        namesakes.getValue().forEach(source -> clusters.run(() -> readCluster(source, byClass)));
+        namesakes
+            .getValue()
+            .forEach(source -> clusters.run(() -> readCluster(source, byClass, absent)));
       }
       clusters.finish();
       var parts = new ArrayList<ClassSize>();
-      for (BackupFolder.Writer writer : writers) {
-        parts.add(writer.finish());
+      for (Part part : writers) {
+        long objects = part.writer().finish();
+        parts.add(
+            new ClassSize(part.className(), part.cluster(), objects, part.writer().stateBytes()));
       }
       return parts;
     } finally {
-      for (BackupFolder.Writer writer : writers) {
-        writer.close();
+      for (Part part : writers) {
+        part.writer().close();
       }
     }
   }
@@ -110,14 +118,17 @@ final class CutReader implements AutoCloseable {
     }
   }
 
-  private void readCluster(Source source, Map<String, BackupFolder.Writer> byClass) {
+  private void readCluster(
+      Source source,
+      Map<String, BackupFolder.Writer> byClass,
+      Consumer<List<BackupRoutes.Absent>> absent) {
     Entrances hosts = Objects.requireNonNull(entrances.get(source));
     var workers = new Workers(CALLS_AT_ONCE_FOR_A_HOST * hosts.count());
     byClass.forEach(
         (className, writer) -> {
           var holders = Objects.requireNonNull(cut.holders().get(className));
           var reading = new Backups.Reading(cut.cut(), cut.era(), className, holders, source);
-          var part = new PartReader(hosts, reading, writer, watch);
+          var part = new PartReader(hosts, reading, writer, absent, watch);
           List<String> processes = hosts.processes();
           for (int call = 0; call < CALLS_AT_ONCE_FOR_A_HOST * hosts.count(); call++) {
             String process = processes.isEmpty() ? null : processes.get(call % processes.size());

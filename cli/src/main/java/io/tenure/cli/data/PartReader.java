@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ final class PartReader {
   private final Entrances hosts;
   private final Backups.Reading reading;
   private final BackupFolder.Writer writer;
+  private final Consumer<List<BackupRoutes.Absent>> absent;
   private final CutReader.Watch watch;
 
   /** The shards that are yet to be begun: by their primary's process, and the others. */
@@ -56,10 +58,15 @@ final class PartReader {
   }
 
   PartReader(
-      Entrances hosts, Backups.Reading reading, BackupFolder.Writer writer, CutReader.Watch watch) {
+      Entrances hosts,
+      Backups.Reading reading,
+      BackupFolder.Writer writer,
+      Consumer<List<BackupRoutes.Absent>> absent,
+      CutReader.Watch watch) {
     this.hosts = hosts;
     this.reading = reading;
     this.writer = writer;
+    this.absent = absent;
     this.watch = watch;
     var asking = new Workers(hosts.count());
     hosts.processes().forEach(process -> asking.run(() -> askWhatItServes(process)));
@@ -160,6 +167,12 @@ final class PartReader {
           fresh.add(record.getObject());
         }
       }
+      absent.accept(
+          pages.get(i).getAbsencesList().stream()
+              .map(
+                  each ->
+                      new BackupRoutes.Absent(reading.className(), each.getId(), each.getLost()))
+              .toList());
       shard.token = pages.get(i).getNext();
       if (shard.token == 0) {
         noteSize(shard);

@@ -1,6 +1,8 @@
 package io.tenure.cli.data;
 
+import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
+import io.tenure.core.backup.LostIds;
 import io.tenure.core.backup.Restores;
 import io.tenure.core.backup.Source;
 import io.tenure.host.api.BackupRoutes;
@@ -26,6 +28,7 @@ final class Restoration {
   private final HostClient named;
   private final BackupFolder folder;
   private final List<ClassSize> parts;
+  private final SavedLosses losses;
   private final Selection selection;
   private final Consumer<String> progress;
   private final LongAdder restored = new LongAdder();
@@ -37,6 +40,7 @@ final class Restoration {
       HostClient named,
       BackupFolder folder,
       List<ClassSize> parts,
+      SavedLosses losses,
       Selection selection,
       @Nullable Integer era,
       Consumer<String> progress) {
@@ -44,6 +48,7 @@ final class Restoration {
     this.named = named;
     this.folder = folder;
     this.parts = parts;
+    this.losses = losses;
     this.selection = selection;
     this.progress = progress;
   }
@@ -51,26 +56,34 @@ final class Restoration {
   /** Refuses as {@link #close} would, and changes nothing. */
   void check(String name, int savedEra, @Nullable String replacing) {
     if (era != null) {
-      Restores.Begin begin = begin(name, savedEra, replacing);
+      Restores.Begin begin = begin(name, savedEra, replacing, losses.lostIds());
       Pending.begin(progress, () -> named.post("/v1/restore/check", begin, Map.class));
+    } else if (losses.lostIds() != null) {
+      throw CommandFailure.refused(
+          "the backup has objects that were lost, so every host needs release 0.3.1; upgrade them");
     }
   }
 
-  /** Closes the group to game servers. */
-  void close(String name, int savedEra, @Nullable String replacing) {
-    Restores.Begin begin = begin(name, savedEra, replacing);
+  /**
+   * Closes the group to game servers.
+   *
+   * @param onlyToLook whether it may be opened again unchanged
+   */
+  void close(String name, int savedEra, @Nullable String replacing, boolean onlyToLook) {
+    Restores.Begin begin = begin(name, savedEra, replacing, onlyToLook ? null : losses.lostIds());
     era =
         Pending.begin(progress, () -> named.post("/v1/restore", begin, BackupRoutes.Begun.class))
             .era();
   }
 
-  private Restores.Begin begin(String name, int savedEra, @Nullable String replacing) {
+  private Restores.Begin begin(
+      String name, int savedEra, @Nullable String replacing, @Nullable List<LostIds> lost) {
     List<String> only =
         era == null || selection.isAll()
             ? null
             : Stream.concat(selection.classes().stream(), selection.ids().keySet().stream())
                 .toList();
-    return new Restores.Begin(name, savedEra, replacing, era, only);
+    return new Restores.Begin(name, savedEra, replacing, era, only, lost);
   }
 
   /** Returns once every owner must have stopped. */
@@ -92,6 +105,7 @@ final class Restoration {
     sideBySide(
         homes.keySet(),
         cluster -> load(plan, cluster, Objects.requireNonNull(homes.get(cluster)), tick));
+    loadAbsent(plan);
     progress.accept("Deleting the objects that the backup does not have");
     sideBySide(plan.sources(), source -> clear(plan, source));
     selection.ids().forEach((className, ids) -> clear(plan, className, List.copyOf(ids)));
@@ -126,6 +140,30 @@ final class Restoration {
             });
       }
     }
+    workers.finish();
+  }
+
+  private void loadAbsent(Restores.Plan plan) {
+    if (losses.lostIds() == null) {
+      return;
+    }
+    var entrances = new Entrances(named, plan.sources().getFirst().cluster());
+    var workers = new Workers(CALLS_AT_ONCE);
+    var batch = new ArrayList<BackupRoutes.Absent>();
+    Runnable send =
+        () -> {
+          var put = new BackupRoutes.PutAbsent(plan.restore(), List.copyOf(batch));
+          batch.clear();
+          workers.run(() -> post(entrances, "absent", put, Map.class));
+        };
+    losses.forEach(
+        absent -> {
+          batch.add(absent);
+          if (batch.size() == BATCH_IDS) {
+            send.run();
+          }
+        });
+    send.run();
     workers.finish();
   }
 

@@ -78,10 +78,16 @@ public final class RestoreCommand implements Subcommand, Runnable {
       description = "Give the classes their saved rules too, in place of the present ones.")
   boolean rules;
 
+  @Option(
+      names = "--force-rules",
+      description = "Apply saved rules even if they lower replicas or stop saves that work now.")
+  boolean forceRules;
+
   private HostClient named;
   private BackupFolder folder;
   private BackupFolder.Manifest manifest;
   private Selection selection;
+  private SavedLosses losses;
 
   private record Preview(
       String taken, List<String> newClasses, List<String> otherRules, List<Differences> classes) {}
@@ -121,7 +127,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
       saved.keepPresentRules();
     }
     if (dryRun) {
-      saved.apply(force, true);
+      saved.apply(forceRules, true);
       preview(saved.live(), otherRules);
       return;
     }
@@ -152,6 +158,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
       checks.run(() -> folder.read(part, count));
     }
     checks.finish();
+    losses = new SavedLosses(folder, manifest.losses(), selection, unsaved);
     if (!unsaved.isEmpty()) {
       out.progress(
           "%d listed objects are not in the backup, so restoring deletes them: %s"
@@ -179,13 +186,14 @@ public final class RestoreCommand implements Subcommand, Runnable {
     if (mustBeEmpty && !ours) {
       occupiedClass().ifPresent(RestoreCommand::refuseToOverwrite);
     }
-    var steps = new Restoration(named, folder, parts(), selection, standing.era(), out::progress);
+    var steps =
+        new Restoration(named, folder, parts(), losses, selection, standing.era(), out::progress);
     String first = mustBeEmpty ? look : name;
     steps.check(first, manifest.era(), unfinished);
-    saved.apply(force, false);
+    saved.apply(forceRules, false);
     Optional<String> occupied = Optional.empty();
     try {
-      steps.close(first, manifest.era(), unfinished);
+      steps.close(first, manifest.era(), unfinished, mustBeEmpty);
       out.progress("The group is closed to game servers");
       Restores.Plan plan = steps.plan(first);
       if (mustBeEmpty) {
@@ -193,7 +201,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
       }
       if (occupied.isEmpty()) {
         if (mustBeEmpty) {
-          steps.close(name, manifest.era(), look);
+          steps.close(name, manifest.era(), look, false);
           plan = steps.plan(name);
         }
         if (!plan.loaded()) {

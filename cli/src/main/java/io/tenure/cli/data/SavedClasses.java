@@ -1,5 +1,6 @@
 package io.tenure.cli.data;
 
+import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
@@ -60,7 +61,14 @@ final class SavedClasses {
   void apply(boolean force, boolean dryRun) {
     if (!differing.isEmpty()) {
       var apply = new ClassRoutes.Apply(differing, force, live.version(), "for a restore", dryRun);
-      Pending.await(progress, () -> named.post("/v1/classes", apply, Map.class));
+      try {
+        Pending.await(progress, () -> named.post("/v1/classes", apply, Map.class));
+      } catch (CommandFailure refusal) {
+        String why = String.valueOf(refusal.getMessage());
+        throw why.contains("--force")
+            ? CommandFailure.refused(why.replace("--force", "--force-rules"))
+            : refusal;
+      }
       progress.accept(
           "The saved classes %s %s applied"
               .formatted(differing.keySet(), dryRun ? "would be" : "are"));

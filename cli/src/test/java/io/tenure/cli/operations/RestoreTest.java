@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -123,10 +124,65 @@ class RestoreTest {
     assertThat(players.load("escrow", "e1")).isEqualTo("terms");
   }
 
+  @Test
+  void forcingAPartForcesNoRules() throws IOException {
+    startAndBackUp(ONE.replace("hosts: 1", "hosts: 2"));
+    Path file =
+        Files.writeString(folder.resolve("more.yaml"), "inventory: {replicas: 2, survive: rack}");
+    operator.run("class apply --wait", file.toString());
+    String before = operator.run("class list");
+    String part = "restore --overwrite --rules --force --class inventory ";
+
+    assertThat(operator.refused(part + backup)).contains("give --force-rules");
+    assertThat(operator.run("class list")).isEqualTo(before);
+
+    operator.run(part + "--force-rules", backup);
+    assertThat(operator.run("class list")).isNotEqualTo(before);
+  }
+
+  @Test
+  void whatWasLostIsLostInAnotherGroup() throws IOException {
+    String three =
+        ONE.replace(
+            "}}\njoined: [use]", "}, deu: {hosts: 1}, jpn: {hosts: 1}}\njoined: [use, deu, jpn]");
+    String quick = "{standing: 6s, isolation-limit: 6s, host-lease: 3s, ";
+    startWith("group", three + COMMON.replace("{", quick));
+    var doomed = new Players(lab, "jpn");
+    doomed.save("inventory", "ann", "sword");
+    String escrow;
+    try (var tenure = doomed.connect();
+        var minted = tenure.mint("inventory")) {
+      escrow = minted.id();
+    }
+    lab.kill("jpn/h1");
+    until(() -> operator.run("config retire jpn --strand"));
+    until(() -> operator.run("config abandon jpn --wait"));
+    backUp();
+    lab.close();
+    start("elsewhere", ONE);
+    Path ids = Files.writeString(folder.resolve("ids.txt"), "inventory/" + escrow);
+
+    operator.run("restore --force --ids " + ids, backup);
+
+    assertThat(players.load("inventory", escrow)).isEqualTo("LOST");
+    assertThat(players.load("inventory", escrow + "0")).isEqualTo("NOT_FOUND");
+    assertThat(players.load("inventory", "ann")).isEqualTo("NOT_FOUND");
+
+    operator.run("restore", backup);
+
+    assertThat(List.of(escrow, escrow + "1", "ann"))
+        .map(id -> players.load("inventory", id))
+        .containsOnly("LOST");
+    assertThat(players.load("inventory", "bob")).isEqualTo("NOT_FOUND");
+  }
+
   private void start(String name, String topology) throws IOException {
+    startWith(name, topology + COMMON);
+  }
+
+  private void startWith(String name, String text) throws IOException {
     Path own = Files.createDirectory(folder.resolve(name));
-    lab =
-        Lab.temporary(Files.writeString(own.resolve("lab.yaml"), topology + COMMON), own, _ -> {});
+    lab = Lab.temporary(Files.writeString(own.resolve("lab.yaml"), text), own, _ -> {});
     operator = new Terminal(lab.host("use/h1"));
     players = new Players(lab, "use");
   }

@@ -40,9 +40,9 @@ public final class BackupService {
     var cuts = new Cuts(ports, work, configView, servedShards, rpc, leases, tidy);
     var musters = new Musters(ports, messenger, controller, configView, shards, servedShards, cuts);
     var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);
-    new Clearer(configView, rpc, parts.records(), rewriter);
+    var clearer = new Clearer(configView, rpc, parts.records(), rewriter);
     backups = new Backups(ports, configView, rpc, musters, shards);
-    restores = new Restores(work, group, configView, rpc, musters, rewriter);
+    restores = new Restores(work, group, configView, rpc, musters, rewriter, clearer);
   }
 
   public Backups backups() {

@@ -1,6 +1,8 @@
 package io.tenure.core.backup;
 
+import io.tenure.core.catalog.Pages;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Async;
@@ -14,6 +16,8 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.CutPageRequest;
 import io.tenure.core.wire.Muster;
+import io.tenure.core.wire.PageAnswer;
+import io.tenure.core.wire.PageRequest;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.Permit;
@@ -23,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a backup, from any host.
@@ -38,6 +43,8 @@ public final class Backups {
 
   public static final int MOST_SHARDS_AT_ONCE = 32;
 
+  private static final long FIRST_ENTRIES = ~0L;
+
   private final Ports ports;
   private final ConfigView configView;
   private final ClusterRpc rpc;
@@ -48,13 +55,15 @@ public final class Backups {
    * A cut that can be read for as long as it is {@linkplain #keep kept}.
    *
    * @param holders by class
+   * @param lostIds null if some host's release is too old to say what was lost
    */
   public record Taken(
       long id,
       Configuration configuration,
       List<Source> sources,
       Map<String, List<Holder>> holders,
-      int pausedMs) {}
+      int pausedMs,
+      @Nullable List<LostIds> lostIds) {}
 
   /** One class in one cluster, with all that any host needs to know to read it. */
   public record Reading(long cut, int era, String className, List<Holder> holders, Source source) {}
@@ -62,7 +71,8 @@ public final class Backups {
   /**
    * Where a shard's next page begins.
    *
-   * @param token the last page's {@code next}, or zero to begin
+   * @param token the last page's {@code next}, or zero to begin. A negative one is the complement
+   *     of a cursor in the directory's shard of that index, which is read last
    */
   public record Cursor(int shard, long token) {}
 
@@ -86,6 +96,7 @@ public final class Backups {
     configuration
         .getClassesList()
         .forEach(type -> holders.put(type.getName(), Holder.ofAll(configView, type.getTable())));
+    List<LostIds> lostIds = configView.group().groupRuns(Release.V0_3_1) ? lostIds() : null;
     long id = ports.random().nextLong(1, 1L << 53);
     long version = configuration.getVersion();
     return prepare(seats, id, version)
@@ -93,12 +104,21 @@ public final class Backups {
             prepared ->
                 markAndResume(prepared, id, version)
                     .handle(
-                        resumed -> Async.of(taken(id, configuration, holders, resumed)),
+                        resumed -> Async.of(taken(id, configuration, holders, resumed, lostIds)),
                         refusal -> {
                           musters.askAll(seats, step(Muster.Step.END, id, version).build());
                           throw Cut.broken(
                               "the cut was not made; run this again. " + refusal.reason());
                         }));
+  }
+
+  private List<LostIds> lostIds() {
+    return configView.group().configuration().getClassesList().stream()
+        .flatMap(
+            type ->
+                configView.losses().lostMints(type.getTable()).stream()
+                    .map(lost -> LostIds.of(type.getName(), lost)))
+        .toList();
   }
 
   /** The shards of a class that this host serves, and so can read without passing pages on. */
@@ -121,9 +141,14 @@ public final class Backups {
     }
     int table = configView.objectClass(reading.className()).getTable();
     var sieve = new Sieve(configView, rpc, reading, table);
+    boolean hasLosses = configView.losses().mayHaveTakenAny(table);
     var pages = new ArrayList<Async<CutPage>>();
     var permits = new ArrayList<Permit>();
     for (Cursor cursor : cursors) {
+      if (cursor.token() < 0) {
+        pages.add(entries(reading.source(), table, cursor).then(sieve::sift));
+        continue;
+      }
       var request =
           ClusterRequest.newBuilder()
               .setTable(table)
@@ -137,11 +162,46 @@ public final class Backups {
       permits.add(permit);
       pages.add(
           rpc.ask(reading.source().seat(), request)
-              .then(answer -> sieve.sift(ifRoom(answer.getCutPage(), cursor, permit))));
+              .then(answer -> sieve.sift(ifRoom(answer.getCutPage(), cursor, permit)))
+              .map(page -> page.getNext() == 0 && hasLosses ? onToEntries(page) : page));
     }
     Async<List<CutPage>> all = Async.all(pages);
     all.always(() -> permits.forEach(Permit::close));
     return all;
+  }
+
+  private static CutPage onToEntries(CutPage page) {
+    return page.toBuilder().setNext(FIRST_ENTRIES).build();
+  }
+
+  /**
+   * A name that never left a lost home is known only to the directory. That needs no cut, since no
+   * name has begun at such a home since the loss.
+   */
+  private Async<CutPage> entries(Source source, int table, Cursor cursor) {
+    long hash = Source.hashIn(cursor.shard(), source.shards());
+    var request =
+        PageRequest.newBuilder()
+            .setHash(hash)
+            .setEndHash(Pages.HASH_END)
+            .setCursor(~cursor.token())
+            .setLostOfTable(table);
+    return rpc.ask(
+            source.seat(), ClusterRequest.newBuilder().setTable(ShardId.DIRECTORY).setPage(request))
+        .handle(
+            answer -> {
+              long next = answer.getPage().getCursor();
+              CutPage.Builder page = CutPage.newBuilder().setNext(next == 0 ? 0 : ~next);
+              answer.getPage().getListedList().stream()
+                  .filter(PageAnswer.Listed::hasHead)
+                  .forEach(listed -> page.addAbsencesBuilder().setId(listed.getId()));
+              return Async.of(page.build());
+            },
+            // The listing does not outlast a refusal, so the shard is begun again.
+            refusal ->
+                cursor.token() == FIRST_ENTRIES
+                    ? Async.refused(refusal)
+                    : Async.of(onToEntries(CutPage.getDefaultInstance())));
   }
 
   /** In place of a page that there is no room for, an empty one that has it asked for again. */
@@ -211,13 +271,15 @@ public final class Backups {
       long id,
       Configuration configuration,
       Map<String, List<Holder>> holders,
-      List<Musters.Present> resumed) {
+      List<Musters.Present> resumed,
+      @Nullable List<LostIds> lostIds) {
     return new Taken(
         id,
         configuration,
         resumed.stream().map(Musters.Present::source).toList(),
         holders,
-        resumed.stream().mapToInt(each -> each.answer().getPausedMs()).max().orElse(0));
+        resumed.stream().mapToInt(each -> each.answer().getPausedMs()).max().orElse(0),
+        lostIds);
   }
 
   private static Muster.Builder step(Muster.Step step, long id, long version) {

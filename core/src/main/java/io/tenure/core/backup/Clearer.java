@@ -1,6 +1,7 @@
 package io.tenure.core.backup;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.move.Survey;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
@@ -24,6 +25,7 @@ final class Clearer {
   private static final int WIDENING = 4;
 
   private final ConfigView configView;
+  private final ClusterRpc rpc;
   private final SeatRecords records;
   private final Rewriter rewriter;
   private final Map<ServedShard, Sweep> sweeps = new HashMap<>();
@@ -48,6 +50,7 @@ final class Clearer {
 
   Clearer(ConfigView configView, ClusterRpc rpc, SeatRecords records, Rewriter rewriter) {
     this.configView = configView;
+    this.rpc = rpc;
     this.records = records;
     this.rewriter = rewriter;
     configView.group().onChange(this::forgetEarlierSweeps);
@@ -119,35 +122,69 @@ final class Clearer {
   }
 
   private Async<Done> clear(ServedShard served, int seat, String id, long restore) {
-    return isLostMint(served, seat, id)
-        .then(lost -> lost ? Async.DONE : clearRecord(served, seat, id, restore));
-  }
-
-  /**
-   * A backup does not say what was lost before it. So all records of a minted id that is lost now,
-   * and was not restored, stay as they are: without them it would be {@code NOT_FOUND}, which means
-   * deleted. As no seat changes them, every seat comes to the same answer, in any order.
-   */
-  private Async<Boolean> isLostMint(ServedShard served, int seat, String id) {
     int table = served.table();
     if (rewriter.firstHomeIfMinted(id) == 0
         || configView.chains(table).stream()
             .noneMatch(chain -> configView.losses().mayHaveTaken(table, chain.getSubject(), id))) {
-      return Async.of(false);
+      return clearRecord(served, seat, id, restore);
     }
     return records
         .toRestore(served, seat, id, record -> Async.of(record.head()))
         .then(
             own ->
-                rewriter.isRewritten(own) || (own.getKind() != Head.Kind.MOVED && !own.getLost())
-                    ? Async.of(false)
+                own.getKind() == Head.Kind.NONE || rewriter.isRewritten(own)
+                    ? Async.DONE
                     : rewriter
-                        .latest(table, id)
-                        .map(
-                            latest ->
-                                latest
-                                    .filter(each -> isALoss(table, id, each.head()))
-                                    .isPresent()));
+                        .askEverySeat(table, id)
+                        .then(all -> clearAmidLosses(served, seat, id, own, all, restore)));
+  }
+
+  /**
+   * For a minted id of which a seat may have lost a record. If it is lost now, and was not
+   * restored, all its records stay: without them it would be {@code NOT_FOUND}, which means
+   * deleted.
+   *
+   * <p>Otherwise its latest record alone may show that it is not lost. So that one goes last, and
+   * every seat comes to the same answer in whatever order they are swept.
+   */
+  private Async<Done> clearAmidLosses(
+      ServedShard served, int seat, String id, Head own, Survey.Sightings all, long restore) {
+    int table = served.table();
+    Head latest = all.latest().map(Survey.Sighting::head).orElse(own);
+    if (isALoss(table, id, latest)) {
+      return Async.DONE;
+    }
+    Async<?> others =
+        Survey.LATEST.compare(own, latest) < 0
+            ? Async.DONE
+            : Async.all(
+                all.all().stream()
+                    .map(each -> clearIfEarlier(table, id, each, own, restore))
+                    .toList());
+    return others.then(cleared -> clearRecord(served, seat, id, restore));
+  }
+
+  private Async<Done> clearIfEarlier(
+      int table, String id, Survey.Sighting other, Head latest, long restore) {
+    if (other.head().getKind() == Head.Kind.NONE) {
+      // A blank there would mean that the object is lost.
+      return other.seat() == rewriter.firstHomeIfMinted(id)
+              && configView.losses().mayHaveTaken(table, other.seat(), id)
+          ? rewriter.deleteAtFirstHome(restore, table, id)
+          : Async.DONE;
+    }
+    return Survey.LATEST.compare(other.head(), latest) < 0
+        ? clearAt(table, other.seat(), id, restore)
+        : Async.DONE;
+  }
+
+  /** Has a seat's holder clear its record of one id. */
+  Async<Done> clearAt(int table, int seat, String id, long restore) {
+    return rpc.askHolder(
+            ClusterRpc.request(table, seat, id)
+                .setPriority(ClusterRequest.Priority.SWEEP)
+                .setClearRest(restore))
+        .map(cleared -> Done.DONE);
   }
 
   private boolean isALoss(int table, String id, Head latest) {
@@ -175,7 +212,10 @@ final class Clearer {
     }
     int first = rewriter.firstHomeIfMinted(record.id());
     if (first == 0) {
-      return head.getKind() == Head.Kind.HELD ? rewriter.delete(record) : Async.DONE;
+      return head.getKind() == Head.Kind.HELD
+              || (head.getKind() == Head.Kind.DELETED && rewriter.wasLostUnlessNamed(record))
+          ? rewriter.delete(record)
+          : Async.DONE;
     }
 
     // Where records may have been lost, only a tombstone tells a deleted object from a lost one.

@@ -2,6 +2,7 @@ package io.tenure.core.backup;
 
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.record.Losses;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -34,6 +35,7 @@ final class Cut {
 
   final Ports ports;
   final WorkScheduler work;
+  final Losses losses;
   final long id;
   final long mark;
   final Async<Done> pause = new Async<>();
@@ -51,9 +53,10 @@ final class Cut {
    *
    * @param tidy clears a shard of the before-images that are no longer needed
    */
-  Cut(Ports ports, WorkScheduler work, Consumer<PrimaryHandle> tidy, long id) {
+  Cut(Ports ports, WorkScheduler work, Losses losses, Consumer<PrimaryHandle> tidy, long id) {
     this.ports = ports;
     this.work = work;
+    this.losses = losses;
     this.tidy = tidy;
     this.id = id;
     scheduler = ports.scheduler();

@@ -101,7 +101,7 @@ final class Cuts {
   private Cut mark(Muster muster) {
     List<ServedShard> served = served(muster);
     requireIdle();
-    var cut = new Cut(ports, work, tidy, muster.getCut());
+    var cut = new Cut(ports, work, configView.losses(), tidy, muster.getCut());
     cuts.clear();
     cuts.put(cut.id, cut);
     served.forEach(shard -> cut.add(shard, false));
@@ -118,7 +118,7 @@ final class Cuts {
 
   /** For a cut that was made elsewhere: its mark is committed only once the pause is over. */
   private Cut unpaused(long id) {
-    var cut = new Cut(ports, work, tidy, id);
+    var cut = new Cut(ports, work, configView.losses(), tidy, id);
     cut.pause.complete(Done.DONE);
     return cut;
   }

@@ -4,16 +4,19 @@ import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.Seats;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Absence;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.LostMints;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Restore;
@@ -26,13 +29,15 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The steps of a restore, from any host: {@link #begin}, {@link #plan}, {@link #put} for every
- * object, then {@link #clear} for every shard, and {@link #finish}. Each is safe to repeat. The
- * configuration keeps the group closed from the first to the last, whoever fails meanwhile.
+ * object and absence, then {@link #clear} for every shard, and {@link #finish}. Each is safe to
+ * repeat. The configuration keeps the group closed from the first to the last, whoever fails
+ * meanwhile.
  */
 public final class Restores {
   private final WorkScheduler work;
@@ -41,6 +46,7 @@ public final class Restores {
   private final ClusterRpc rpc;
   private final Musters musters;
   private final Rewriter rewriter;
+  private final Clearer clearer;
 
   /**
    * Asks to close the group.
@@ -50,13 +56,15 @@ public final class Restores {
    * @param replacing the unfinished restore that this one takes the place of
    * @param seenEra the group's, when it was found fit to be restored
    * @param classes those that it touches; null for all
+   * @param lostIds the backup's; null only if it has no losses of any kind
    */
   public record Begin(
       String backup,
       int era,
       @Nullable String replacing,
       @Nullable Integer seenEra,
-      @Nullable List<String> classes) {}
+      @Nullable List<String> classes,
+      @Nullable List<LostIds> lostIds) {}
 
   /**
    * What is left to do.
@@ -72,13 +80,15 @@ public final class Restores {
       ConfigView configView,
       ClusterRpc rpc,
       Musters musters,
-      Rewriter rewriter) {
+      Rewriter rewriter,
+      Clearer clearer) {
     this.work = work;
     this.group = group;
     this.configView = configView;
     this.rpc = rpc;
     this.musters = musters;
     this.rewriter = rewriter;
+    this.clearer = clearer;
   }
 
   /** For each cluster that has ever joined: the seat that has its objects now. */
@@ -106,7 +116,11 @@ public final class Restores {
     if (goesOn(begin)) {
       return Async.of(present.getEra());
     }
-    var closing = new Change.BeginRestore(begin.backup(), begin.era());
+    List<LostMints> lost =
+        Objects.requireNonNullElse(begin.lostIds(), List.<LostIds>of()).stream()
+            .map(each -> each.inTable(configView.objectClass(each.className()).getTable()))
+            .toList();
+    var closing = new Change.BeginRestore(begin.backup(), begin.era(), lost);
     return requireReady(begin)
         .then(ready -> change(closing, present.getVersion(), author))
         .map(Configuration::getEra);
@@ -134,6 +148,11 @@ public final class Restores {
       throw conflict("the restore of backup " + unfinished + " has begun meanwhile");
     }
     musters.requireAtRest();
+    if (begin.lostIds() != null && !group.groupRuns(Release.V0_3_1)) {
+      throw new Refusal(
+          ErrorCode.CHANGE_PENDING,
+          "waiting for every host to run release 0.3.1, since the backup has objects that were lost");
+    }
     List<String> only = begin.classes();
     List<Integer> tables =
         present.getClassesList().stream()
@@ -215,6 +234,23 @@ public final class Restores {
         .recover(Restores::awaitRules);
   }
 
+  /** Restores ids that the backup has as lost or deleted. */
+  public Async<Done> put(long restore, String className, List<Absence> absences) {
+    return group
+        .catchUp(restore)
+        .then(
+            caughtUp -> {
+              rewriter.requireLoading(restore);
+              int table = configView.objectClass(className).getTable();
+              return new Slices<Absence, Done>(
+                      work, Work.BULK, _ -> 0, absence -> rewriter.put(restore, table, absence))
+                  .run(absences, WorkScheduler.NO_DEADLINE);
+            })
+        .then(Async::all)
+        .map(all -> Done.DONE)
+        .recover(Restores::awaitRules);
+  }
+
   /** Only once everything has been put: deletes some of the rest. True if the shard has more. */
   public Async<Boolean> clear(long restore, Source source, String className, int shard) {
     return group
@@ -239,14 +275,10 @@ public final class Restores {
         .then(
             caughtUp -> {
               int table = configView.objectClass(className).getTable();
-              var cleared = new ArrayList<Async<ClusterAnswer>>();
+              var cleared = new ArrayList<Async<Done>>();
               for (ListChain chain : configView.chains(table)) {
                 for (String id : ids) {
-                  cleared.add(
-                      rpc.askHolder(
-                          ClusterRpc.request(table, chain.getSubject(), id)
-                              .setPriority(ClusterRequest.Priority.SWEEP)
-                              .setClearRest(restore)));
+                  cleared.add(clearer.clearAt(table, chain.getSubject(), id, restore));
                 }
               }
               return Async.all(cleared);

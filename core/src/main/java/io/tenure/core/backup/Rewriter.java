@@ -7,23 +7,25 @@ import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.RestoredLosses;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Absence;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
+import io.tenure.core.wire.Restore;
 import io.tenure.core.wire.Rewrite;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
-import java.util.Optional;
 
 /**
  * Gives one object the state that a restore wants, or deletes it. Every rewritten record has the
@@ -97,6 +99,25 @@ final class Rewriter {
         .map(made -> Done.DONE);
   }
 
+  /** Safe to repeat. Leaves a tombstone where a search for the id ends. */
+  Async<Done> put(long restore, int table, Absence absence) {
+    String id = absence.getId();
+    Refusals.checkId(id);
+    Rewrite rewrite = Rewrite.newBuilder().setRestore(restore).setLost(absence.getLost()).build();
+    int first = firstHomeIfMinted(id);
+    return first == 0
+        ? directory
+            .resolve(Directory.name(table, id), configView.ownSeat())
+            .then(entry -> follow(table, entry.getFirstHome(), id, rewrite))
+        : ask(table, first, id, rewrite).map(made -> Done.DONE);
+  }
+
+  /** Leaves a tombstone at a minted id's first home, unless its record has been rewritten. */
+  Async<Done> deleteAtFirstHome(long restore, int table, String id) {
+    return ask(table, firstHomeIfMinted(id), id, Rewrite.newBuilder().setRestore(restore).build())
+        .map(made -> Done.DONE);
+  }
+
   /** Deletes the name that a pointer is carrying, unless it has been rewritten. */
   Async<Done> deleteCarried(long restore, int table, String id, Head pointer) {
     Rewrite rewrite = Rewrite.newBuilder().setRestore(restore).build();
@@ -104,7 +125,17 @@ final class Rewriter {
   }
 
   Async<Done> delete(SeatRecord record) {
-    return record.change(head(Head.Kind.DELETED), ByteString.EMPTY);
+    return bury(record, wasLostUnlessNamed(record));
+  }
+
+  /** Whether the backup has the id as lost if it has no word of it. */
+  boolean wasLostUnlessNamed(SeatRecord record) {
+    Restore restore = configView.group().configuration().getRestore();
+    return RestoredLosses.cover(restore.getLostMintsList(), record.served().table(), record.id());
+  }
+
+  private Async<Done> bury(SeatRecord record, boolean lost) {
+    return record.change(head(Head.Kind.DELETED).setLost(lost), ByteString.EMPTY);
   }
 
   /** Zero for a name. */
@@ -112,8 +143,8 @@ final class Rewriter {
     return configView.minted(id).map(minted -> Ids.seatOf(minted.session())).orElse(0);
   }
 
-  /** The latest record that any seat has, once every one has answered. */
-  Async<Optional<Survey.Sighting>> latest(int table, String id) {
+  /** What each seat has, once every one has answered. */
+  Async<Survey.Sightings> askEverySeat(int table, String id) {
     return survey
         .ask(table, id, Peek.getDefaultInstance())
         .map(
@@ -123,7 +154,7 @@ final class Rewriter {
                   throw Refusals.unavailable(sighting.refusal().reason());
                 }
               }
-              return sightings.latest();
+              return sightings;
             });
   }
 
@@ -132,10 +163,10 @@ final class Rewriter {
       return rewriteAt(table, seat, id, rewrite);
     }
     // The pointer onward may be among what was lost.
-    return latest(table, id)
+    return askEverySeat(table, id)
         .then(
             found -> {
-              Survey.Sighting latest = found.orElse(null);
+              Survey.Sighting latest = found.latest().orElse(null);
               if (latest == null || latest.head().getGeneration() < rewrite.getPromised()) {
                 return rewriteAt(table, seat, id, rewrite);
               }
@@ -210,6 +241,7 @@ final class Rewriter {
           case POINT_TO ->
               record.change(
                   head(Head.Kind.MOVED).setMovedTo(rewrite.getPointTo()), ByteString.EMPTY);
+          case LOST -> bury(record, rewrite.getLost());
           case TARGET_NOT_SET -> delete(record);
         };
     return changed.map(done -> ClusterRpc.DONE);

@@ -6,6 +6,7 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.store.Store;
+import io.tenure.core.wire.Absence;
 import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.CutPageRequest;
 import io.tenure.core.wire.CutRecord;
@@ -133,6 +134,9 @@ final class ShardReading {
     Head head =
         ServedShard.parse(
             isImage ? served.primary().head(place) : found.head(), Head.getDefaultInstance());
+    if (mayTellOfALoss(key.id(), head)) {
+      draft.addAbsences(Absence.newBuilder().setId(key.id()).setGeneration(head.getGeneration()));
+    }
     if (head.getKind() != Head.Kind.HELD && head.getCarrying() != Head.Kind.HELD) {
       return 0;
     }
@@ -153,5 +157,18 @@ final class ShardReading {
             .setCarriedTo(head.getKind() == Head.Kind.HELD ? 0 : head.getMovedTo())
             .setGeneration(head.getGeneration()));
     return bytes;
+  }
+
+  /** The {@link Sieve} finds out. */
+  private boolean mayTellOfALoss(String id, Head head) {
+    int table = served.table();
+    return switch (head.getKind()) {
+      case DELETED -> head.getLost() || cut.losses.isLostMint(table, id);
+      case MOVED ->
+          head.getLost()
+              || cut.losses.mayHaveTaken(table, head.getMovedTo(), id)
+              || cut.losses.isLostMint(table, id);
+      default -> false;
+    };
   }
 }

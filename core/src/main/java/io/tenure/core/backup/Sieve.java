@@ -1,20 +1,26 @@
 package io.tenure.core.backup;
 
+import static io.tenure.core.move.Survey.LATEST;
+
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.Absence;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.CutRecord;
 import io.tenure.core.wire.Head;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Keeps those of a page's records that were their objects at the cut. One that was moving, or being
- * handed over, has a record in two clusters, and the later counts if it had arrived.
+ * handed over, has a record in two clusters, and the later counts if it had arrived. It also finds
+ * out which of the page's supposed absences were lost at the cut, and which deleted.
  */
 final class Sieve {
   private final ConfigView configView;
@@ -34,6 +40,18 @@ final class Sieve {
   }
 
   Async<CutPage> sift(CutPage page) {
+    return page.getAbsencesCount() == 0
+        ? siftRecords(page)
+        : Async.all(page.getAbsencesList().stream().map(this::judge).toList())
+            .then(
+                verdicts -> {
+                  CutPage.Builder judged = page.toBuilder().clearAbsences();
+                  verdicts.forEach(verdict -> verdict.ifPresent(judged::addAbsences));
+                  return siftRecords(judged.build());
+                });
+  }
+
+  private Async<CutPage> siftRecords(CutPage page) {
     return Async.all(page.getRecordsList().stream().map(this::counts).toList())
         .map(
             counts -> {
@@ -68,16 +86,43 @@ final class Sieve {
     if (receiver == 0) {
       return Async.of(true);
     }
-    if (configView.group().configuration().getEra() != reading.era()) {
-      throw Cut.broken("objects were given up or restored since the cut");
-    }
     String id = record.getObject().getId();
     // What a seat has lost may have been a later state.
-    if (configView.losses().mayHaveTaken(table, receiver, id)) {
+    if (mayHaveBeenLostAt(receiver, id)) {
       return Async.of(false);
     }
     return latest(holders(receiver), id, 0)
         .map(there -> there.head.getGeneration() < record.getGeneration());
+  }
+
+  private boolean mayHaveBeenLostAt(int seat, String id) {
+    if (configView.group().configuration().getEra() != reading.era()) {
+      throw Cut.broken("objects were given up or restored since the cut");
+    }
+    return configView.losses().mayHaveTaken(table, seat, id);
+  }
+
+  /** Only the latest of all seats' records speaks for the id; the directory, if none has any. */
+  private Async<Optional<Absence>> judge(Absence supposed) {
+    String id = supposed.getId();
+    return Async.all(bySeat.values().stream().map(holders -> latest(holders, id, 0)).toList())
+        .map(
+            found -> {
+              Head latest = Collections.max(found.stream().map(Found::head).toList(), LATEST);
+              if (latest.getGeneration() != supposed.getGeneration()) {
+                return Optional.empty();
+              }
+              boolean lost =
+                  latest.getKind() == Head.Kind.NONE
+                      || latest.getLost()
+                      || (latest.getKind() == Head.Kind.MOVED
+                          && mayHaveBeenLostAt(latest.getMovedTo(), id));
+              boolean exists =
+                  latest.getKind() == Head.Kind.HELD || latest.getCarrying() == Head.Kind.HELD;
+              return lost || (!exists && configView.losses().isLostMint(table, id))
+                  ? Optional.of(Absence.newBuilder().setId(id).setLost(lost).build())
+                  : Optional.empty();
+            });
   }
 
   /**

@@ -66,7 +66,7 @@ public final class Importer {
         (served, request) -> {
           // The items are taken before the thread is given up.
           restorer.requireOpen(EraFence.of(configView, request));
-          return records.open(served, request, Importer::take);
+          return records.open(served, request, this::take);
         });
   }
 
@@ -130,12 +130,12 @@ public final class Importer {
   }
 
   /** Creates an item that has a head, and compares the state of any other. */
-  private static boolean take(RecordBatch batch, SeatRecord record, Parcel.Item item) {
+  private boolean take(RecordBatch batch, SeatRecord record, Parcel.Item item) {
     if (!item.hasHead()) {
       return Restorer.hasState(record, item.getBody()) && Custody.isSecure(record);
     }
     // An heir would have to look in the earlier lists for a record that it lacks.
-    if (!Restorer.isUnused(record) || record.list().getHolderSince() > 0) {
+    if (!restorer.isUnused(record) || record.list().getHolderSince() > 0) {
       return false;
     }
     batch.change(record, item.getHead().toBuilder(), item.getBody());

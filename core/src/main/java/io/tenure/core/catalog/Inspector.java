@@ -46,7 +46,9 @@ public final class Inspector {
         .then(
             first -> {
               checkAnswered(table, id, first, sightings);
-              throw Refusals.notFound();
+              throw configView.losses().wasRestoredAsLost(table, id)
+                  ? Refusals.lost()
+                  : Refusals.notFound();
             });
   }
 

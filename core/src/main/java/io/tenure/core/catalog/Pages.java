@@ -304,14 +304,36 @@ public final class Pages {
       var listed = PageAnswer.Listed.newBuilder().setTable(cursor.served().table()).setId(key.id());
       if (hash >= request.getHash()
           && hash < request.getEndHash()
-          && (request.getTravellers()
-              ? listTraveller(listed, cursor.served(), key)
-              : list(listed, cursor.served(), key, request.getStates() ? permit : null))) {
+          && list(listed, cursor.served(), key, request, permit)) {
         page.addListed(listed);
         bytes += listed.getState().size();
       }
     }
     return true;
+  }
+
+  private boolean list(
+      PageAnswer.Listed.Builder listed,
+      ServedShard served,
+      Key key,
+      PageRequest request,
+      Permit permit) {
+    if (request.getLostOfTable() != 0) {
+      return listIfMaybeLost(listed, served, key, request.getLostOfTable());
+    }
+    return request.getTravellers()
+        ? listTraveller(listed, served, key)
+        : list(listed, served, key, request.getStates() ? permit : null);
+  }
+
+  private boolean listIfMaybeLost(
+      PageAnswer.Listed.Builder listed, ServedShard served, Key key, int table) {
+    if (key.kind() != Key.Kind.DIRECTORY || Directory.tableOf(key.id()) != table) {
+      return false;
+    }
+    int first = served.read(key.bytes(), DirectoryEntry.getDefaultInstance()).getFirstHome();
+    listed.setTable(table).setId(Directory.idOf(key.id())).setHead(Head.getDefaultInstance());
+    return first != 0 && configView.losses().mayHaveTaken(table, first, listed.getId());
   }
 
   /** An object that is still at its first generation was created where it is. */

@@ -122,8 +122,10 @@ public final class Restorer {
     return Head.newBuilder().setKind(Head.Kind.HELD).setGeneration(1).setVersion(version);
   }
 
-  static boolean isUnused(SeatRecord record) {
-    return record.head().getKind() == Head.Kind.NONE && !record.afterLoss();
+  boolean isUnused(SeatRecord record) {
+    return record.head().getKind() == Head.Kind.NONE
+        && !record.afterLoss()
+        && !configView.losses().wasRestoredAsLost(record.served().table(), record.id());
   }
 
   static boolean hasState(SeatRecord record, ByteString state) {

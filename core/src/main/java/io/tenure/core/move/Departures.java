@@ -283,7 +283,7 @@ public final class Departures {
             .setMovedTo(fetch.getForSeat())
             .setCarrying(head.getKind() == Head.Kind.HELD ? Head.Kind.HELD : Head.Kind.DELETED)
             .setVersion(head.getVersion())
-            .setLost(head.getLost());
+            .setLost(grants.isLost(head, fetch.getClaim()));
     if (configView.minted(id).isPresent()) {
       head.getTrailList().stream().filter(s -> s != fetch.getForSeat()).forEach(moved::addTrail);
       moved.addTrail(from);

@@ -117,8 +117,12 @@ final class Search {
       hinted = parts.directory().hint(name).map(entry -> hint = Lead.from(entry));
       return follow(known);
     }
+    // Only a first home can say that a name with no record is lost, or start it again.
+    boolean needsHome =
+        claim.getCreate()
+            || parts.configView().losses().wasRestoredAsLost(served.table(), claim.getId());
     return await(
-        parts.directory().resolve(name, claim.getCreate() ? seat : 0),
+        parts.directory().resolve(name, needsHome ? seat : 0),
         0,
         entry ->
             entry.getFirstHome() == 0

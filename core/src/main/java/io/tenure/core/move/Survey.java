@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks every seat what it has on a name, for when the trail of pointers is broken. */
 public final class Survey {
-  private static final Comparator<Head> LATEST =
+  /** Orders the records of one name. The object itself beats a pointer to it. */
+  public static final Comparator<Head> LATEST =
       Comparator.comparingLong(Head::getGeneration)
           .thenComparing(head -> head.getKind() != Head.Kind.MOVED);
 

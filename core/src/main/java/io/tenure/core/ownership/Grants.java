@@ -38,12 +38,22 @@ public final class Grants {
 
   /** Why a claim may not start an object afresh at this tombstone or blank, or null if it may. */
   public @Nullable Refusal barToCreating(Head tombstone, Activate claim) {
-    if (tombstone.getLost()) {
+    if (isLost(tombstone, claim)) {
       return claim.getAcceptLoss() ? null : Refusals.lost();
     }
     return claim.getCreate() && configView.minted(claim.getId()).isEmpty()
         ? null
         : Refusals.notFound();
+  }
+
+  /** Whether this tombstone or blank, at the claimed object's home, stands for a lost one. */
+  public boolean isLost(Head tombstone, Activate claim) {
+    return tombstone.getKind() == Head.Kind.NONE
+        ? configView
+            .losses()
+            .wasRestoredAsLost(
+                configView.objectClass(claim.getClassName()).getTable(), claim.getId())
+        : tombstone.getLost();
   }
 
   /** Checks a claim against the configuration, and returns the seat under which it is made. */

@@ -7,10 +7,17 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.LostMints;
 import io.tenure.core.wire.LostShards;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.wire.WriteOff;
 import io.tenure.protocol.Ids;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * shard that was given up reopens empty, and its silence about a name proves nothing.
  */
 public final class Losses {
+  private static final long HASH_END = 1L << 32;
+
   private final ConfigView configView;
 
   Losses(ConfigView configView) {
@@ -26,14 +35,86 @@ public final class Losses {
 
   /** Whether the seat may have had a record of the name that is gone for good. */
   public boolean mayHaveTaken(int table, int seat, String id) {
-    return wroteOff(table, seat, id) || Rebuilds.keptOlder(configuration(), table, seat);
+    return mayHaveTaken(table, seat, Ids.hash(id));
+  }
+
+  private boolean mayHaveTaken(int table, int seat, long hash) {
+    return wroteOff(table, seat, hash) || Rebuilds.keptOlder(configuration(), table, seat);
+  }
+
+  /** The ids for which their first home {@link #mayHaveTaken} a record, and those of backups. */
+  public List<LostMints> lostMints(int table) {
+    List<Long> edges = edges(table);
+    var byBounds = new LinkedHashMap<List<Long>, LostMints.Builder>();
+    for (ListChain chain : configView.chains(table)) {
+      var bounds = new ArrayList<Long>();
+      for (long edge : edges) {
+        boolean taken = edge < HASH_END && mayHaveTaken(table, chain.getSubject(), edge);
+        if (taken == (bounds.size() % 2 == 0)) {
+          bounds.add(edge);
+        }
+      }
+      if (!bounds.isEmpty()) {
+        byBounds
+            .computeIfAbsent(bounds, _ -> LostMints.newBuilder().addAllBounds(bounds))
+            .addSeats(chain.getSubject());
+      }
+    }
+    return Stream.concat(
+            byBounds.values().stream()
+                .map(
+                    lost ->
+                        lost.setTable(table).setGroup((int) configuration().getGroup()).build()),
+            configuration().getLostMintsList().stream().filter(lost -> lost.getTable() == table))
+        .toList();
+  }
+
+  /** Whether the id is among the {@link #lostMints}. */
+  public boolean isLostMint(int table, String id) {
+    int first = configView.minted(id).map(minted -> Ids.seatOf(minted.session())).orElse(0);
+    return configView.findChain(table, first) != null
+        ? mayHaveTaken(table, first, id)
+        : wasRestoredAsLost(table, id);
+  }
+
+  /**
+   * Whether another group minted the id, and having no record here means that it was lost there.
+   */
+  public boolean wasRestoredAsLost(int table, String id) {
+    return RestoredLosses.cover(configuration().getLostMintsList(), table, id);
+  }
+
+  /** False if no seat {@link #mayHaveTaken} any record of the class. */
+  public boolean mayHaveTakenAny(int table) {
+    return configuration().getLossesList().stream()
+            .flatMap(loss -> loss.getTablesList().stream())
+            .anyMatch(lost -> lost.getTable() == table)
+        || configView.chains(table).stream()
+            .anyMatch(chain -> mayHaveTaken(table, chain.getSubject(), 0));
+  }
+
+  /** In order, the hashes at which what was lost of the table may change. */
+  private List<Long> edges(int table) {
+    var edges = new TreeSet<>(List.of(0L, HASH_END));
+    for (ShardLoss loss : configuration().getLossesList()) {
+      loss.getTablesList().stream()
+          .filter(lost -> lost.getTable() == table)
+          .flatMap(lost -> lost.getIndexesList().stream())
+          .flatMap(index -> Stream.of(index, index + 1))
+          .forEach(index -> edges.add(Math.ceilDiv(index * HASH_END, loss.getShardCount())));
+    }
+    return List.copyOf(edges);
   }
 
   /** The same, but for older copies that were kept: there a name that nobody knows of is new. */
   public boolean wroteOff(int table, int seat, String id) {
+    return wroteOff(table, seat, Ids.hash(id));
+  }
+
+  private boolean wroteOff(int table, int seat, long hash) {
     return ConfigView.current(configView.chain(table, seat)).getAfterLoss()
-        || ofOnlyCopy(table, seat, id) != null
-        || writtenOffIn(table, seat, id) != 0;
+        || ofOnlyCopy(table, seat, hash) != null
+        || writtenOffIn(table, seat, hash) != 0;
   }
 
   /** The latest version that may have lost the name's directory entry; 0 if none did. */
@@ -53,7 +134,7 @@ public final class Losses {
   public long entrySince(String name) {
     return configuration().getWriteOffsCount() == 0
         ? 0
-        : writtenOffIn(ShardId.DIRECTORY, configView.slot(Ids.hash(name)), name);
+        : writtenOffIn(ShardId.DIRECTORY, configView.slot(Ids.hash(name)), Ids.hash(name));
   }
 
   /**
@@ -62,11 +143,15 @@ public final class Losses {
    * @param subject a seat; in the directory, a slot
    */
   public @Nullable ShardLoss ofOnlyCopy(int table, int subject, String id) {
+    return ofOnlyCopy(table, subject, Ids.hash(id));
+  }
+
+  private @Nullable ShardLoss ofOnlyCopy(int table, int subject, long hash) {
     for (ShardLoss loss : configuration().getLossesList().reversed()) {
       for (LostShards lost : loss.getTablesList()) {
         if (lost.getTable() == table
             && lost.getKeptAloneList().contains(subject)
-            && Gone.covers(loss, lost, Ids.hash(id))) {
+            && Gone.covers(loss, lost, hash)) {
           return loss;
         }
       }
@@ -114,12 +199,12 @@ public final class Losses {
     return Gone.in(configuration());
   }
 
-  private long writtenOffIn(int table, int subject, String id) {
+  private long writtenOffIn(int table, int subject, long hash) {
     for (WriteOff each : configuration().getWriteOffsList().reversed()) {
       if (each.getTable() == table
           && each.getSubjectsList().contains(subject)
           && new Gone(configuration(), each.getVersion())
-              .writesOff(table, each.getMembersList(), Ids.hash(id))) {
+              .writesOff(table, each.getMembersList(), hash)) {
         return each.getVersion();
       }
     }

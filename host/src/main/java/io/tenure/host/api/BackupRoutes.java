@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
 import io.tenure.core.backup.Backups;
 import io.tenure.core.backup.Holder;
+import io.tenure.core.backup.LostIds;
 import io.tenure.core.backup.Restores;
 import io.tenure.core.backup.Source;
 import io.tenure.core.config.change.Seats;
@@ -11,6 +12,7 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Absence;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.CutPages;
 import io.tenure.core.wire.SavedObject;
@@ -35,7 +37,14 @@ public final class BackupRoutes implements RouteSet {
   @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
   public record Line(String id, long version, byte[] state) {}
 
-  /** A cut, with the configuration that it was made under. */
+  /** An id that was lost, or else deleted, as it is sent and as a line of a backup's file. */
+  public record Absent(String className, String id, boolean lost) {}
+
+  /**
+   * A cut, with the configuration that it was made under.
+   *
+   * @param lostIds null if some host's release is too old to say what was lost
+   */
   public record Taken(
       long cut,
       int pausedMs,
@@ -44,7 +53,8 @@ public final class BackupRoutes implements RouteSet {
       List<String> clusters,
       Map<String, ClassEntry> classes,
       List<Source> sources,
-      Map<String, List<Holder>> holders) {}
+      Map<String, List<Holder>> holders,
+      @Nullable List<LostIds> lostIds) {}
 
   /** Names a cut. */
   public record CutRef(long cut, List<Source> sources) {}
@@ -70,6 +80,9 @@ public final class BackupRoutes implements RouteSet {
 
   /** Objects that were saved in one cluster. */
   public record Put(long restore, String className, String home, List<Line> objects) {}
+
+  /** Ids that had no object. */
+  public record PutAbsent(long restore, List<Absent> ids) {}
 
   /** Asks for a step of a shard's sweep. */
   public record Clear(long restore, Source source, String className, int shard) {}
@@ -133,6 +146,11 @@ public final class BackupRoutes implements RouteSet {
     router.post(
         "/v1/restore/objects", Role.OPERATOR_STEP, Put.class, (_, body) -> put(restores, body));
     router.post(
+        "/v1/restore/absent",
+        Role.OPERATOR_STEP,
+        PutAbsent.class,
+        (_, body) -> put(restores, body));
+    router.post(
         "/v1/restore/clear",
         Role.OPERATOR_STEP,
         Clear.class,
@@ -162,7 +180,8 @@ public final class BackupRoutes implements RouteSet {
         Seats.names(Seats.joined(under)),
         ClassRoutes.listing(under).classes(),
         cut.sources(),
-        cut.holders());
+        cut.holders(),
+        cut.lostIds());
   }
 
   private static Standing standing(Configuration held, Restores restores) {
@@ -185,6 +204,19 @@ public final class BackupRoutes implements RouteSet {
       throw new Refusal(ErrorCode.TOO_LARGE, "a batch is at most " + MAX_BATCH + " objects");
     }
     return objects;
+  }
+
+  private static Async<Done> put(Restores restores, PutAbsent body) {
+    var byClass = new TreeMap<String, List<Absence>>();
+    for (Absent absent : batch(body.ids())) {
+      Refusals.checkId(absent.id());
+      byClass
+          .computeIfAbsent(absent.className(), _ -> new ArrayList<>())
+          .add(Absence.newBuilder().setId(absent.id()).setLost(absent.lost()).build());
+    }
+    var parts = new ArrayList<Async<Done>>();
+    byClass.forEach((name, absences) -> parts.add(restores.put(body.restore(), name, absences)));
+    return Async.all(parts).map(all -> Done.DONE);
   }
 
   private static Async<Done> put(Restores restores, Put body) {

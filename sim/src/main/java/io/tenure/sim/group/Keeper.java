@@ -3,10 +3,12 @@ package io.tenure.sim.group;
 import io.tenure.core.Node;
 import io.tenure.core.backup.BackupService;
 import io.tenure.core.backup.Backups;
+import io.tenure.core.backup.LostIds;
 import io.tenure.core.backup.Restores;
 import io.tenure.core.backup.Source;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Absence;
 import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.CutRecord;
 import io.tenure.core.wire.SavedObject;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator who takes and restores backups, by the same steps as the commands. It runs the world
@@ -44,7 +47,12 @@ public final class Keeper {
 
   /** What the command would have written to its folder. */
   public record Backup(
-      String name, int era, Map<Name, SavedObject> objects, Map<Name, String> homes) {}
+      String name,
+      int era,
+      Map<Name, SavedObject> objects,
+      Map<Name, String> homes,
+      Map<Name, Absence> absences,
+      @Nullable List<LostIds> lostIds) {}
 
   /** An object's class and id. */
   public record Name(String className, String id) {
@@ -72,7 +80,12 @@ public final class Keeper {
   public Backup read(Backups.Taken cut) {
     var backup =
         new Backup(
-            "b" + cut.id(), cut.configuration().getEra(), new LinkedHashMap<>(), new HashMap<>());
+            "b" + cut.id(),
+            cut.configuration().getEra(),
+            new LinkedHashMap<>(),
+            new HashMap<>(),
+            new LinkedHashMap<>(),
+            cut.lostIds());
     try {
       for (Source source : cut.sources()) {
         once(service -> service.backups().keep(cut.id(), cut.sources()));
@@ -80,6 +93,11 @@ public final class Keeper {
           for (int shard = 0; shard < source.shards(); shard++) {
             readShard(cut, source, className, shard, backup);
           }
+        }
+      }
+      for (Name name : backup.absences().keySet()) {
+        if (backup.objects().containsKey(name)) {
+          throw new BrokenInvariant("BACKUP_IS_A_CUT", name + " is saved, and absent too");
         }
       }
       return backup;
@@ -94,7 +112,11 @@ public final class Keeper {
   }
 
   private int begin(Backup backup) {
-    var begin = new Restores.Begin(backup.name(), backup.era(), null, null, null);
+    boolean hasLosses =
+        backup.lostIds() != null && !(backup.lostIds().isEmpty() && backup.absences().isEmpty());
+    var begin =
+        new Restores.Begin(
+            backup.name(), backup.era(), null, null, null, hasLosses ? backup.lostIds() : null);
     return call(service -> service.restores().begin(begin, "keeper"));
   }
 
@@ -108,6 +130,7 @@ public final class Keeper {
     long restore = plan.restore();
     if (!plan.loaded()) {
       backup.objects().keySet().forEach(name -> put(restore, backup, name));
+      backup.absences().keySet().forEach(name -> putAbsent(restore, backup, name));
       for (Source source : plan.sources()) {
         for (String className : plan.classes()) {
           for (int shard = 0; shard < source.shards(); shard++) {
@@ -126,6 +149,9 @@ public final class Keeper {
     names.stream()
         .filter(backup.objects()::containsKey)
         .forEach(name -> put(restore, backup, name));
+    names.stream()
+        .filter(backup.absences()::containsKey)
+        .forEach(name -> putAbsent(restore, backup, name));
     names.forEach(
         name -> call(at -> at.restores().clear(restore, name.className(), List.of(name.id()))));
     call(service -> service.restores().finish(restore, era, "keeper"));
@@ -135,6 +161,11 @@ public final class Keeper {
     List<SavedObject> one = List.of(Objects.requireNonNull(backup.objects().get(name)));
     String home = Objects.requireNonNull(backup.homes().get(name));
     call(at -> at.restores().put(restore, name.className(), home, one));
+  }
+
+  private void putAbsent(long restore, Backup backup, Name name) {
+    List<Absence> one = List.of(Objects.requireNonNull(backup.absences().get(name)));
+    call(at -> at.restores().put(restore, name.className(), one));
   }
 
   private void clear(long restore, Source source, String className, int shard) {
@@ -170,6 +201,11 @@ public final class Keeper {
         }
         seen.add(name);
         backup.homes().put(name, source.cluster());
+      }
+      if (backup.lostIds() != null) {
+        page.getAbsencesList()
+            .forEach(
+                absence -> backup.absences().put(new Name(className, absence.getId()), absence));
       }
       if (token == 0) {
         afterFirstPage.accept(source, className);

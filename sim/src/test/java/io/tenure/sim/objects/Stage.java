@@ -40,7 +40,7 @@ final class Stage {
   static final Duration ROUND_TRIP = Duration.ofMillis(40);
   static final Duration ISOLATION = Duration.ofSeconds(30);
 
-  final World world = new World(1);
+  final World world;
   final SimGroup group;
   private final Map<String, SimClient> clients = new HashMap<>();
 
@@ -50,6 +50,12 @@ final class Stage {
 
   /** Each rack is one host. */
   Stage(int racks, List<String> joined, String... spare) {
+    this(new World(1), racks, joined, spare);
+  }
+
+  /** A world with another seed has a group with another id. */
+  Stage(World world, int racks, List<String> joined, String... spare) {
+    this.world = world;
     Settings usual = Settings.DEFAULTS;
     group =
         new SimGroup(

@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.wire.LostMints;
 import io.tenure.core.wire.Rebuild;
 import java.util.List;
 import java.util.SortedMap;
@@ -67,7 +68,7 @@ public sealed interface Change {
   record KeepOlder(String cluster, long clusterId) implements Change {}
 
   /** Closes the group to game servers, and begins an era above both its own and {@code era}. */
-  record BeginRestore(String backup, int era) implements Change {}
+  record BeginRestore(String backup, int era, List<LostMints> lost) implements Change {}
 
   /** Made twice: the first ends the rewriting of objects, and the second opens the group. */
   record EndRestore() implements Change {}

@@ -18,7 +18,11 @@ final class Restoring {
       throw NextConfiguration.invalid("all %d eras have been used", Abandonment.LAST_ERA);
     }
     next.setEra(era + 1)
-        .setRestore(Restore.newBuilder().setBackup(change.backup()).setSince(next.getVersion()));
+        .setRestore(
+            Restore.newBuilder()
+                .setBackup(change.backup())
+                .setSince(next.getVersion())
+                .addAllLostMints(change.lost()));
     return "close for the restore of backup " + change.backup();
   }
 
@@ -32,6 +36,11 @@ final class Restoring {
       return "open after the restore of backup " + backup;
     }
     next.getRestoreBuilder().setLoaded(true);
+    // The group's own follow from its losses.
+    next.getRestore().getLostMintsList().stream()
+        .filter(lost -> lost.getGroup() != (int) next.getGroup())
+        .filter(lost -> !next.getLostMintsList().contains(lost))
+        .forEach(next::addLostMints);
     return "backup " + backup + " is restored";
   }
 }
