@@ -80,7 +80,9 @@ public final class OwnerCalls {
               Contents.newBuilder()
                   .setVersion(record.head().getVersion())
                   .setState(record.body(Memory.Use.READING));
-          return record.confirm().map(confirmed -> contents.build());
+          return Custody.secureIfShort(record)
+              .then(secure -> record.confirm())
+              .map(confirmed -> contents.build());
         });
   }
 

@@ -2,8 +2,10 @@ package io.tenure.core.record;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Head;
 import io.tenure.core.work.Memory;
+import io.tenure.protocol.wire.ErrorCode;
 
 /**
  * What it takes to tell a sender that a record is here, upon which it drops its own copy. Seeing
@@ -15,6 +17,27 @@ public final class Custody {
   /** For a batch, which leaves any other record to be {@linkplain #secure secured} alone. */
   public static boolean isSecure(SeatRecord record) {
     return !record.head().getUnconfirmed() && record.served().primary().isFullyReplicated();
+  }
+
+  /**
+   * Comes before a record is shown or built on. Only one that committed short-handed needs
+   * anything, so all others are served while a replica is missing.
+   */
+  public static Async<Done> secureIfShort(SeatRecord record) {
+    if (record.head().getKind() == Head.Kind.NONE
+        || !record.served().primary().isShort(record.keyBytes())) {
+      return Async.DONE;
+    }
+    return secure(record)
+        .recover(
+            refusal -> {
+              throw new Refusal(
+                  ErrorCode.UNAVAILABLE,
+                  "the object's last write was cut short and may be on too few replicas, so it is"
+                      + " served once a missing host is back or another can take its place: "
+                      + refusal.reason(),
+                  200);
+            });
   }
 
   /** Completes once the record is on the full number of replicas. The turn must wait for it. */

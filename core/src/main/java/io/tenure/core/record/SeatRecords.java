@@ -251,13 +251,20 @@ public final class SeatRecords {
           Async<Done> ready =
               missing && since > 0
                   ? Refusals.harmless(inheritance.inherit(record, terms))
-                  : record.settle();
+                  : settled(record, purpose);
           return ready.then(
               done -> {
                 record.list();
                 return work.apply(record);
               });
         });
+  }
+
+  /** A restore replaces any object that it meets, or commits it again. */
+  private static Async<Done> settled(SeatRecord record, Purpose purpose) {
+    return purpose == Purpose.RESTORE
+        ? record.settle()
+        : Custody.secureIfShort(record).then(_ -> record.settle());
   }
 
   /** The true record of the name that a cluster request is about, waiting for no owner. */

@@ -96,6 +96,12 @@ public interface PrimaryHandle {
   /** Whether every committed record is on the full number of replicas, within the strict rules. */
   boolean isFullyReplicated();
 
+  /**
+   * Whether the key's last whole record may have committed on too few replicas. It was never
+   * acknowledged then, and losing those would undo it.
+   */
+  boolean isShort(ByteString key);
+
   /** Whether the layout bends a {@code prefer} rule. */
   boolean relaxed();
 

@@ -37,6 +37,7 @@ public final class Replica {
   private History history;
   private Ranges gaps;
   private boolean slightGaps;
+  private ShortRecords shortRecords;
   private long horizon;
   private boolean inDoubt;
   private long promised;
@@ -55,6 +56,7 @@ public final class Replica {
     history = new History(meta.getHistoryList());
     gaps = Ranges.of(meta.getGapsList());
     slightGaps = meta.getSlightGaps();
+    shortRecords = new ShortRecords(meta.getShortKeys());
     horizon = meta.getHorizon();
     inDoubt = meta.getInDoubt();
     if (horizon > 0) {
@@ -94,6 +96,11 @@ public final class Replica {
 
   public long horizon() {
     return horizon;
+  }
+
+  /** A change to them is durable from the next {@link #lead}. */
+  public ShortRecords shortRecords() {
+    return shortRecords;
   }
 
   public Ranges gaps() {
@@ -140,7 +147,11 @@ public final class Replica {
     inDoubt = false;
     history = history.begin(newTerm, disk.last(), shortHanded);
     disk.setMeta(meta());
-    return TermStart.newBuilder()
+    TermStart.Builder start = TermStart.newBuilder();
+    if (!shortRecords.isEmpty()) {
+      start.setShortKeys(shortRecords.stored());
+    }
+    return start
         .addAllHistory(history.spans())
         .setCommitted(disk.committed())
         .setLast(disk.last())
@@ -172,6 +183,7 @@ public final class Replica {
     }
     long committed = Math.max(disk.committed(), start.getCommitted());
     history = theirs;
+    shortRecords = new ShortRecords(start.getShortKeys());
     // It has all that its own last term acknowledged, having been a member.
     slightGaps =
         (gaps.isEmpty() || slightGaps)
@@ -327,8 +339,11 @@ public final class Replica {
   }
 
   private ByteString meta() {
-    return ReplicaMeta.newBuilder()
-        .setFormat(FORMAT)
+    ReplicaMeta.Builder meta = ReplicaMeta.newBuilder();
+    if (!shortRecords.isEmpty()) {
+      meta.setShortKeys(shortRecords.stored());
+    }
+    return meta.setFormat(FORMAT)
         .setTerm(term)
         .addAllHistory(history.spans())
         .addAllGaps(gaps.list())

@@ -37,7 +37,6 @@ public final class SeededRun {
   private final SimGroup group;
   private final @Nullable ShardLosses shardLosses;
   private final LossWatch losses;
-  private final Disaster disaster;
   private final @Nullable Archivist archivist;
 
   /**
@@ -53,7 +52,6 @@ public final class SeededRun {
     world.limitEvents(MAX_EVENTS);
     group = new SimGroup(world, plan.settings());
     losses = new LossWatch(group);
-    disaster = new Disaster(group, dice);
     // With dice of its own, so that a seed's plan is the same with backups and without.
     var own = new Dice(new SplittableRandom(seed * 31));
     archivist =
@@ -75,7 +73,6 @@ public final class SeededRun {
 
   public Outcome run() {
     Outcome.Failure failure = failureOf(this::play);
-    disaster.leaveOutShownUnknowns();
     // A wrong answer is the graver failure, and often the cause of the other.
     Outcome.Failure wrong =
         failureOf(
@@ -131,7 +128,7 @@ public final class SeededRun {
       if (plan.sites().size() == 1) {
         operators.stop();
       }
-      disaster.strike(dice.pick(plan.exposed()));
+      new Disaster(group, dice).strike(dice.pick(plan.exposed()));
     }
 
     operators.stop();

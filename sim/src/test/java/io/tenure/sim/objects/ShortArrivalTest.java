@@ -9,9 +9,14 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import java.time.Duration;
@@ -19,7 +24,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rack of b goes silent just as a record arrives, so that it commits on the other two alone. */
 class ShortArrivalTest {
@@ -72,21 +76,25 @@ class ShortArrivalTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "unknown-write-shown-short: a grant shows an unknown write that is on two racks, and their loss undoes it",
-      withExceptions = AssertionError.class)
   void aWriteThatAGrantHasShownOutlastsTwoRacks() {
     Holding owner = stage.hold("b", "inventory", ID);
     stage.await(stage.client("b").write(owner, "before"));
     stage.refusal(stage.client("b").write(owner, STATE));
     stage.await(stage.client("b").release(owner));
+    assertThat(stage.refusal(stage.client("b").activate("inventory", ID, Claim.FAIL)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    // It rejoins, but copies nothing that it missed.
+    var uncopied = stage.world.network().drop(flight -> flight.body() instanceof CopyPage);
+    silent.resume();
+    stage.run(30);
     String shown = stage.get("b", "inventory", ID);
+    assertThat(shown).isEqualTo(STATE);
 
     List<Machine<Node>> lost =
         stage.group.hosts("b").stream().filter(host -> host != silent).toList();
     lost.forEach(Machine::powerOff);
     lost.forEach(host -> host.disk().wipe());
+    uncopied.heal();
     silent.restart();
     stage.run(3);
     List<String> names = lost.stream().map(Machine::name).toList();
@@ -98,15 +106,57 @@ class ShortArrivalTest {
     assertThat(stage.get("b", "inventory", ID)).isEqualTo(shown);
   }
 
+  @Test
+  void norDoesAReadOrALaterPrimaryShowItEarlierWhileOtherObjectsAreServed() {
+    List<String> others = Imports.ids(9).subList(1, 9);
+    others.forEach(id -> stage.put("b", "inventory", id, "saved"));
+    Hold owner = stage.holdDeaf("b", "inventory", ID);
+    stage.raw("b", Stage.write(owner, 1, "before"));
+    List<Machine<Node>> left =
+        stage.group.hosts("b").stream().filter(host -> host != silent).toList();
+    var client = stage.client("b");
+    stage.await(client.raw(left.getFirst(), Stage.write(owner, 2, STATE)));
+    stage.run(5);
+
+    assertCommittedShort();
+    Response read = stage.await(client.raw(left.getFirst(), Request.newBuilder().setRead(owner)));
+    assertThat(read.getFailure().getMessage()).contains("too few replicas");
+    assertThat(stage.await(client.raw(left.getFirst(), Request.newBuilder().setRelease(owner))))
+        .matches(released -> !released.hasFailure());
+    assertThat(others).allMatch(id -> stage.get("b", "inventory", id).equals("saved"));
+
+    stage.world.network().drop(flight -> flight.body() instanceof CopyPage);
+    silent.resume();
+    stage.run(30);
+    left.stream().filter(ShortArrivalTest::leadsId).findAny().orElseThrow().kill();
+    stage.run(5);
+    stage.refusal(stage.client("b").activate("inventory", ID, Claim.FAIL));
+    assertThat(others).allMatch(id -> stage.get("b", "inventory", id).equals("saved"));
+  }
+
+  @Test
+  void anAcknowledgedWriteIsServedThoughItsPrimaryGoesSilentAsItAnswers() {
+    Holding owner = stage.hold("b", "inventory", ID);
+    Machine<Node> primary =
+        stage.group.hosts("b").stream().filter(ShortArrivalTest::leadsId).findAny().orElseThrow();
+    stage.await(stage.client("b").write(owner, "saved"));
+    primary.powerOff();
+    stage.run(5);
+
+    stage.await(stage.client("b").release(owner));
+    assertThat(stage.get("b", "inventory", ID)).isEqualTo("saved");
+  }
+
+  private static boolean leadsId(Machine<Node> host) {
+    return host.get().shards().primaries().stream().anyMatch(ShortArrivalTest::hasId);
+  }
+
   private Async<List<RestoreOutcome>> importIntoB() {
     return Imports.load(stage.group.node("b"), "inventory", List.of(ID));
   }
 
   private Machine<Node> backupOnly() {
-    return stage.group.hosts("b").stream()
-        .filter(host -> host.get().shards().primaries().stream().noneMatch(ShortArrivalTest::hasId))
-        .findFirst()
-        .orElseThrow();
+    return stage.group.hosts("b").stream().filter(host -> !leadsId(host)).findFirst().orElseThrow();
   }
 
   private static boolean hasId(PrimaryHandle primary) {

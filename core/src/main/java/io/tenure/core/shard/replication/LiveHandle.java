@@ -194,6 +194,11 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public boolean isShort(ByteString key) {
+    return primary.replica().shortRecords().contains(key);
+  }
+
+  @Override
   public boolean relaxed() {
     return primary.term().getRelaxed();
   }

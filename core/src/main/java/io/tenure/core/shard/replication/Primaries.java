@@ -1,7 +1,9 @@
 package io.tenure.core.shard.replication;
 
+import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Probe;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.PrimaryHandle;
@@ -29,6 +31,7 @@ public final class Primaries {
   private static final long UNREADABLE_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Ports ports;
+  private final Controller controller;
   private final ShardMapMachine map;
   private final Replicas replicas;
   private final Outbox outbox;
@@ -41,12 +44,14 @@ public final class Primaries {
 
   public Primaries(
       Ports ports,
+      Controller controller,
       ShardMapMachine map,
       Replicas replicas,
       Outbox outbox,
       PlacementCheck placementCheck,
       Declines declines) {
     this.ports = ports;
+    this.controller = controller;
     this.map = map;
     this.replicas = replicas;
     this.outbox = outbox;
@@ -85,6 +90,7 @@ public final class Primaries {
     }
     ShardTerm term = Terms.latest(state);
     Replica replica = replicas.findOrCreate(shard.packed());
+    replica.shortRecords().settle(state.getSettledTerm());
     if (term.getNumber() > replica.promised()) {
       if (Terms.startsOver(state)) {
         // What is left of the shard here may have gaps that nobody can fill.
@@ -150,6 +156,11 @@ public final class Primaries {
 
   Probe probe() {
     return ports.probe();
+  }
+
+  /** An older primary acknowledges a record before its backups have heard of the commit. */
+  boolean tailsAreUnacknowledged() {
+    return controller.clusterRuns(Release.V0_3_1);
   }
 
   boolean hasFormerMembers(ShardId shard) {

@@ -11,6 +11,7 @@ import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.MemoryState;
+import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
@@ -125,6 +126,9 @@ final class Primary {
     term = next;
     open = false;
     counted = (int) next.getMembersList().stream().filter(each -> !each.getLeaving()).count();
+    if (isShortHanded() && host.tailsAreUnacknowledged()) {
+      replica.shortRecords().addTail(next.getNumber(), replica.disk());
+    }
     TermStart start = replica.lead(next.getNumber(), isShortHanded());
     termStartsAfter = start.getLast();
     retireBackups();
@@ -300,9 +304,11 @@ final class Primary {
     if (reads.size() >= MAX_READS) {
       return Async.refused(overloaded());
     }
-    if (open && backups.isEmpty()) {
-      return Async.DONE;
-    }
+    return open && backups.isEmpty() ? Async.DONE : askMembers();
+  }
+
+  /** Each question also tells the members what has committed. */
+  private Async<Done> askMembers() {
     var result = new Async<Done>();
     reads.add(result);
     questions++;
@@ -425,7 +431,13 @@ final class Primary {
   }
 
   private void commitFirst() {
-    Refusal misplaced = whyCannotMeet(tail.at(tail.committed() + 1).awaited());
+    Tail.Change change = tail.at(tail.committed() + 1);
+    Need need = change.awaited();
+    ShardEntry entry = change.entry();
+    if (entry != null && !isShortHanded()) {
+      replica.shortRecords().supersede(entry);
+    }
+    Refusal misplaced = whyCannotMeet(need);
     if (misplaced != null) {
       host.probe().count("shard_save_misplaced");
       endHandle(misplaced.reason());
@@ -436,8 +448,18 @@ final class Primary {
     }
     Async<Done> result = tail.commitFirst();
     replica.disk().commit(tail.committed());
-    if (result != null) {
+    if (result == null) {
+      return;
+    }
+    if (need == Need.MEMBERS || backups.size() < 2) {
       result.complete(Done.DONE);
+    } else {
+      // The backups may go on without this host, and would take what is left in their tails for
+      // short records.
+      askMembers()
+          .whenDone(
+              result::complete,
+              ended -> result.refuse(new Refusal(ErrorCode.UNKNOWN, ended.reason(), 20)));
     }
   }
 

@@ -84,7 +84,13 @@ public final class ShardService implements Shards {
     var outbox = new Outbox(ports, messenger, roster, store, lookout);
     primaries =
         new Primaries(
-            ports, map, replicas, outbox, placementCheck, new Declines(ports, controller, map));
+            ports,
+            controller,
+            map,
+            replicas,
+            outbox,
+            placementCheck,
+            new Declines(ports, controller, map));
     failoverWaits = new FailoverWaits(ports.scheduler());
     primaries.onServe(handle -> failoverWaits.end(handle.shard()));
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;
