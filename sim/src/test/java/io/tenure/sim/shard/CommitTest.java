@@ -48,7 +48,11 @@ class CommitTest extends OnSpareHosts {
           Objects.requireNonNull(cluster.primary(shard)).save(bytes("k"), bytes("h"), bytes("b")));
     }
     cluster.world.await(Async.all(saves));
-    assertThat(batches).extracting(ShardBatch::getRunsCount).containsExactly(100, 100);
+    // One brings the entries, and the next says that they have committed.
+    assertThat(batches).extracting(ShardBatch::getRunsCount).containsExactly(100, 100, 100, 100);
+    assertThat(batches.subList(2, 4))
+        .flatExtracting(ShardBatch::getRunsList)
+        .allMatch(run -> run.getEntriesCount() == 0);
 
     cluster.world.runFor(Duration.ofSeconds(2));
     batches.clear();

@@ -13,8 +13,12 @@ public final class PeerTimer {
   /** So many bytes under way may double the time that an answer takes. */
   private static final long BYTES_THAT_DOUBLE = 256 << 10;
 
-  /** When a batch was first sent, and the bytes of all that were under way with it. */
-  public record Sent(long atNanos, long bytes) {}
+  /**
+   * When a batch was first sent, and the bytes of all that were under way with it.
+   *
+   * @param syncs whether its answer waits for the peer's disk
+   */
+  public record Sent(long atNanos, long bytes, boolean syncs) {}
 
   final ShardMember peer;
   final Suspicion suspicion = new Suspicion();
@@ -36,10 +40,10 @@ public final class PeerTimer {
     nextTimedNanos = laboursUntilNanos;
   }
 
-  public Sent sent(long bytesUnderWay) {
+  public Sent sent(long bytesUnderWay, boolean syncs) {
     underWay++;
     lookout.tickSoon();
-    return new Sent(scheduler.nowNanos(), bytesUnderWay);
+    return new Sent(scheduler.nowNanos(), bytesUnderWay, syncs);
   }
 
   /**
@@ -53,6 +57,11 @@ public final class PeerTimer {
     if (oldest) {
       quietTicks = 0;
     }
+    dropped();
+    if (!batch.syncs()) {
+      // Beside such answers, any peer that has to sync would seem slow.
+      return;
+    }
     long now = scheduler.nowNanos();
     long took = now - batch.atNanos();
     boolean evidence = batch.atNanos() - nextTimedNanos >= 0;
@@ -63,7 +72,6 @@ public final class PeerTimer {
     if (took >= Lateness.QUIET_NANOS) {
       laboursUntilNanos = now + REMEMBERED_NANOS;
     }
-    dropped();
     // A peer that is sent large states should not seem slow.
     lookout.answered(this, took / (1 + batch.bytes() / BYTES_THAT_DOUBLE), evidence);
   }

@@ -29,6 +29,10 @@ final class BackupProgress {
       boolean toComplete,
       long question,
       long work) {
+    boolean syncs() {
+      return through >= 0;
+    }
+
     /** Whether nobody waits for its answer any more. */
     boolean isVoid() {
       return backup.retired || attempt != backup.attempt;

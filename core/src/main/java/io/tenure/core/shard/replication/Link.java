@@ -231,7 +231,8 @@ final class Link {
     if (!runs.isEmpty()) {
       ShardBatch whole = batch.build();
       flightBytes += whole.getSerializedSize();
-      var flight = new Flight(whole, runs, arrears.begin(work), timer.sent(flightBytes));
+      boolean syncs = runs.stream().anyMatch(BackupProgress.Sent::syncs);
+      var flight = new Flight(whole, runs, arrears.begin(work), timer.sent(flightBytes, syncs));
       flights.add(flight);
       transmit(flight, whole);
     }
