@@ -8,9 +8,9 @@ were there. When the other two racks were lost, so were the objects.
 **Cause.** The save committed on two members and was answered `UNKNOWN`. Its repeat only saw that the record existed.
 
 **Fix.** `Custody.secure` comes before any such answer. It confirms if the shard is fully replicated, and otherwise commits the
-record again. A parcel leaves those records to be done alone, as it cannot hold all their states. A grant can still show an
-`UNKNOWN` write that is on two racks: securing each grant would stop activations while a rack is away.
+record again. A parcel leaves those records to be done alone, as it cannot hold all their states. Grants and reads have
+[a fix of their own](bug-unknown-write-shown-short.md).
 
 **Cost.** While a rack is away, senders keep their copies, a handover does not finish, and an import is refused.
 
-**Tests.** `ShortArrivalTest`, for each of the three. Its `aWriteThatAGrantHasShownOutlastsTwoRacks` is expected to fail.
+**Tests.** `ShortArrivalTest`, for each of the three.
