@@ -8,6 +8,8 @@ Found by a tester, a model, from reading the code. It has not been run on a fail
 
 **Not taken.** Zeros at the first failure: a cable that is loose for a second would then drop replicas, and with one replica their data.
 
-**Left as it was.** A small file that cannot be read, and a failed read through a mapping, which names no file.
+A small file goes the same way, and then fails its checksum. The identity and a sole voter's checkpoint have copies, and other hosts have the rest.
 
-**Test.** `BadPagesTest`.
+**Left as it was.** A failed read through a mapping, which names no file. A file that cannot even be opened, which is mostly a matter of permissions.
+
+**Tests.** `BadPagesTest` and `FolderDiskTest.soIsOneThatTwoProcessesInARowCannotRead`. Each fails without its part of the fix.

@@ -10,3 +10,9 @@ Found by the tester of libraries, a model.
 The JDK gives no error number, so in a locale that translates those words the host still stops.
 
 **Test.** `RoomTest.aDiskCanBeFullWithBytesToSpare`.
+
+## In other languages
+
+The words were matched in English, so a host in a German locale still stopped. `NoRoom` now asks the C library for its words for the two errors.
+Trying to create a file was not taken as the test: a dying disk fails that too, and would be waited on for ever.
+`RoomTest.whateverLanguageTheSystemSpeaks` fails without it, on a system that has German.

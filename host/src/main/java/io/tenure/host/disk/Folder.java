@@ -132,6 +132,11 @@ final class Folder implements AutoCloseable {
       String found;
       try (InputStream in = Files.newInputStream(marker)) {
         found = new String(in.readNBytes(64), UTF_8).replaceAll("[^ -~]", "").strip();
+      } catch (IOException unreadable) {
+        throw new IOException(
+            "Cannot read %s (%s). Write it anew, with the line that the cluster's other hosts have in theirs."
+                .formatted(marker, unreadable),
+            unreadable);
       }
       if (!found.equals(FORMAT)) {
         throw new IOException(

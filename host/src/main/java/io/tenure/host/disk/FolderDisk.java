@@ -77,7 +77,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   @Override
   public @Nullable ByteString load(String name) {
-    return sizes.containsKey(name) ? SmallFile.load(path(name)) : null;
+    return sizes.containsKey(name) ? SmallFile.load(path(name), folder.failedRead(name)) : null;
   }
 
   @Override

@@ -53,7 +53,7 @@ final class LargeFile implements Disk.File {
     this.lanes = lanes;
     this.coldReads = coldReads;
     this.room = room;
-    badPages = new BadPages(path, failedRead, this::fill);
+    badPages = new BadPages(path, failedRead, (offset, into) -> fill(channel, offset, into));
     this.onResize = onResize;
   }
 
@@ -105,7 +105,7 @@ final class LargeFile implements Disk.File {
           var waste = ByteBuffer.allocate(Math.min(SLICE_BYTES, bytes));
           try {
             for (int done = 0; done < bytes; done += SLICE_BYTES) {
-              fill(offset + done, waste.clear());
+              fill(channel, offset + done, waste.clear());
             }
           } catch (IOException deletedOrFailing) {
             // The read that follows meets the failure too, if it matters.
@@ -208,8 +208,7 @@ final class LargeFile implements Disk.File {
     }
   }
 
-  private void fill(long offset, ByteBuffer into) throws IOException {
-    FileChannel in = channel;
+  static void fill(@Nullable FileChannel in, long offset, ByteBuffer into) throws IOException {
     for (long at = offset; in != null && into.hasRemaining(); ) {
       int read = in.read(into.slice(into.position(), Math.min(SLICE_BYTES, into.remaining())), at);
       if (read < 0) {

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,10 +25,6 @@ final class Room {
 
   /** The JDK has no exception for a full disk, so a failure with less than this free is one. */
   private static final long FULL_BYTES = 1 << 20;
-
-  /** With bytes to spare, only the system's words tell that inodes or a user's quota ran out. */
-  private static final Pattern NO_ROOM =
-      Pattern.compile("No space left on device|[Qq]uota exceeded");
 
   private final Path reserve;
   private final Gauge usable;
@@ -59,7 +54,7 @@ final class Room {
         }
         return;
       } catch (IOException failed) {
-        boolean full = usable.read() < FULL_BYTES || NO_ROOM.matcher(failed.toString()).find();
+        boolean full = usable.read() < FULL_BYTES || NoRoom.caused(failed);
         if (closed || !(full || mayHaveBeenFull)) {
           throw failed;
         }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -30,10 +30,15 @@ final class SmallFile {
     Folder.replace(path, bytes);
   }
 
-  static @Nullable ByteString load(Path path) {
+  /**
+   * @param failedRead for {@link BadPages}
+   */
+  static @Nullable ByteString load(Path path, Path failedRead) {
     byte[] bytes;
-    try {
-      bytes = Files.readAllBytes(path);
+    try (var in = FileChannel.open(path)) {
+      bytes = new byte[Math.toIntExact(in.size())];
+      new BadPages(path, failedRead, (offset, into) -> LargeFile.fill(in, offset, into))
+          .read(0, ByteBuffer.wrap(bytes));
     } catch (NoSuchFileException firstSaveUnderWay) {
       return null;
     } catch (IOException failed) {

@@ -123,6 +123,20 @@ class FolderDiskTest {
   }
 
   @Test
+  void soIsOneThatTwoProcessesInARowCannotRead() throws Exception {
+    open().close();
+    // A folder opens, and fails every read.
+    Files.createFile(Files.createDirectory(folder.resolve("files/vote")).resolve("filler"));
+
+    try (FolderDisk disk = open()) {
+      assertThatThrownBy(() -> disk.load("vote")).hasMessageContaining("vote");
+    }
+    try (FolderDisk disk = open()) {
+      assertThat(disk.load("vote")).isNull();
+    }
+  }
+
+  @Test
   void theQuotaBoundsFreeSpace() throws Exception {
     try (var disk = FolderDisk.open(folder, OptionalLong.of(1000), core::add)) {
       await(done -> disk.open("log").write(0, ByteBuffer.allocate(300), done));
