@@ -38,7 +38,6 @@ class ChurnTest {
     return LongStream.rangeClosed(1, Long.getLong("churn.seeds", 12));
   }
 
-  /** One seed's faults may keep the directory shut nearly throughout, but not those of most. */
   @AfterAll
   static void manyNamesWereDecided() {
     assertThat(DECIDED.getAverage()).isGreaterThan(STEPS / STEPS_PER_NAME / 4.0);
@@ -89,6 +88,7 @@ class ChurnTest {
         .forEach(cluster -> rig.host(cluster).powerOff());
 
     assertThat(wrong).isEmpty();
+    assertThat(homes).hasSizeGreaterThan(STEPS / STEPS_PER_NAME / 10);
     DECIDED.accept(homes.size());
     homes.forEach(
         (name, home) ->
