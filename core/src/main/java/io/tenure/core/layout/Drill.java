@@ -90,7 +90,7 @@ final class Drill {
         () ->
             turn.take(
                 new Terrain(survey.build(), hosts, List.of(), states),
-                new MoveBudget(states, false, false)),
+                new MoveBudget(states, false, false, HostSurvey.getDefaultInstance())),
         _ -> scheduler.after(GAP_NANOS, () -> run(rounds - 1)));
   }
 }

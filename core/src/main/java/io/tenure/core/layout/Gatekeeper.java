@@ -19,6 +19,7 @@ import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.work.Memory;
 import io.tenure.placement.Rule;
+import io.tenure.placement.Site;
 import io.tenure.protocol.wire.ErrorCode;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
@@ -41,6 +42,8 @@ final class Gatekeeper implements HostPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(Gatekeeper.class);
   private static final long NOTICE_NANOS = SECONDS.toNanos(1);
   private static final long MAX_REFUSAL_NANOS = SECONDS.toNanos(16);
+  private static final long RECALL_NANOS = NOTICE_NANOS / 10;
+  private static final long WARY_NANOS = SECONDS.toNanos(600);
   private static final int MOST_HEADROOMS = 3;
   // Whatever the rules say, copies leave this much of the disk for the writes of clients.
   private static final int FLOOR_PERCENT = 2;
@@ -56,6 +59,7 @@ final class Gatekeeper implements HostPolicy {
   private final Store store;
   private final Pacer pacer;
   private final TermJudge terms;
+  private final Lender lender;
   // Worse news goes at once, as the leader's own reading may be old.
   private final Coalesced notice;
   private final Coalesced repeat;
@@ -71,6 +75,7 @@ final class Gatekeeper implements HostPolicy {
   private int refusals;
   private long reservedBytes;
   private long expectedBytes;
+  private long waryUntilNanos;
   private boolean toldExhausted;
 
   Gatekeeper(
@@ -96,7 +101,9 @@ final class Gatekeeper implements HostPolicy {
     roster.onChange(() -> refusals = 0);
     notice = new Coalesced(ports.scheduler(), 0, this::notifyLeader);
     repeat = new Coalesced(ports.scheduler(), NOTICE_NANOS, this::notifyLeader);
+    waryUntilNanos = ports.scheduler().nowNanos();
     terms = new TermJudge(roster, tables);
+    lender = new Lender(ports, messenger, roster, disk, () -> reservedBytes);
   }
 
   long reservedBytes() {
@@ -116,6 +123,19 @@ final class Gatekeeper implements HostPolicy {
     return rule == null
         ? null
         : "%s breaks '%s' (%s)".formatted(ports.self(), rule, rule.reading(disk.site(0)));
+  }
+
+  @Override
+  public boolean hasDiskBound(int number) {
+    Tables.Table table = tables.find(number);
+    if (table != null) {
+      for (Rule rule : table.policy().rules()) {
+        if (rule.strict() && rule.tag().equals(Site.FREEDISK)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   @Override
@@ -220,6 +240,13 @@ final class Gatekeeper implements HostPolicy {
           .entrySet()
           .removeIf(last -> fits(last.getKey(), last.getValue() + expectedBytes, headroom));
     }
+    long now = ports.scheduler().nowNanos();
+    // Replicas leave a host that is within two margins of its bound.
+    if (!refusedBytes.isEmpty()
+        || tables.all().stream().anyMatch(table -> disk.tightness(table.number()) > 1)) {
+      waryUntilNanos = now + WARY_NANOS;
+    }
+    boolean wary = waryUntilNanos - now > 0;
     ports.probe().count("layout_disk_notice");
     Address leader = controller.leader();
     if (leader != null) {
@@ -229,6 +256,7 @@ final class Gatekeeper implements HostPolicy {
               .setFreeBytes(disk.freeBytes(0))
               .setCapacityBytes(ports.disk().capacityBytes())
               .setExhausted(exhausted)
+              .setWary(wary)
               .addAllFullTables(refusedBytes.keySet())
               .build());
     }
@@ -237,9 +265,7 @@ final class Gatekeeper implements HostPolicy {
     tables
         .all()
         .forEach(table -> toldTightness.put(table.number(), disk.tightness(table.number())));
-    if (exhausted
-        || !refusedBytes.isEmpty()
-        || toldTightness.values().stream().anyMatch(each -> each > 0)) {
+    if (wary || toldTightness.values().stream().anyMatch(each -> each > 0)) {
       repeat.request();
     }
   }
@@ -264,6 +290,13 @@ final class Gatekeeper implements HostPolicy {
       if (!admit(table, 0, headroom / 2)) {
         return Async.refused(
             new Refusal(ErrorCode.RULES_UNMET, ports.self() + " has no more room"));
+      }
+      if (disk.excluding(table, lender.lentBytes(table) + bytes, 0) != null) {
+        // Loans that were made before this copy was admitted shrink as they are renewed.
+        lender.recallAbove(0);
+        var later = new Async<Done>();
+        ports.scheduler().after(RECALL_NANOS, () -> pace(0).forwardTo(later));
+        return later;
       }
       return pacer
           .spend(bytes)

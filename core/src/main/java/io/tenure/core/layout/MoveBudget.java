@@ -1,10 +1,14 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.SurveyedHost;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Limits the moves that can wait to a few at a time for each host, so that they hardly touch
@@ -14,6 +18,7 @@ final class MoveBudget {
   private static final int PER_HOST = 32;
 
   private final Map<String, Integer> busy = new HashMap<>();
+  private final Set<String> wary;
   private final boolean open;
   private final boolean mendingWaits;
   private final Iterable<ShardState> shards;
@@ -38,8 +43,15 @@ final class MoveBudget {
   /**
    * @param open if not, it allows nothing
    * @param mendingWaits whether some table has put mending off, which then gets all of the budget
+   * @param survey tells which hosts are short of room. The planner knows no sizes, and would send
+   *     those more than fits, and take it all back, again and again
    */
-  MoveBudget(Iterable<ShardState> shards, boolean open, boolean mendingWaits) {
+  MoveBudget(Iterable<ShardState> shards, boolean open, boolean mendingWaits, HostSurvey survey) {
+    wary =
+        survey.getHostsList().stream()
+            .filter(host -> host.getDisk().getWary())
+            .map(SurveyedHost::getName)
+            .collect(Collectors.toSet());
     this.open = open;
     this.mendingWaits = mendingWaits;
     this.shards = shards;
@@ -70,7 +82,8 @@ final class MoveBudget {
       countUnsettled();
     }
     List<String> touched = touched(from, to);
-    if (!open || touched.stream().anyMatch(host -> busy.getOrDefault(host, 0) >= PER_HOST)) {
+    if (!open
+        || touched.stream().anyMatch(host -> busy.getOrDefault(host, 0) >= limit(host, from))) {
       exceeded = true;
       return false;
     }
@@ -81,6 +94,10 @@ final class MoveBudget {
   /** Whether some move was put off. */
   boolean exceeded() {
     return exceeded;
+  }
+
+  private int limit(String host, List<String> from) {
+    return wary.contains(host) && !from.contains(host) ? 1 : PER_HOST;
   }
 
   private void charge(String host) {

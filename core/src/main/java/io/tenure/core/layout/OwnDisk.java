@@ -53,6 +53,21 @@ final class OwnDisk {
     return null;
   }
 
+  /** How much more could be saved, after so much, without breaking a strict rule. */
+  long roomBytes(int number, long moreBytes) {
+    long fits = 0;
+    long tooMuch = ports.disk().freeBytes() + 1;
+    while (tooMuch - fits > 1) {
+      long middle = fits + (tooMuch - fits) / 2;
+      if (excluding(number, moreBytes + middle, 0) == null) {
+        fits = middle;
+      } else {
+        tooMuch = middle;
+      }
+    }
+    return fits;
+  }
+
   /** How many of the {@link Terrain#MARGINS} above a {@code freedisk} bound the disk is within. */
   int tightness(int number) {
     Table table = tables.find(number);

@@ -383,7 +383,8 @@ final class Planner {
             () -> {
               var terrain = new Terrain(survey, hosts, drained, states);
               return turn.take(
-                  terrain, new MoveBudget(states, !paused && terrain.everyDiskKnown(), mendFirst));
+                  terrain,
+                  new MoveBudget(states, !paused && terrain.everyDiskKnown(), mendFirst, survey));
             },
             outcomes::complete);
     return outcomes;

@@ -4,10 +4,19 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A host's last word on what it holds, since what the controller knows of it is stale. */
 public interface HostPolicy {
+  /** How long a host keeps room aside for another's saves without being asked again. */
+  long LOAN_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** Whether the table has a strict {@code freedisk} rule. Its members then lend their room. */
+  default boolean hasDiskBound(int table) {
+    return false;
+  }
+
   /**
    * The strict rule of the table that this host breaks right now, in words; null if none. While
    * there is one, the host's copy does not count toward a saved write. Asked for every batch.

@@ -42,6 +42,10 @@ public final class PlacementCheck {
     return store.hasRoom();
   }
 
+  public boolean hasDiskBound(int table) {
+    return policy().hasDiskBound(table);
+  }
+
   public boolean isOvergrown() {
     return store.isOvergrown();
   }

@@ -16,6 +16,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskTest {
   private static final long MIB = 1 << 20;
@@ -47,9 +49,10 @@ class DiskTest {
     return turnedAway;
   }
 
-  @Test
-  void aHostThatWasRelievedTakesBackWhatItCanKeepAndRests() {
-    Rig rig = Rig.of(8, 4, 32, BY_RACK, ROOMY);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aHostThatWasRelievedTakesBackWhatItCanKeepAndRests(long seed) {
+    Rig rig = Rig.seeded(seed, 8, 4, 32, BY_RACK, ROOMY);
     rig.hosts().forEach(host -> host.disk().capacity(1024 * MIB));
     rig.hosts().forEach(Machine::restart);
     rig.settle().populate(256, 200_000).settle();
@@ -182,11 +185,10 @@ class DiskTest {
     rig.group.check("use");
   }
 
-  /** Whether a tight host is sent more than fits is chance. Every seed must pass. */
   private static void onSeveralSeeds(LongPredicate story) {
-    assertThat(LongStream.rangeClosed(1, 6).filter(story).count())
-        .as("turned a copy away")
-        .isPositive();
+    assertThat(LongStream.rangeClosed(1, 6).filter(story.negate()))
+        .as("seeds that turned no copy away")
+        .isEmpty();
   }
 
   private static Rig frozen(Rig rig) {

@@ -18,6 +18,8 @@ import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardRun;
 import io.tenure.core.wire.ShardState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -63,23 +65,37 @@ public final class Backup {
       ports.probe().count("shard_batch_for_earlier_process");
       return;
     }
-    ShardBatchAck.Builder ack = ShardBatchAck.newBuilder().setId(batch.getId());
+    var remarks = new ArrayList<RunRemark>(batch.getRunsCount());
+    var tables = new int[batch.getRunsCount()];
     // An empty batch asks whether earlier ones were lost, so its answer must not overtake theirs.
     boolean needsSync = batch.getRunsCount() == 0;
     for (int index = 0; index < batch.getRunsCount(); index++) {
       Prefetcher.ahead(batch.getRunsList(), index, runs -> lookahead.forFollowing(runs, replicas));
       ShardRun run = batch.getRuns(index);
       needsSync |= run.hasStart() || run.getEntriesCount() > 0;
-      RunRemark remark = take(run);
-      if (!remark.equals(RunRemark.getDefaultInstance())) {
-        ack.addRemarks(remark.toBuilder().setRun(index));
+      remarks.add(take(run));
+      tables[index] = ShardId.unpack(run.getShard()).table();
+    }
+    long id = batch.getId();
+    if (needsSync) {
+      store.sync(() -> messenger.send(from.address(), ack(id, remarks, tables)));
+    } else {
+      messenger.send(from.address(), ack(id, remarks, tables));
+    }
+  }
+
+  /** The disk is judged only now, with all of the batch on it. */
+  private ShardBatchAck ack(long id, List<RunRemark> remarks, int[] tables) {
+    ShardBatchAck.Builder ack = ShardBatchAck.newBuilder().setId(id);
+    for (int index = 0; index < tables.length; index++) {
+      RunRemark remark = remarks.get(index);
+      String objection =
+          remark.getVerdict() == Verdict.TAKEN ? placementCheck.objection(tables[index]) : "";
+      if (!objection.isEmpty() || !remark.equals(RunRemark.getDefaultInstance())) {
+        ack.addRemarks(remark.toBuilder().setRun(index).setObjection(objection));
       }
     }
-    if (needsSync) {
-      store.sync(() -> messenger.send(from.address(), ack.build()));
-    } else {
-      messenger.send(from.address(), ack.build());
-    }
+    return ack.build();
   }
 
   private RunRemark take(ShardRun run) {
@@ -136,18 +152,13 @@ public final class Backup {
     }
     disk.commit(run.getCommitted());
     replica.raiseHorizon(run.getHorizon());
-    String objection = placementCheck.objection(ShardId.unpack(run.getShard()).table());
     MemoryState memory = placementCheck.memory();
     long has = asksFirst(run) ? disk.last() : 0;
-    if (has == 0
-        && objection.isEmpty()
-        && replica.complete()
-        && memory == MemoryState.MEMORY_ROOMY) {
+    if (has == 0 && replica.complete() && memory == MemoryState.MEMORY_ROOMY) {
       return RunRemark.getDefaultInstance();
     }
     return RunRemark.newBuilder()
         .setIncomplete(!replica.complete())
-        .setObjection(objection)
         .setMemory(memory)
         .setLast(has)
         .build();

@@ -40,6 +40,7 @@ public final class Primaries {
   private final Tail.Budget budget = Tail.Budget.forHost();
   private final Reports reports;
   private final Declines declines;
+  private final Loans loans;
   private final List<Consumer<PrimaryHandle>> listeners = new ArrayList<>();
 
   public Primaries(
@@ -49,7 +50,8 @@ public final class Primaries {
       Replicas replicas,
       Outbox outbox,
       PlacementCheck placementCheck,
-      Declines declines) {
+      Declines declines,
+      Loans loans) {
     this.ports = ports;
     this.controller = controller;
     this.map = map;
@@ -57,6 +59,7 @@ public final class Primaries {
     this.outbox = outbox;
     this.placementCheck = placementCheck;
     this.declines = declines;
+    this.loans = loans;
     reports = new Reports(ports.scheduler(), map);
   }
 
@@ -136,6 +139,7 @@ public final class Primaries {
   public void tick() {
     List.copyOf(byShard.values()).forEach(Primary::tick);
     outbox.dropUnusedLinks();
+    loans.tick();
   }
 
   public int uncommitted() {
@@ -152,6 +156,10 @@ public final class Primaries {
 
   Declines declines() {
     return declines;
+  }
+
+  Loans loans() {
+    return loans;
   }
 
   Probe probe() {

@@ -57,6 +57,10 @@ final class Primary {
   private final Tail tail;
   private final List<BackupProgress> backups = new ArrayList<>(2);
   private final Queue<Async<Done>> reads = new ArrayDeque<>(2);
+
+  /** One for each member, in the term's order; or none, if the table has no bound to keep. */
+  private List<Loan> loans = List.of();
+
   private ShardTerm term = ShardTerm.getDefaultInstance();
   private long termStartsAfter;
   private int counted;
@@ -135,6 +139,7 @@ final class Primary {
     for (ShardMember member : next.getMembersList().subList(1, next.getMembersCount())) {
       backups.add(new BackupProgress(this, host.outbox().link(member), member, start, asksFirst));
     }
+    followBound();
     syncSoon();
   }
 
@@ -274,13 +279,55 @@ final class Primary {
   Async<Done> append(List<Tail.Proposal> proposals, Need need) {
     long bytes = 0;
     for (Tail.Proposal proposal : proposals) {
-      replica.disk().append(proposal.entry());
       bytes += proposal.bytes();
+    }
+    Refusal noRoom = need == Need.RULES ? whyHasNoRoomFor(bytes) : null;
+    if (noRoom != null) {
+      host.probe().count("shard_save_without_room");
+      return Async.refused(noRoom);
+    }
+    for (Tail.Proposal proposal : proposals) {
+      replica.disk().append(proposal.entry());
     }
     int size = Math.clamp(bytes, 0, Integer.MAX_VALUE);
     Async<Done> result = tail.add(proposals, size, need);
+    for (Loan loan : loans) {
+      loan.spend(size);
+    }
     send(Arrears.workOf(size));
     return result;
+  }
+
+  private @Nullable Refusal whyHasNoRoomFor(long bytes) {
+    followBound();
+    Refusal worst = null;
+    for (int member = 0; member < loans.size(); member++) {
+      // Each is asked, so that one repeat is enough.
+      Refusal refusal = loans.get(member).whyCannotCover(bytes);
+      // A leaver that can never make room is not counted, and must not stop the shard's saves.
+      if (refusal != null && refusal.code() != ErrorCode.RULES_UNMET) {
+        worst = worst == null ? refusal : worst;
+      } else if (refusal != null && !term.getMembers(member).getLeaving()) {
+        worst = refusal;
+      }
+    }
+    return worst;
+  }
+
+  /** A class may gain or lose its bound within a term. */
+  private void followBound() {
+    int table = replica.id.table();
+    if (!host.loans().areNeededFor(table)) {
+      returnLoans();
+    } else if (loans.isEmpty()) {
+      loans = term.getMembersList().stream().map(each -> host.loans().from(each, table)).toList();
+      loans.forEach(loan -> loan.join(tail));
+    }
+  }
+
+  private void returnLoans() {
+    loans.forEach(loan -> loan.leave(tail));
+    loans = List.of();
   }
 
   private void send(long work) {
@@ -398,6 +445,9 @@ final class Primary {
       considerHorizon();
     }
     backups.forEach(BackupProgress::tick);
+    if (!resigned) {
+      followBound();
+    }
     long progress = tail.committed() + questions - reads.size();
     boolean waiting = tail.last() > tail.committed() || !reads.isEmpty();
     stalledTicks = waiting && progress == progressAtTick ? stalledTicks + 1 : 0;
@@ -448,6 +498,7 @@ final class Primary {
     }
     Async<Done> result = tail.commitFirst();
     replica.disk().commit(tail.committed());
+    loans.forEach(Loan::renewIfLow);
     if (result == null) {
       return;
     }
@@ -501,6 +552,7 @@ final class Primary {
   private void retireBackups() {
     backups.forEach(BackupProgress::retire);
     backups.clear();
+    returnLoans();
   }
 
   private static Refusal objected(ShardMember member, String rule) {

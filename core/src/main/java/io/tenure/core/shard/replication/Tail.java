@@ -85,6 +85,7 @@ final class Tail {
   private final Budget shared;
   private final List<Change> changes = new ArrayList<>();
   private long committed;
+  private long bytes;
 
   Tail(Budget shared, long committed) {
     this.shared = shared;
@@ -97,6 +98,11 @@ final class Tail {
 
   long last() {
     return committed + changes.size();
+  }
+
+  /** Of the entries that this primary appended, awaited or not. */
+  long bytes() {
+    return bytes;
   }
 
   boolean full() {
@@ -120,6 +126,7 @@ final class Tail {
     var result = new Async<Done>();
     change.result = result;
     changes.add(change);
+    bytes += change.size;
     own.add(1, change);
     shared.add(1, change);
     return result;
@@ -140,6 +147,7 @@ final class Tail {
   /** Returns what the first entry's caller waits on, if anyone still does. */
   @Nullable Async<Done> commitFirst() {
     committed++;
+    bytes -= peek();
     return takeResult(changes.removeFirst());
   }
 

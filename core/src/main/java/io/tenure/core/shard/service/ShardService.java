@@ -28,6 +28,7 @@ import io.tenure.core.shard.health.Judge;
 import io.tenure.core.shard.health.Lookout;
 import io.tenure.core.shard.replication.Backup;
 import io.tenure.core.shard.replication.Declines;
+import io.tenure.core.shard.replication.Loans;
 import io.tenure.core.shard.replication.Outbox;
 import io.tenure.core.shard.replication.Primaries;
 import io.tenure.core.shard.terms.TermIssuer;
@@ -90,7 +91,8 @@ public final class ShardService implements Shards {
             replicas,
             outbox,
             placementCheck,
-            new Declines(ports, controller, map));
+            new Declines(ports, controller, map),
+            new Loans(ports.scheduler(), messenger, controller, roster, placementCheck));
     failoverWaits = new FailoverWaits(ports.scheduler());
     primaries.onServe(handle -> failoverWaits.end(handle.shard()));
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;

@@ -1,0 +1,129 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.HostPolicy;
+import io.tenure.core.wire.RoomLent;
+import io.tenure.core.wire.RoomRecall;
+import io.tenure.core.wire.RoomRequest;
+import io.tenure.placement.Rule;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * Lends this host's room above each strict {@code freedisk} bound to the hosts that send it saves,
+ * itself among them. Each request replaces its sender's last loan, and one that is not renewed is
+ * forgotten. Half of the room is shared out unasked; the rest is for states that are larger than a
+ * share.
+ */
+final class Lender {
+  /** Twice what one host's primaries may have under way, so a roomy disk never holds them up. */
+  private static final long MOST_BYTES = 128 << 20;
+
+  private record Borrower(Peer process, int table) {}
+
+  private record Lent(long request, long bytes, long atNanos) {}
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Roster roster;
+  private final OwnDisk disk;
+  private final LongSupplier reservedBytes;
+  private final Map<Borrower, Lent> loans = new LinkedHashMap<>();
+  private final Set<Borrower> recalled = new HashSet<>();
+
+  /**
+   * @param reservedBytes what copies have been promised
+   */
+  Lender(
+      Ports ports, Messenger messenger, Roster roster, OwnDisk disk, LongSupplier reservedBytes) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.roster = roster;
+    this.disk = disk;
+    this.reservedBytes = reservedBytes;
+    messenger.serve(
+        RoomRequest.class,
+        Messenger.Scope.CLUSTER,
+        (from, request) -> Async.of(lend(from, request)));
+  }
+
+  private RoomLent lend(Peer from, RoomRequest request) {
+    int table = request.getTable();
+    var borrower = new Borrower(from, table);
+    Lent last = loans.get(borrower);
+    if (last != null && last.request() >= request.getNumber()) {
+      return RoomLent.getDefaultInstance();
+    }
+    loans.remove(borrower);
+    recalled.remove(borrower);
+    long reserved = reservedBytes.getAsLong();
+    long room = disk.roomBytes(table, reserved);
+    long unlent = Math.max(0, room - lentBytes(table));
+    int borrowers = Math.max(loans.size() + 1, roster.hosts().size());
+    long share = Math.min(MOST_BYTES, Math.min(room / borrowers, unlent) / 2);
+    long wanted = request.getUnderWayBytes() + request.getWantedBytes();
+    long bytes = wanted <= unlent ? Math.max(share, wanted) : share;
+    if (bytes < wanted) {
+      recallAbove(room / borrowers / 2);
+    }
+    // The borrower goes on spending its last loan until it has heard of this one.
+    long held = Math.max(bytes, request.getUnderWayBytes() + request.getUnspentBytes());
+    loans.put(borrower, new Lent(request.getNumber(), held, ports.scheduler().nowNanos()));
+
+    RoomLent.Builder lent = RoomLent.newBuilder().setBytes(bytes);
+    Rule rule = disk.excluding(table, reserved + room + 1, 0);
+    if (rule != null && bytes < wanted && request.getWantedBytes() > room / 2) {
+      lent.setMostBytes(room / 2)
+          .setShortage(
+              "%s is too near to breaking '%s' (%s)"
+                  .formatted(ports.self(), rule, rule.reading(disk.site(reserved))));
+    }
+    return lent.build();
+  }
+
+  /** What may yet be written for the table, and for those whose bound is no lower. */
+  long lentBytes(int table) {
+    long now = ports.scheduler().nowNanos();
+    loans
+        .entrySet()
+        .removeIf(
+            each ->
+                now - each.getValue().atNanos() > HostPolicy.LOAN_NANOS
+                    || isDown(each.getKey().process()));
+    recalled.retainAll(loans.keySet());
+    Int2LongMap byTable = new Int2LongOpenHashMap();
+    loans.forEach((borrower, lent) -> byTable.mergeLong(borrower.table(), lent.bytes(), Long::sum));
+    long room = disk.roomBytes(table, 0);
+    return byTable.int2LongEntrySet().stream()
+        .filter(each -> each.getIntKey() == table || disk.roomBytes(each.getIntKey(), 0) <= room)
+        .mapToLong(Int2LongMap.Entry::getLongValue)
+        .sum();
+  }
+
+  /** Loans that were made when there was more room would otherwise stand for seconds. */
+  void recallAbove(long bytes) {
+    loans.forEach(
+        (borrower, lent) -> {
+          if (lent.bytes() > bytes && recalled.add(borrower)) {
+            messenger.send(
+                borrower.process().address(),
+                RoomRecall.newBuilder().setTable(borrower.table()).build());
+          }
+        });
+  }
+
+  /** Its shards have other primaries, or are about to. */
+  private boolean isDown(Peer process) {
+    Roster.Host host = roster.host(process.name());
+    return host != null && !host.up() && host.peer().incarnation() == process.incarnation();
+  }
+}
