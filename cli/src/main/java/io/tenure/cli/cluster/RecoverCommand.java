@@ -44,8 +44,7 @@ final class RecoverCommand implements Runnable {
 
   @Option(
       names = "--ignore-silent",
-      description =
-          "After a rebuild: the spare and retired clusters that are silent are off for good.")
+      description = "After a rebuild: the clusters that do not answer are off for good.")
   boolean ignoreSilent;
 
   @Override
@@ -60,11 +59,7 @@ final class RecoverCommand implements Runnable {
       return;
     }
     if (ignoreSilent) {
-      var word = new ClusterRoutes.Consent();
-      out.print(
-          host.client().post("/v1/cluster/ignore-silent", word, ClusterRoutes.Consent.class),
-          () ->
-              "The rebuild goes on without them. `tenure status` shows when the cluster is open.");
+      ignoreSilent();
       return;
     }
     if (rebuild || !lose.isEmpty()) {
@@ -94,6 +89,20 @@ final class RecoverCommand implements Runnable {
                 .formatted(kept.version(), kept.summary()));
   }
 
+  private void ignoreSilent() {
+    ClusterRoutes.Ignored ignored =
+        host.client()
+            .post(
+                "/v1/cluster/ignore-silent",
+                new ClusterRoutes.Consent(),
+                ClusterRoutes.Ignored.class);
+    out.print(
+        ignored,
+        () ->
+            "The rebuild goes on without %s. `tenure status` shows when the cluster is open.\nThen retire and abandon those that are joined."
+                .formatted(list(ignored.clusters())));
+  }
+
   private static String risks(RecoveryPlan plan) {
     if (!plan.rebuild() && plan.lost().isEmpty()) {
       return "Cluster %s needs no recovery: its controller works and every host answers."
@@ -119,9 +128,9 @@ final class RecoverCommand implements Runnable {
           Make sure that the missing hosts are off, not just cut off: if they run on, there will be
           two clusters named %s.
 
-          Where the missing hosts alone could meet a class's rules, they may have saved writes that
-          no survivor has. Those shards are listed as lost, until you give them up or keep the older
-          copies. If the cluster has had other hosts than these, name them in --lose too.
+          Where the missing hosts may have saved writes that no survivor has, the shards are listed
+          as lost, until you give them up or keep the older copies.
+          If the cluster has had other hosts than these, name them in --lose too.
           """
               .formatted(plan.source(), plan.cluster()));
     }

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * one cluster cannot end up in different groups.
  */
 final class Acceptor {
+  private static final String DISOWNED =
+      "has a configuration that the group has decided anew, after a rebuild that took this cluster"
+          + " to be off for good. Retire the cluster, and form it again from empty folders";
+
   private final Parts parts;
   private final VoteMachine machine;
   private final Function<VoteCommand, Async<VoteAnswer>> commit;
@@ -50,6 +54,7 @@ final class Acceptor {
 
     parts.controller().rebuild().noteVoteFrom(this::state);
     parts.held().onChange(this::keepUp);
+    parts.held().onDisowned(() -> parts.controller().halt(DISOWNED));
     parts.controller().onLeadership(this::keepUp);
   }
 
@@ -121,6 +126,11 @@ final class Acceptor {
           ErrorCode.INVALID,
           "the group has been upgraded, and the host that was asked for this change has not; ask a host of a joined cluster");
     }
+    if (!parts
+        .held()
+        .admits(command.hasPrepare() ? command.getPrepare().getBase() : command.getLearn())) {
+      throw new Refusal(ErrorCode.CONFLICT, "its configuration has another history");
+    }
     return commit.apply(command);
   }
 
@@ -136,7 +146,10 @@ final class Acceptor {
   private void machineChanged() {
     if (state().getRolledBack()) {
       // Its objects have most likely been put back too, and may live on elsewhere.
-      parts.controller().halt();
+      parts
+          .controller()
+          .halt(
+              "has forgotten a vote, so its disk was put back. If its cluster has no leader, see `tenure cluster recover`");
     }
     if (parts.settings().forwardOnReceipt() || parts.held().version() == 0) {
       parts.held().adopt(configuration());

@@ -43,6 +43,7 @@ public final class GroupMember implements Group {
   private final Seeds seeds;
   private final Acceptor acceptor;
   private final Relearning relearning;
+  private final Witnesses witnesses;
   private final Standing standing;
   private final Protections protections;
   private final LeaseGrantor grantor;
@@ -76,9 +77,11 @@ public final class GroupMember implements Group {
     parts = new Parts(ports, settings, messenger, controller, knowledge, gossip, calls);
     acceptor = new Acceptor(parts);
     protections = new Protections(parts, acceptor);
-    relearning = new Relearning(parts, acceptor);
+    var otherEras = new OtherEras(parts);
+    relearning = new Relearning(parts, acceptor, otherEras);
+    witnesses = new Witnesses(parts);
     var proposer = new Proposer(parts, acceptor);
-    standing = new Standing(parts, acceptor, new Finisher(parts, acceptor, proposer));
+    standing = new Standing(parts, acceptor, new Finisher(parts, acceptor, proposer), otherEras);
     grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), envoy);
     lease = new HostLease(parts, roster, acceptor, contacts);
     settlement = new Settlement(parts, acceptor, grantor);
@@ -102,14 +105,23 @@ public final class GroupMember implements Group {
     return operator;
   }
 
+  /** Whether the controller was rebuilt, and has yet to ask the other clusters what it forgot. */
+  public boolean abstains() {
+    return acceptor.abstains();
+  }
+
   /** On a rebuilt controller's leader: what it waits for before it votes again; null if nothing. */
   public @Nullable String whyAbstaining() {
     return relearning.obstacle();
   }
 
-  /** Has a rebuilt controller vote again though spare or retired clusters do not answer. */
-  public Async<Done> ignoreSilentClusters() {
+  /** Has a rebuilt controller vote again without the clusters that do not answer. Names them. */
+  public Async<List<String>> ignoreSilentClusters() {
     return Async.attempt(relearning::ignoreSilent);
+  }
+
+  public Witnesses witnesses() {
+    return witnesses;
   }
 
   /** Whether no host is active with a version before this host's, as far as this host knows. */
@@ -251,6 +263,7 @@ public final class GroupMember implements Group {
       acceptor.keepUp();
       relearning.review();
       standing.renew();
+      witnesses.review();
       settlement.review();
       grantor.forgetExpired();
     }

@@ -1,14 +1,19 @@
 package io.tenure.core.config;
 
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.gossip.ClusterCalls;
 import io.tenure.core.gossip.Gossip;
 import io.tenure.core.gossip.HeldConfiguration;
 import io.tenure.core.gossip.Knowledge;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Seat;
+import java.util.List;
 
 /** What the protocols of this package all stand on. */
 record Parts(
@@ -38,6 +43,14 @@ record Parts(
 
   long clusterId() {
     return controller.clusterId();
+  }
+
+  /** The other joined clusters whose release keeps what they hear of this one. */
+  List<Seat> witnesses(Configuration configuration) {
+    return Seats.joined(configuration).stream()
+        .filter(seat -> seat.getClusterId() != clusterId())
+        .filter(seat -> knowledge.cards().release(seat.getClusterId()).atLeast(Release.V0_3_1))
+        .toList();
   }
 
   void count(String event) {

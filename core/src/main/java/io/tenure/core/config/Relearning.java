@@ -6,6 +6,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterCard;
+import io.tenure.core.wire.ClusterIds;
 import io.tenure.core.wire.ConfigBallot;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
@@ -15,7 +16,10 @@ import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,10 +39,13 @@ final class Relearning {
 
   private final Parts parts;
   private final Acceptor acceptor;
+  private final OtherEras otherEras;
+  private List<String> hearOtherEra = List.of();
   private boolean running;
   private final Set<String> silent = new TreeSet<>();
 
-  Relearning(Parts parts, Acceptor acceptor) {
+  Relearning(Parts parts, Acceptor acceptor, OtherEras otherEras) {
+    this.otherEras = otherEras;
     this.parts = parts;
     this.acceptor = acceptor;
     acceptor.onChange(this::review);
@@ -55,14 +62,23 @@ final class Relearning {
     }
     running = true;
     LOG.info("abstaining on configuration {} until others are asked", base.getVersion() + 1);
-    poll(base, ConfigBallot.getDefaultInstance())
+    requireNoOtherEra(base)
+        .then(alone -> poll(base, ConfigBallot.getDefaultInstance()))
         .then(answers -> fence(base, answers))
         .always(() -> running = false);
   }
 
   /** On the leader: why it still abstains, if an operator can end that; otherwise null. */
   @Nullable String obstacle() {
-    return silent.isEmpty() || !acceptor.abstains()
+    if (!acceptor.abstains()) {
+      return null;
+    }
+    if (!hearOtherEra.isEmpty()) {
+      return ("%s have lately heard from its controller of before the rebuild; if that lasts, hosts"
+              + " that were declared lost are only cut off, and must be switched off")
+          .formatted(hearOtherEra);
+    }
+    return silent.isEmpty()
         ? null
         : ("too few clusters remember the last vote, and %s may have heard its outcome but do not"
                 + " answer; start them, or if they are off for good, run `tenure cluster recover"
@@ -70,13 +86,59 @@ final class Relearning {
             .formatted(silent);
   }
 
-  /** An operator's word that no silent cluster has a later version. */
-  Async<Done> ignoreSilent() {
+  /** An operator's word that the clusters which are silent now are off for good. Names them. */
+  Async<List<String>> ignoreSilent() {
     if (!acceptor.abstains() || !parts.controller().clusterRuns(Release.V0_3_1)) {
       throw new Refusal(
           ErrorCode.INVALID, "this cluster has no rebuild that waits for other clusters' answers");
     }
-    return acceptor.commit(VoteCommand.newBuilder().setIgnoreSilent(true)).map(_ -> Done.DONE);
+    Configuration base = acceptor.configuration();
+    var others = new TreeMap<Long, String>();
+    electors(base).forEach(seat -> others.put(seat.getClusterId(), seat.getCluster()));
+    bystanders(base).forEach(card -> others.put(card.getId(), card.getName()));
+    var off = new TreeMap<>(others);
+    return Async.all(
+            others.keySet().stream()
+                .map(id -> survey(id).handle(reply -> answered(off, id), silence -> Async.DONE))
+                .toList())
+        .then(_ -> ignore(base, off));
+  }
+
+  private static Async<Done> answered(Map<Long, String> off, long cluster) {
+    off.remove(cluster);
+    return Async.DONE;
+  }
+
+  private Async<List<String>> ignore(Configuration base, Map<Long, String> off) {
+    List<String> names = off.values().stream().sorted().toList();
+    if (off.isEmpty()) {
+      throw new Refusal(ErrorCode.INVALID, "every cluster answers, so none was passed over");
+    }
+    List<Seat> joined = Seats.joined(base);
+    if (joined.stream().filter(seat -> off.containsKey(seat.getClusterId())).count() * 2
+        >= joined.size()) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          ("without %s no majority of the joined clusters is left to record the rebuild. Start or"
+                  + " recover them; if nothing is left of them, found a new group and restore a backup")
+              .formatted(names));
+    }
+    var word = ClusterIds.newBuilder().addAllIds(off.keySet());
+    return acceptor.commit(VoteCommand.newBuilder().setIgnore(word)).map(_ -> names);
+  }
+
+  /** Two controllers of one cluster would both vote, and both grant. */
+  private Async<Done> requireNoOtherEra(Configuration base) {
+    return otherEras
+        .stillHeardBy(base)
+        .map(
+            clusters -> {
+              hearOtherEra = clusters;
+              if (!clusters.isEmpty()) {
+                throw new Refusal(ErrorCode.UNAVAILABLE, "its earlier controller may still run");
+              }
+              return Done.DONE;
+            });
   }
 
   private Async<VoteAnswer> fence(Configuration base, List<VoteAnswer> seen) {
@@ -100,29 +162,44 @@ final class Relearning {
             });
   }
 
-  /** Enough clusters that have forgotten nothing; failing that, every one that there is. */
+  /**
+   * Enough clusters that have forgotten nothing; failing that, every one that there is, but for
+   * those that are silent and said to be off for good.
+   */
   private Async<List<VoteAnswer>> poll(Configuration base, ConfigBallot ballot) {
-    List<Seat> joined = Seats.joined(base);
-    List<Async<VoteAnswer>> answers =
-        joined.stream()
-            .filter(seat -> seat.getClusterId() != parts.clusterId())
-            .map(seat -> prepare(seat, base, ballot))
-            .toList();
-    int needed = joined.size() - joined.size() / 2;
+    List<Async<Optional<VoteAnswer>>> answers =
+        electors(base).stream().map(seat -> prepare(seat, base, ballot)).toList();
+    int joined = Seats.joined(base).size();
+    int needed = joined - joined / 2;
     Async<List<VoteAnswer>> enough =
         needed > answers.size()
             ? Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "it is the only joined cluster"))
             : Async.first(
                 needed, answers.stream().map(each -> each.map(Relearning::sure)).toList());
     return enough.recover(
-        tooFew -> Async.all(answers).then(all -> askBystanders(base).map(_ -> all)));
+        tooFew -> {
+          Async<Done> nothingLater = askBystanders(base);
+          return Async.all(answers)
+              .then(all -> nothingLater.map(_ -> all.stream().flatMap(Optional::stream).toList()));
+        });
+  }
+
+  private List<Seat> electors(Configuration base) {
+    return Seats.joined(base).stream()
+        .filter(seat -> seat.getClusterId() != parts.clusterId())
+        .toList();
   }
 
   /** Spare and retired clusters have no vote, but they hear of each version, and may be in it. */
+  private List<ClusterCard> bystanders(Configuration base) {
+    return parts.knowledge().cards().all().stream()
+        .filter(card -> isBystander(base, card.getId()))
+        .toList();
+  }
+
   private Async<Done> askBystanders(Configuration base) {
     return Async.all(
-            parts.knowledge().cards().all().stream()
-                .filter(card -> isBystander(base, card.getId()))
+            bystanders(base).stream()
                 .map(card -> requireNothingLater(card, base.getVersion()))
                 .toList())
         .map(_ -> Done.DONE);
@@ -136,45 +213,59 @@ final class Relearning {
   }
 
   private Async<Done> requireNothingLater(ClusterCard card, long version) {
-    var request = SurveyRequest.newBuilder().setTo(card.getId()).build();
-    return parts
-        .calls()
-        .call(card.getId(), request, SurveyReply.class)
-        .handle(
+    return unlessIgnored(card.getId(), card.getName(), survey(card.getId()))
+        .map(
             reply -> {
-              silent.remove(card.getName());
-              if (reply.getVersion() > version) {
-                acceptor.catchUp(reply.getVersion());
+              long theirs = reply.map(SurveyReply::getVersion).orElse(version);
+              if (theirs > version) {
+                acceptor.catchUp(theirs);
                 throw new Refusal(ErrorCode.UNAVAILABLE, card.getName() + " has a later version");
               }
-              return Async.DONE;
-            },
-            silence -> {
-              silent.add(card.getName());
-              return acceptor.state().getIgnoresSilent() ? Async.DONE : Async.refused(silence);
+              return Done.DONE;
             });
   }
 
-  private Async<VoteAnswer> prepare(Seat seat, Configuration base, ConfigBallot ballot) {
+  private Async<SurveyReply> survey(long cluster) {
+    var request = SurveyRequest.newBuilder().setTo(cluster).build();
+    return parts.calls().call(cluster, request, SurveyReply.class);
+  }
+
+  /** Empty for a silence that an operator has vouched for. */
+  private <R> Async<Optional<R>> unlessIgnored(long cluster, String name, Async<R> call) {
+    return call.handle(
+        reply -> {
+          silent.remove(name);
+          return Async.of(Optional.of(reply));
+        },
+        silence -> {
+          if (acceptor.state().getIgnoredList().contains(cluster)) {
+            silent.remove(name);
+            return Async.of(Optional.empty());
+          }
+          silent.add(name);
+          return Async.refused(silence);
+        });
+  }
+
+  private Async<Optional<VoteAnswer>> prepare(Seat seat, Configuration base, ConfigBallot ballot) {
     var prepare = VoteCommand.Prepare.newBuilder().setBase(base).setBallot(ballot);
     var command = VoteCommand.newBuilder().setTo(seat.getClusterId()).setPrepare(prepare).build();
-    return parts
-        .calls()
-        .call(seat.getClusterId(), command, VoteAnswer.class)
+    Async<VoteAnswer> call = parts.calls().call(seat.getClusterId(), command, VoteAnswer.class);
+    return unlessIgnored(seat.getClusterId(), seat.getCluster(), call)
         .map(
             answer -> {
-              if (answer.getVersion() != base.getVersion()) {
-                acceptor.catchUp(answer.getVersion());
-                throw Round.objection(seat, "is at version " + answer.getVersion());
+              long version = answer.map(VoteAnswer::getVersion).orElse(base.getVersion());
+              if (version != base.getVersion()) {
+                acceptor.catchUp(version);
+                throw Round.objection(seat, "is at version " + version);
               }
               return answer;
             });
   }
 
-  private static VoteAnswer sure(VoteAnswer answer) {
-    if (answer.getOutcome() == VoteAnswer.Outcome.ABSTAINS) {
-      throw new Refusal(ErrorCode.UNAVAILABLE, "it was recovered too");
-    }
-    return answer;
+  private static VoteAnswer sure(Optional<VoteAnswer> answer) {
+    return answer
+        .filter(given -> given.getOutcome() != VoteAnswer.Outcome.ABSTAINS)
+        .orElseThrow(() -> new Refusal(ErrorCode.UNAVAILABLE, "it is off, or was recovered too"));
   }
 }

@@ -26,14 +26,24 @@ final class Standing {
   private final SeatLease lease = new SeatLease();
   private long askedVersion;
 
-  Standing(Parts parts, Acceptor acceptor, Finisher finisher) {
+  Standing(Parts parts, Acceptor acceptor, Finisher finisher, OtherEras otherEras) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.finisher = finisher;
     parts
         .calls()
         .serveAtLeader(
-            StandingRequest.class, StandingReply.class, StandingRequest::getTo, this::answer);
+            StandingRequest.class,
+            StandingReply.class,
+            StandingRequest::getTo,
+            (from, request) ->
+                request.getCluster().isEmpty()
+                    ? request.toBuilder().setCluster(from.cluster()).build()
+                    : request,
+            request -> {
+              otherEras.heard(request.getCluster(), request.getEra());
+              return answer(request);
+            });
     parts.controller().onLeadership(() -> ask(QUICK_RETRIES));
     acceptor.onChange(
         () -> {
@@ -74,7 +84,11 @@ final class Standing {
   }
 
   private Async<StandingReply> ask(Seat seat, long version) {
-    var request = StandingRequest.newBuilder().setTo(seat.getClusterId()).setVersion(version);
+    var request =
+        StandingRequest.newBuilder()
+            .setTo(seat.getClusterId())
+            .setVersion(version)
+            .setEra(parts.controller().era());
     return parts
         .calls()
         .call(seat.getClusterId(), request.build(), StandingReply.class)

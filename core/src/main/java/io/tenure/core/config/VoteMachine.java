@@ -10,6 +10,7 @@ import io.tenure.core.wire.VoteAnswer.Outcome;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.core.wire.VoteState;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -42,7 +43,7 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
           case ACCEPT -> accept(command.getAccept());
           case RELEARN -> relearn(command.getRelearn());
           case WITHDRAW -> withdraw(command.getWithdraw());
-          case IGNORE_SILENT -> ignoreSilent();
+          case IGNORE -> ignore(command.getIgnore().getIdsList());
           case STEP_NOT_SET -> Outcome.ABSTAINS;
         };
     if (!state.equals(before)) {
@@ -74,7 +75,7 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
         state.toBuilder()
             .setDoubtful(true)
             .clearRelearned()
-            .clearIgnoresSilent()
+            .clearIgnored()
             .clearRolledBack()
             .build());
   }
@@ -164,8 +165,8 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
     return Outcome.AGREED;
   }
 
-  private Outcome ignoreSilent() {
-    state = state.toBuilder().setIgnoresSilent(state.getDoubtful()).build();
+  private Outcome ignore(List<Long> clusters) {
+    state = state.toBuilder().clearIgnored().addAllIgnored(clusters).build();
     return Outcome.AGREED;
   }
 

@@ -160,6 +160,7 @@ final class Census {
             .setDisk(identity.disk())
             .setGroup(messenger.group())
             .setRelease(ports.release().number())
+            .setAdmitted(roster.admitted())
             .setFounder(founder);
     if (identity.clusterId() == 0) {
       contacts.seeds().forEach(seed -> report.addSeeds(seed.text()));

@@ -191,6 +191,17 @@ public final class ClusterController implements Controller {
   }
 
   @Override
+  public Async<Done> distrustRebuild(long era) {
+    var outdated = PendingRebuild.newBuilder().setEra(era).setRolledBack(true).build();
+    return noteRebuild.apply(outdated).map(_ -> Done.DONE);
+  }
+
+  @Override
+  public long era() {
+    return machines.era();
+  }
+
+  @Override
   public void leaveErasBefore(long era) {
     if (era > identity.era()) {
       ports.probe().count("controller_left_behind");
@@ -199,9 +210,9 @@ public final class ClusterController implements Controller {
   }
 
   @Override
-  public void halt() {
+  public void halt(String why) {
     if (!isLeftBehind()) {
-      LOG.error("{} has forgotten a vote, so its disk was put back. {}", ports.self(), REBUILD);
+      LOG.error("{} {}", ports.self(), why);
       leaveErasBefore(machines.era() + 1);
     }
   }

@@ -61,8 +61,18 @@ public interface Controller {
   /** On the leader: lets the shards open, and sessions begin, after the rebuild of that era. */
   Async<Done> endRebuild(long era);
 
-  /** Stops this host, whose controller is known to have been rolled back, until a rebuild. */
-  void halt();
+  /** On the leader: notes that the survivors of that rebuild are from an earlier day. */
+  Async<Done> distrustRebuild(long era);
+
+  /** That of the state that this host has applied. Founding and each rebuild begin one. */
+  long era();
+
+  /**
+   * Stops this host until a rebuild, as its controller's state is known to be false.
+   *
+   * @param why the rest of a sentence that begins with the host's name
+   */
+  void halt(String why);
 
   /** Takes no further part in the controller as it was before the rebuild that began that era. */
   void leaveErasBefore(long era);

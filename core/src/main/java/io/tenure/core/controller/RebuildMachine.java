@@ -26,10 +26,16 @@ public final class RebuildMachine
 
   RebuildMachine() {}
 
-  static ControlCommand begin(long era, List<RosterHost> lost) {
+  static ControlCommand begin(long era, List<RosterHost> lost, boolean restarted) {
     return ControlCommand.newBuilder()
         .setMachine(NAME)
-        .setBody(PendingRebuild.newBuilder().setEra(era).addAllLost(lost).build().toByteString())
+        .setBody(
+            PendingRebuild.newBuilder()
+                .setEra(era)
+                .addAllLost(lost)
+                .setRestarted(restarted)
+                .build()
+                .toByteString())
         .build();
   }
 
@@ -59,9 +65,20 @@ public final class RebuildMachine
   public PendingRebuild apply(long position, PendingRebuild command) {
     if (command.getOver()) {
       state = command.getEra() == state.getEra() ? NONE : state;
+    } else if (command.getRolledBack()) {
+      state =
+          command.getEra() == state.getEra()
+              ? state.toBuilder().setRolledBack(true).build()
+              : state;
     } else if (pending() != null) {
       // No shard has opened since the last rebuild, so its doubts stand too.
-      state = state.toBuilder().setEra(command.getEra()).addAllLost(command.getLostList()).build();
+      state =
+          state.toBuilder()
+              .addEarlierEras(state.getEra())
+              .setEra(command.getEra())
+              .addAllLost(command.getLostList())
+              .setRestarted(state.getRestarted() || command.getRestarted())
+              .build();
     } else {
       state =
           command.toBuilder()

@@ -35,6 +35,9 @@ final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final long CALL_NANOS = Duration.ofSeconds(40).toNanos();
 
+  /** Eras are about 2³² apart, and a cluster's 511 rebuilds must fit into 2³⁹ positions. */
+  private static final long ERAS_TO_A_POSITION = 16;
+
   private final Ports ports;
   private final Messenger messenger;
   private final Identity identity;
@@ -226,14 +229,27 @@ final class Recovery {
               return founder
                   .found(
                       identity.clusterId(),
-                      ControlFounding.newBuilder().setEra(era).build(),
+                      founding(era),
                       ControlBatch.newBuilder()
                           .addCommands(ReleaseFloor.command(Release.V0_3_1))
-                          .addCommands(RebuildMachine.begin(era, withoutDisks(plan, fenced)))
+                          .addCommands(
+                              RebuildMachine.begin(
+                                  era,
+                                  withoutDisks(plan, fenced),
+                                  fenced.hosts().stream().noneMatch(HostReport::getAdmitted)))
                           .addCommands(lose(plan.getLostList())),
                       fenced)
                   .map(done -> plan);
             });
+  }
+
+  /**
+   * Positions rise with eras, so that this rebuild deals out none that an earlier one has, of which
+   * these survivors know nothing.
+   */
+  private ControlFounding founding(long era) {
+    long skip = (era - consensus.knows().getEra()) / ERAS_TO_A_POSITION;
+    return ControlFounding.newBuilder().setEra(era).setFurtherSkip(skip).build();
   }
 
   /** The lost hosts, and those that run from another folder than the roster has for them. */

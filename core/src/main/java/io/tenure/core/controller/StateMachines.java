@@ -158,7 +158,7 @@ final class StateMachines implements Machine {
       shardCount = founding.getShardCount();
       position = Math.max(position, founding.getFirstPosition());
     } else {
-      position += RECOVERY_SKIP;
+      position += RECOVERY_SKIP + founding.getFurtherSkip();
       machines.values().forEach(registered -> registered.machine().recovered(position));
     }
   }

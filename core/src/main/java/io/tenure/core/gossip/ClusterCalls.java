@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.Message;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
@@ -13,6 +14,7 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +55,21 @@ public final class ClusterCalls {
   /** Has this cluster's leader answer a kind of request, once it has made sure that it leads. */
   public <Q extends Message, R extends Message> void serveAtLeader(
       Class<Q> type, Class<R> replyType, ToLongFunction<Q> to, Function<Q, Async<R>> handler) {
+    serveAtLeader(type, replyType, to, (_, request) -> request, handler);
+  }
+
+  /** The same. The leader may not see the sender, so {@code noteSender} can add that. */
+  public <Q extends Message, R extends Message> void serveAtLeader(
+      Class<Q> type,
+      Class<R> replyType,
+      ToLongFunction<Q> to,
+      BiFunction<Peer, Q, Q> noteSender,
+      Function<Q, Async<R>> handler) {
     messenger.serve(
         type,
         Messenger.Scope.GROUP,
-        (from, request) -> {
+        (from, sent) -> {
+          Q request = noteSender.apply(from, sent);
           requireAddressedHere(to.applyAsLong(request));
           if (controller.leading()) {
             return controller.confirmLeadership().then(confirmed -> handler.apply(request));

@@ -36,6 +36,7 @@ public final class HeldConfiguration {
   private final TreeMap<Long, Long> heldSinceNanos = new TreeMap<>();
   private Configuration synced = Configuration.getDefaultInstance();
   private Configuration newest;
+  private Runnable disowned = () -> {};
 
   HeldConfiguration(Ports ports, Messenger messenger, Supplier<Release> oldestReader) {
     this.oldestReader = oldestReader;
@@ -66,13 +67,30 @@ public final class HeldConfiguration {
   /** Takes a decided configuration, if it is later. The first one binds this host to its group. */
   public void adopt(Configuration decided) {
     boolean ours = newest.getVersion() == 0 || newest.getGroup() == decided.getGroup();
-    if (ours && decided.getVersion() > newest.getVersion()) {
+    if (ours && admits(decided) && decided.getVersion() > newest.getVersion()) {
       boolean idle = newest.getVersion() == version();
       newest = Folding.fold(decided);
       if (idle) {
         sync();
       }
     }
+  }
+
+  /** Called on meeting a rebuild that went on without a version that this host has. */
+  public void onDisowned(Runnable listener) {
+    disowned = listener;
+  }
+
+  /** False of a decided configuration of this group whose history contradicts this host's. */
+  public boolean admits(Configuration decided) {
+    if (decided.getGroup() != newest.getGroup() || !Lineage.forked(newest, decided)) {
+      return true;
+    }
+    ports.probe().count("configuration_fork_refused");
+    if (Lineage.lacksRebuildOf(newest, decided)) {
+      ports.scheduler().soon(disowned);
+    }
+    return false;
   }
 
   /** Whether the version, or a later one, is here or on its way to the disk. */

@@ -95,6 +95,7 @@ public final class Knowledge {
         .setGroup(held.get().getGroup())
         .setVersion(held.version())
         .setRelease(release.number())
+        .setLastRebuild(Lineage.lastRebuild(held.get()))
         .setSettled(settled)
         .setFactsHash(facts.hash())
         .setCardsHash(cards.hash());
@@ -103,7 +104,12 @@ public final class Knowledge {
   /** What a host with that digest may lack. */
   GossipNews.Builder newsFor(GossipDigest theirs) {
     GossipNews.Builder news = news();
-    if (held.version() > theirs.getVersion()) {
+    // One that is as far on, and lacks a rebuild, must see that its history is another.
+    boolean mayBeForked =
+        theirs.hasLastRebuild()
+            && held.get().getRebuildsCount() > 0
+            && theirs.getLastRebuild() != Lineage.lastRebuild(held.get());
+    if (held.version() > theirs.getVersion() || mayBeForked) {
       news.setConfiguration(Folding.spelledFor(new Release(theirs.getRelease()), held.get()));
     }
     if (settled > theirs.getSettled()) {

@@ -2,6 +2,7 @@ package io.tenure.core.layout;
 
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
+import io.tenure.core.config.Witnesses;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.controller.Controller;
@@ -17,6 +18,7 @@ import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.Rebuild;
+import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.wire.ShardRebuilt;
 import io.tenure.core.wire.ShardState;
 import io.tenure.protocol.wire.ErrorCode;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class Aftermath {
   private static final long REVIEW_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** How often silent witnesses are asked, before the rebuild makes do without them. */
+  private static final int HEARINGS = 4;
+
   private final String cluster;
   private final Controller controller;
   private final GroupMember group;
@@ -42,6 +47,7 @@ public final class Aftermath {
   private final Coalesced review;
   private Async<?> step = Async.DONE;
   private String obstacle = "";
+  private int unansweredHearings;
 
   public Aftermath(
       Ports ports, Controller controller, GroupMember group, ShardMap map, Sessions sessions) {
@@ -54,6 +60,7 @@ public final class Aftermath {
     controller.rebuild().onChange(this::wake);
     controller.onLeadership(this::wake);
     group.onChange(this::wake);
+    map.onChange(shards -> shards.forEach(this::tellWitnesses));
   }
 
   /** Why the cluster serves nothing yet, for an operator; null unless that is due to a rebuild. */
@@ -67,6 +74,13 @@ public final class Aftermath {
             : "if that lasts, see `tenure status` at its controller's leader";
     return "cluster %s was rebuilt, and opens once earlier leases have ended and a majority of the clusters has recorded that%s"
         .formatted(cluster, why.isEmpty() ? "" : "; " + why);
+  }
+
+  private void tellWitnesses(ShardId shard) {
+    ShardState state = map.state(shard);
+    if (state != null && shard.table() != ShardId.DIRECTORY && Terms.canSave(state.getOpen())) {
+      group.witnesses().noteSavingTerm(shard.table(), state.getOpen().getNumber());
+    }
   }
 
   private void wake() {
@@ -125,14 +139,45 @@ public final class Aftermath {
     if (!group.groupRuns(Release.V0_3)) {
       throw new Refusal(ErrorCode.CHANGE_PENDING, "every cluster must first run 0.3 or later");
     }
+    // The others could record it alone, while the hosts that were declared lost still serve.
+    if (group.abstains()) {
+      throw new Refusal(ErrorCode.UNAVAILABLE, "it asks the other clusters what it has forgotten");
+    }
+    if (!pending.getRolledBack() && missedALoss(pending, base)) {
+      return controller.distrustRebuild(pending.getEra());
+    }
+    return group.witnesses().hear().then(others -> record(pending, base, others));
+  }
+
+  /** Whether the cluster was rebuilt, or gave shards up, and these survivors never heard of it. */
+  private boolean missedALoss(PendingRebuild pending, Configuration base) {
+    List<Long> ownVersions =
+        base.getRebuildsList().stream()
+            .filter(rebuild -> pending.getEarlierErasList().contains(rebuild.getControllerEra()))
+            .map(Rebuild::getVersion)
+            .toList();
+    return base.getLossesList().stream()
+        .filter(loss -> loss.getClusterId() == controller.clusterId())
+        .map(ShardLoss::getVersion)
+        .anyMatch(version -> version > pending.getKnownVersion() && !ownVersions.contains(version));
+  }
+
+  private Async<?> record(PendingRebuild pending, Configuration base, Witnesses.Testimony others) {
+    unansweredHearings = others.awaitsMore() ? unansweredHearings + 1 : 0;
+    if (others.awaitsMore() && unansweredHearings < HEARINGS) {
+      throw new Refusal(ErrorCode.UNAVAILABLE, "it asks the other clusters what it last saved");
+    }
+    long knownTerm =
+        map.states().stream().mapToLong(state -> state.getOpen().getNumber()).max().orElse(0);
     Rebuild.Builder facts =
         Rebuild.newBuilder()
             .setClusterId(controller.clusterId())
             .setControllerEra(pending.getEra())
-            .setKnownVersion(wentOnWithoutSurvivors(pending) ? 0 : pending.getKnownVersion());
+            .setKnownVersion(wholeIn(pending));
     if (base.getSeatsList().stream()
         .anyMatch(seat -> seat.getClusterId() == facts.getClusterId())) {
-      facts.addAllOlderTables(OlderTables.of(cluster, pending, base.getClassesList()));
+      facts.addAllOlderTables(
+          OlderTables.of(cluster, pending, base.getClassesList(), knownTerm, others));
     }
     var change = new Change.Rebuilt(cluster, controller.shardCount(), facts.build());
     return group
@@ -140,12 +185,18 @@ public final class Aftermath {
         .change(new ChangeRequest(change, base.getVersion(), "", "cluster recover", false));
   }
 
-  /** If so, a surviving disk may be much older than the configuration that the survivors knew. */
-  private boolean wentOnWithoutSurvivors(PendingRebuild pending) {
+  /**
+   * A version under which the survivors had every record, so that nothing has left unknown to them
+   * for a seat that was retired by then. The last that they knew may not have reached every
+   * primary.
+   */
+  private long wholeIn(PendingRebuild pending) {
     List<String> lost = pending.getLostList().stream().map(host -> host.getName()).toList();
-    return map.states().stream()
-        .map(ShardState::getOpen)
-        .anyMatch(open -> Terms.isShortHanded(open) && lost.containsAll(Terms.hosts(open)));
+    boolean whole =
+        map.states().stream()
+            .filter(state -> table(state) != ShardId.DIRECTORY)
+            .noneMatch(state -> lost.containsAll(state.getCompleteList()));
+    return whole ? Math.max(0, pending.getKnownVersion() - 1) : 0;
   }
 
   /** The shards whose older copies an operator has since agreed to. */

@@ -1,5 +1,6 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.config.Witnesses;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
@@ -18,19 +19,33 @@ import java.util.stream.Stream;
 
 /**
  * The classes of which a rebuild's survivors may lack acknowledged writes. No survivor can tell
- * whether the lost hosts worked on without it, so all that counts is whether they could have.
+ * whether the lost hosts worked on without it. So it counts whether they could have, as far as it
+ * knows them, and whether the other clusters have heard that they did.
  */
 final class OlderTables {
   private OlderTables() {}
 
-  /** Their rules count both as the survivors knew them and as they are in {@code classes}. */
-  static List<Integer> of(String cluster, PendingRebuild rebuild, List<ObjectClass> classes) {
+  /**
+   * Their rules count both as the survivors knew them and as they are in {@code classes}.
+   *
+   * @param knownTerm the latest that the survivors know to have opened, of any shard
+   */
+  static List<Integer> of(
+      String cluster,
+      PendingRebuild rebuild,
+      List<ObjectClass> classes,
+      long knownTerm,
+      Witnesses.Testimony others) {
+    // While the survivors were down, hosts, tags and rules may all have changed.
+    boolean unaccounted = rebuild.getRestarted() && rebuild.getLostCount() > 0 && !others.vouches();
     var lost = new TreeMap<String, RosterHost>();
     rebuild.getLostList().forEach(host -> lost.putIfAbsent(host.getName(), host));
     return Stream.concat(rebuild.getKnownClassesList().stream(), classes.stream())
         .filter(
             type ->
                 rebuild.getRolledBack()
+                    || unaccounted
+                    || others.latestSavingTerm(type.getTable()) > knownTerm
                     || couldCommitAlone(cluster, lost.values(), Tables.Table.of(type).policy()))
         .map(ObjectClass::getTable)
         .distinct()

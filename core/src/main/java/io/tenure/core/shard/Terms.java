@@ -71,6 +71,11 @@ public final class Terms {
     return term.getMembersCount() < term.getReplicas();
   }
 
+  /** Whether its members may acknowledge a whole record. */
+  public static boolean canSave(ShardTerm term) {
+    return term.getUnmet().isEmpty() && !isShortHanded(term);
+  }
+
   public static boolean isRecoveringDirectory(ShardState state) {
     return state.getRecovering() && state.getPlacement().getTable() == ShardId.DIRECTORY;
   }

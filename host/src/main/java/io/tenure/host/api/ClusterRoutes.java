@@ -26,6 +26,9 @@ public final class ClusterRoutes implements RouteSet {
   /** The answer to {@code POST /v1/cluster/keep-older}: the configuration that says so. */
   public record Kept(long version, String summary) {}
 
+  /** The answer to {@code POST /v1/cluster/ignore-silent}: those that did not answer. */
+  public record Ignored(List<String> clusters) {}
+
   @Override
   public void addTo(Router router, Node node) {
     ClusterController controller = node.controller();
@@ -52,7 +55,7 @@ public final class ClusterRoutes implements RouteSet {
         "/v1/cluster/ignore-silent",
         Role.OPERATOR,
         Consent.class,
-        (call, body) -> node.group().ignoreSilentClusters().map(_ -> body));
+        (call, body) -> node.group().ignoreSilentClusters().map(Ignored::new));
   }
 
   private static Async<Kept> keepOlder(Node node, String author) {

@@ -15,6 +15,7 @@ public final class ConfigurationWatch {
   private final List<Configuration> decided =
       new ArrayList<>(List.of(Configuration.getDefaultInstance()));
   private final Map<Machine<Node>, Long> reached = new HashMap<>();
+  private final List<Machine<Node>> disowned = new ArrayList<>();
 
   ConfigurationWatch(List<Machine<Node>> hosts) {
     this.hosts = hosts;
@@ -36,7 +37,34 @@ public final class ConfigurationWatch {
         .toList();
   }
 
+  /**
+   * Those hosts' disks are destroyed. In a group of one cluster they may take the last versions
+   * with them, whose numbers are then given out again.
+   */
+  public void forgetWhatOnlyTheyHad(List<Machine<Node>> destroyed) {
+    destroyed.forEach(reached::remove);
+    int left = (int) reached.values().stream().mapToLong(Long::longValue).max().orElse(0);
+    if (joined(decided.get(left)).size() == 1) {
+      forgetAfter(left);
+    }
+  }
+
+  /**
+   * An operator says wrongly that those hosts, which alone have later versions, are off for good.
+   */
+  public void disown(List<Machine<Node>> silent, int lastCommonVersion) {
+    disowned.addAll(silent);
+    forgetAfter(lastCommonVersion);
+  }
+
+  private void forgetAfter(int version) {
+    decided.subList(version + 1, decided.size()).clear();
+  }
+
   void saw(Machine<Node> host, Configuration held) {
+    if (disowned.contains(host)) {
+      return;
+    }
     long version = held.getVersion();
     Long before = reached.put(host, version);
     if (before != null && before > version && !host.disk().tampered()) {

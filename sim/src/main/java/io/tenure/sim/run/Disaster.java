@@ -1,8 +1,11 @@
 package io.tenure.sim.run;
 
 import io.tenure.core.Node;
+import io.tenure.core.config.change.Change;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.Configuration;
 import io.tenure.sim.group.BrokenInvariant;
+import io.tenure.sim.group.ConfigurationWatch;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
@@ -25,8 +28,13 @@ final class Disaster {
     this.dice = dice;
   }
 
-  /** Runs the world until the lost hosts are started again. */
-  void strike(String cluster) {
+  /**
+   * Runs the world until the cluster is open again.
+   *
+   * @param heal ends the other faults, which go on up to the moment of the disaster. An operator
+   *     would not declare a host lost for one that passes
+   */
+  void strike(String cluster, Runnable heal) {
     Machine<Node> survivor = dice.pick(group.hosts(cluster));
     List<Machine<Node>> lost =
         group.hosts(cluster).stream()
@@ -36,14 +44,16 @@ final class Disaster {
     world.runFor(dice.millis(1_000, 10_000));
     // A host that has just come back has every write. A substitute that is being filled has not.
     if (group.hosts(cluster).size() > 3) {
-      world.pollWithin(Duration.ofMinutes(3), () -> isWhole(survivor.get()));
+      world.pollWithin(Duration.ofMinutes(3), () -> survivor.running() && isWhole(survivor.get()));
     }
     Runnable comeBack =
         keepAway(group.hosts(cluster).stream().filter(host -> !lost.contains(host)).toList());
+    heal.run();
     for (Machine<Node> host : lost) {
       host.powerOff();
       host.disk().wipe();
     }
+    group.configurations().forgetWhatOnlyTheyHad(lost);
     comeBack.run();
     world.runFor(dice.millis(1000, 30_000));
     world.trace().note("an operator recovers " + cluster + " at " + survivor);
@@ -62,6 +72,23 @@ final class Disaster {
         });
     world.runFor(dice.millis(100, 10_000));
     lost.forEach(Machine::start);
+    vouchIfNobodyElseCan(survivor);
+  }
+
+  /** With no other cluster joined, only the operator knows that the lost racks saved nothing. */
+  private void vouchIfNobodyElseCan(Machine<Node> survivor) {
+    world.pollWithin(Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null);
+    Configuration latest = group.configurations().latest();
+    boolean wasAlone =
+        group.configurations().decided().stream()
+            .anyMatch(each -> ConfigurationWatch.joined(each).equals(List.of(survivor.cluster())));
+    if (wasAlone
+        && latest.getRebuildsList().stream().anyMatch(each -> each.getOlderTablesCount() > 0)) {
+      world.count("operator_keep_older");
+      group.change(
+          survivor.cluster(),
+          new Change.KeepOlder(survivor.cluster(), survivor.get().controller().clusterId()));
+    }
   }
 
   private static boolean isWhole(Node host) {
@@ -78,7 +105,12 @@ final class Disaster {
     world.count("fault_survivors_away");
     Runnable comeBack;
     // Only a voter keeps the controller's state through a restart.
-    List<String> voters = rack.getFirst().get().roster().voters();
+    List<String> voters =
+        rack.stream()
+            .filter(Machine::running)
+            .findFirst()
+            .map(host -> host.get().roster().voters())
+            .orElse(List.of());
     if (dice.oneIn(2) && rack.stream().anyMatch(host -> voters.contains(host.name()))) {
       rack.forEach(Machine::powerOff);
       comeBack = () -> rack.forEach(Machine::start);

@@ -122,13 +122,7 @@ public final class SeededRun {
       archivist.backUpDuring(plan.span());
     }
     if (plan.allows(Trouble.DISASTER)) {
-      // An operator would not declare a host lost for a fault that passes.
-      faults.heal();
-      // A version that only the lost hosts of a lone cluster had would be known to nobody.
-      if (plan.sites().size() == 1) {
-        operators.stop();
-      }
-      new Disaster(group, dice).strike(dice.pick(plan.exposed()));
+      new Disaster(group, dice).strike(dice.pick(plan.exposed()), faults::heal);
     }
 
     operators.stop();

@@ -2,6 +2,7 @@ package io.tenure.sim.config;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.config.change.Change;
 import io.tenure.protocol.wire.ErrorCode;
@@ -51,6 +52,29 @@ class ForgottenVotesTest {
     rig.world.runFor(ofSeconds(25));
 
     rig.assertRefused("a", sameAgain("a"), ErrorCode.UNAVAILABLE, "");
+  }
+
+  @Test
+  void theWordCoversOnlyThoseThatWereSilentWhenItWasGiven() {
+    Rig rig = Rig.of("abc", "z");
+    rig.hosts("z").forEach(Machine::powerOff);
+    rig.hosts("c").forEach(Machine::powerOff);
+    rebuildFrom(rig, away(rig, "a"));
+
+    assertThat(rig.world.await(rig.group("a").ignoreSilentClusters())).containsExactly("c", "z");
+    rig.isolate("b");
+    rig.world.runFor(ofSeconds(25));
+    assertThat(rig.leader("a").get().group().whyAbstaining()).contains("[b]");
+  }
+
+  @Test
+  void noWordMakesAMajority() {
+    Rig rig = Rig.of("ab", "");
+    rig.hosts("b").forEach(Machine::powerOff);
+    rebuildFrom(rig, away(rig, "a"));
+
+    assertThatThrownBy(() -> rig.world.await(rig.group("a").ignoreSilentClusters()))
+        .hasMessageContainingAll("[b]", "no majority", "restore a backup");
   }
 
   private static SimNetwork.Fault decideAndForget(Rig rig, String voters) {

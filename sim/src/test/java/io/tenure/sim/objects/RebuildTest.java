@@ -77,7 +77,7 @@ class RebuildTest {
     IDS.forEach(id -> stage.put("a", "inventory", id, "sword of " + id));
     goAway();
     Holding forgotten = stage.hold("a", "inventory", "p0");
-    rebuild();
+    rebuildAlone();
 
     assertThat(stage.hold("a", "inventory", "p0").epoch()).isGreaterThan(forgotten.epoch());
     assertThat(forgotten.isOwned()).isFalse();
@@ -110,7 +110,7 @@ class RebuildTest {
     stage.run(45);
     List<Holding> told = new ArrayList<>();
     mints.forEach(mint -> mint.whenDone(told::add, refusal -> {}));
-    rebuild();
+    rebuildAlone();
 
     assertThat(stage.world.probe("shard_save_misplaced")).isPositive();
     assertThat(told).allMatch(each -> stage.get("a", "inventory", each.id()).isEmpty());
@@ -189,6 +189,28 @@ class RebuildTest {
   }
 
   @Test
+  void whatItHadYetToCopyMayBeADepartureForAClusterSinceRetired() {
+    begin(3, "a", "b", "c");
+    IDS.forEach(id -> stage.put("a", "inventory", id, "old"));
+    goAway();
+    IDS.forEach(id -> stage.put("c", "inventory", id, "new"));
+    stage.darken("c");
+    stage.retire("b", "c", "b");
+    stage.run(30);
+    stage.group.change("b", new Change.Inject(List.of("a", "b"), false, null));
+    SimNetwork.Fault uncopied =
+        stage.world.network().drop(flight -> flight.body() instanceof CopyRequest);
+    survivor.start();
+    stage.run(8);
+    destroyTheOthers();
+    uncopied.heal();
+    recover();
+
+    assertThat(stage.refusal(claim("a", "inventory", "p0")))
+        .isIn(ErrorCode.UNAVAILABLE, ErrorCode.STRANDED);
+  }
+
+  @Test
   void aStateThatAGrantShowedStays() {
     begin(3, "a");
     IDS.forEach(id -> stage.put("a", "inventory", id, "old"));
@@ -204,7 +226,7 @@ class RebuildTest {
       claim("a", "inventory", id).whenDone(grant -> shown.put(id, Stage.text(grant)), _ -> {});
     }
     stage.run(45);
-    rebuild();
+    rebuildAlone();
 
     var after = new HashMap<String, String>();
     IDS.forEach(id -> after.put(id, stage.get("a", "inventory", id)));
@@ -419,6 +441,12 @@ class RebuildTest {
     destroyTheOthers();
     survivor.start();
     recover();
+  }
+
+  /** A lone cluster's survivor that was down has nobody to vouch for it but the operator. */
+  private void rebuildAlone() {
+    rebuild();
+    keepOlder();
   }
 
   private void destroyTheOthers() {

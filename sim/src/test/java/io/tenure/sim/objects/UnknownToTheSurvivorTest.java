@@ -8,19 +8,20 @@ import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.rpc.Async;
+import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A rebuild judges by the tags, rules and history that its survivor has, and those may be old. */
+/** The tags, rules and history that a rebuild's survivor has may be old. */
 class UnknownToTheSurvivorTest {
+  private static final ClassSpec TWO_REPLICAS = new ClassSpec("inventory", 2, false, List.of());
+
   @Test
-  @ExpectedToFail(
-      value = "rebuild-forgets-retag: the lost hosts are judged by the racks that they once had",
-      withExceptions = AssertionError.class)
   void aHostThatChangedItsRack() {
     var stage = Stage.of("a", "b", "c");
     Machine<Node> survivor = stage.group.host("a/h3");
@@ -41,18 +42,53 @@ class UnknownToTheSurvivorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rebuild-forgets-class-change: a lone cluster's survivor knows only the old rules",
-      withExceptions = AssertionError.class)
+  void aHostThatWasAddedAndThatNobodyNames() {
+    var stage = Stage.of("a", "b");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    stage.put("a", "inventory", "p", "old");
+    stage.put("a", "escrow", "p", "old");
+    SimNetwork.Fault away = stage.group.isolate(List.of(survivor));
+    Machine<Node> fourth = stage.group.addHost("a", Map.of("rack", "r3"));
+    stage.world.network().cut(List.of(fourth), List.of(survivor));
+    fourth.start();
+    stage.run(30);
+    stage.put("a", "inventory", "p", "new");
+    stage.put("a", "escrow", "p", "new");
+
+    destroyAllBut(stage, survivor);
+    away.heal();
+    recover(stage, survivor);
+
+    assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
+    giveUp(stage, survivor);
+    assertThat(shown(stage)).isEqualTo("LOST");
+    assertThat(stage.get("a", "escrow", "p")).isEqualTo("new");
+  }
+
+  @Test
+  void aClassThatWasRelaxedAndTightenedAgain() {
+    var stage = Stage.of("a", "b", "c");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    stage.put("a", "inventory", "p", "old");
+    stage.put("a", "escrow", "p", "untouched");
+    survivor.powerOff();
+    apply(stage, TWO_REPLICAS);
+    stage.put("a", "inventory", "p", "new");
+    apply(stage, SimGroup.INVENTORY);
+
+    rebuildFrom(stage, survivor);
+
+    assertThat(shown(stage)).isIn("new", "LOST", "UNAVAILABLE");
+    assertThat(stage.get("a", "escrow", "p")).isEqualTo("untouched");
+  }
+
+  @Test
   void aClassThatWasGivenFewerReplicas() {
     var stage = Stage.of("a");
     Machine<Node> survivor = stage.group.host("a/h3");
     stage.put("a", "inventory", "p", "old");
     survivor.powerOff();
-    stage.run(10);
-    stage.group.change(
-        "a", new Change.ApplyClasses(List.of(new ClassSpec("inventory", 2, false, List.of()))));
-    stage.run(10);
+    apply(stage, TWO_REPLICAS);
     stage.put("a", "inventory", "p", "new");
 
     rebuildFrom(stage, survivor);
@@ -62,55 +98,116 @@ class UnknownToTheSurvivorTest {
 
   @Test
   @ExpectedToFail(
-      value = "rebuild-from-lost-disk: a disk that an earlier rebuild gave up is believed",
+      value = "rebuild-without-witness: a lone cluster's survivor was cut off, and cannot know it",
       withExceptions = AssertionError.class)
-  void anEarlierRebuild() {
-    var stage = Stage.of("a", "b", "c");
-    Machine<Node> lost = stage.group.host("a/h1");
+  void theSameWhileItRanOnCutOff() {
+    var stage = Stage.of("a");
+    Machine<Node> survivor = stage.group.host("a/h3");
     stage.put("a", "inventory", "p", "old");
-    lost.powerOff();
-    SimDisk.Snapshot firstDisk = lost.disk().snapshot();
-    rebuildFrom(stage, stage.group.host("a/h3"));
+    SimNetwork.Fault away = stage.world.network().cut(List.of(survivor), allBut(stage, survivor));
+    apply(stage, TWO_REPLICAS);
     stage.put("a", "inventory", "p", "new");
-    stage.awaitHandover("a");
 
-    lost.powerOff();
-    lost.disk().restore(firstDisk);
-    rebuildFrom(stage, lost);
+    destroyAllBut(stage, survivor);
+    away.heal();
+    recover(stage, survivor);
 
     assertThat(shown(stage)).isIn("new", "LOST", "UNAVAILABLE");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rebuild-waits-for-dead-cluster: it waits for every joined cluster's word for ever",
-      withExceptions = AssertionError.class)
+  void anEarlierRebuild() {
+    var stage = Stage.of("a", "b", "c");
+    Machine<Node> lost = stage.group.host("a/h1");
+    stage.put("a", "inventory", "p", "old");
+    stage.put("a", "escrow", "p", "old");
+    lost.powerOff();
+    SimDisk.Snapshot firstDisk = lost.disk().snapshot();
+    rebuildFrom(stage, stage.group.host("a/h3"));
+    stage.put("a", "inventory", "p", "new");
+    stage.put("a", "escrow", "p", "new");
+    stage.awaitHandover("a");
+
+    lost.powerOff();
+    lost.disk().restore(firstDisk);
+    rebuildFrom(stage, lost);
+    // Eras are random in part, and of two from one disk the lower stops and asks for another.
+    if (lost.get().controller().isLeftBehind()) {
+      rebuildFrom(stage, lost);
+    }
+
+    assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
+    giveUp(stage, lost);
+    assertThat(shown(stage)).isEqualTo("LOST");
+    assertThat(stage.get("a", "escrow", "p")).isEqualTo("new");
+  }
+
+  @Test
   void whatADeadClusterVoted() {
     var stage = Stage.of("a", "b", "c");
+    stage.put("b", "escrow", "trade", "offered");
     stage.put("a", "inventory", "p", "new");
     stage.group.site("c").forEach(Machine::powerOff);
+    Machine<Node> survivor = stage.group.host("a/h3");
+    rebuildFrom(stage, survivor);
+    assertThat(stage.group.hosts("a").stream().map(host -> host.get().aftermath().problem()))
+        .anyMatch(problem -> problem.contains("[c]") && problem.contains("--ignore-silent"));
 
-    rebuildFrom(stage, stage.group.host("a/h3"));
+    assertThat(stage.await(survivor.get().group().ignoreSilentClusters())).containsExactly("c");
     stage.run(60);
 
     assertThat(stage.group.node("b").group().active()).isTrue();
+    assertThat(survivor.get().aftermath().problem()).isNull();
+    stage.retire("b", "c", "b");
+    stage.abandon("b", "c");
+    stage.group.change("a", new Change.KeepOlder("a", survivor.get().controller().clusterId()));
+    assertThat(shown(stage)).isEqualTo("new");
+    assertThat(stage.get("a", "escrow", "trade")).isEqualTo("offered");
   }
 
-  /** Destroys the other hosts, and starts empty ones in their place. */
+  private static void apply(Stage stage, ClassSpec spec) {
+    stage.run(10);
+    stage.group.change("a", new Change.ApplyClasses(List.of(spec)));
+    stage.run(10);
+  }
+
+  /** Destroys the other hosts, restarts the survivor, and starts empty ones in their place. */
   private static void rebuildFrom(Stage stage, Machine<Node> survivor) {
-    var others = stage.group.hosts("a").stream().filter(host -> !host.equals(survivor)).toList();
     survivor.powerOff();
-    for (Machine<Node> host : others) {
+    destroyAllBut(stage, survivor);
+    survivor.start();
+    recover(stage, survivor);
+  }
+
+  private static void destroyAllBut(Stage stage, Machine<Node> survivor) {
+    for (Machine<Node> host : allBut(stage, survivor)) {
       host.powerOff();
       host.disk().wipe();
     }
-    survivor.start();
+    stage.group.configurations().forgetWhatOnlyTheyHad(allBut(stage, survivor));
+  }
+
+  /** The operator names only the hosts that the survivor misses. */
+  private static void recover(Stage stage, Machine<Node> survivor) {
     stage.run(3);
-    List<String> lost = others.stream().map(Machine::name).toList();
-    stage.await(stage.group.persist(() -> survivor.get().controller().recover(lost, true)));
-    others.forEach(Machine::start);
+    var controller = survivor.get().controller();
+    stage.await(
+        stage.group.persist(
+            () -> controller.planRecovery().then(plan -> controller.recover(plan.lost(), true))));
+    allBut(stage, survivor).stream().limit(2).forEach(Machine::start);
     stage.killClient("a");
+    stage.client("a");
     stage.run(40);
+  }
+
+  private static void giveUp(Stage stage, Machine<Node> at) {
+    stage.await(stage.group.persist(() -> at.get().giveUps().giveUp(null, "", "test", false)));
+    stage.killClient("a");
+    stage.run(80);
+  }
+
+  private static List<Machine<Node>> allBut(Stage stage, Machine<Node> survivor) {
+    return stage.group.hosts("a").stream().filter(host -> !host.equals(survivor)).toList();
   }
 
   /** The state that a claim is granted, or the code of its refusal. */

@@ -1,0 +1,48 @@
+package io.tenure.core.gossip;
+
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.PastChange;
+import io.tenure.core.wire.Rebuild;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Whether two decided configurations of one group have one history. They can differ only after a
+ * rebuild that went on without every cluster that knew of a version.
+ */
+final class Lineage {
+  private Lineage() {}
+
+  static boolean forked(Configuration one, Configuration other) {
+    long common = Math.min(one.getVersion(), other.getVersion());
+    Optional<Long> ours = changeId(one, common);
+    Optional<Long> theirs = changeId(other, common);
+    // The history is short, but every rebuild stays on record.
+    return ours.isPresent() && theirs.isPresent()
+        ? !ours.equals(theirs)
+        : !rebuildEras(one, common).equals(rebuildEras(other, common));
+  }
+
+  static boolean lacksRebuildOf(Configuration one, Configuration other) {
+    return !rebuildEras(one, one.getVersion()).containsAll(rebuildEras(other, other.getVersion()));
+  }
+
+  static long lastRebuild(Configuration configuration) {
+    List<Rebuild> rebuilds = configuration.getRebuildsList();
+    return rebuilds.isEmpty() ? 0 : rebuilds.getLast().getControllerEra();
+  }
+
+  private static Optional<Long> changeId(Configuration configuration, long version) {
+    return configuration.getHistoryList().stream()
+        .filter(change -> change.getVersion() == version)
+        .map(PastChange::getId)
+        .findFirst();
+  }
+
+  private static List<Long> rebuildEras(Configuration configuration, long upToVersion) {
+    return configuration.getRebuildsList().stream()
+        .filter(rebuild -> rebuild.getVersion() <= upToVersion)
+        .map(Rebuild::getControllerEra)
+        .toList();
+  }
+}

@@ -1,0 +1,89 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.Node;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.wire.Configuration;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An operator takes hosts or clusters to be off for good, and they are only cut off. */
+class SecondClusterTest {
+  @Test
+  void aRebuildWaitsWhileAnotherClusterHearsFromTheHostsThatItLost() {
+    var stage = Stage.of("a", "b");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    List<Machine<Node>> declared = List.of(stage.group.host("a/h1"), stage.group.host("a/h2"));
+    stage.world.network().cut(declared, List.of(survivor));
+    // They are heard, but hear nothing, and so never of the rebuild.
+    stage
+        .world
+        .network()
+        .drop(flight -> flight.from().cluster().equals("b") && declared.contains(flight.to()));
+    stage.run(5);
+    stage.await(survivor.get().controller().recover(List.of("h1", "h2"), true));
+    stage.run(60);
+
+    assertThat(survivor.get().aftermath().problem()).contains("[b]", "switched off");
+    assertThat(stage.group.configurations().latest().getRebuildsList()).isEmpty();
+    declared.forEach(Machine::powerOff);
+    stage.run(40);
+    assertThat(survivor.get().aftermath().problem()).isNull();
+  }
+
+  @Test
+  void andUntilTheirStandingHasEnded() {
+    var stage = Stage.of("a", "b", "c");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    List<Machine<Node>> declared = List.of(stage.group.host("a/h1"), stage.group.host("a/h2"));
+    stage.world.network().cut(declared, List.of(survivor));
+    stage.run(5);
+    stage.await(survivor.get().controller().recover(List.of("h1", "h2"), true));
+    stage.world.network().cut(declared, stage.group.site("b", "c"));
+
+    assertThat(
+            stage.world.pollWithin(
+                Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null))
+        .isTrue();
+    assertThat(declared).noneMatch(host -> host.get().group().active());
+  }
+
+  /** Clusters a and c decide versions that b misses. Then a forgets them, and c is cut off. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aClusterWithVersionsThatWereDecidedAnewStopsAtFirstContact(int forgotten) {
+    var stage = Stage.of("a", "b", "c");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    survivor.powerOff();
+    SimNetwork.Fault unheard = stage.darken("b");
+    for (int change = 0; change < forgotten; change++) {
+      stage.group.change("a", new Change.Inject(List.of("a", "b", "c"), false, null));
+      stage.run(30);
+    }
+    SimNetwork.Fault silence = stage.group.isolate(stage.group.site("c"));
+    List.of("a/h1", "a/h2").forEach(name -> stage.group.host(name).powerOff());
+    stage.run(30);
+    stage.group.configurations().disown(stage.group.hosts("c"), 1);
+    unheard.heal();
+    survivor.start();
+    stage.run(3);
+    stage.await(survivor.get().controller().recover(List.of("h1", "h2"), true));
+    stage.await(survivor.get().group().ignoreSilentClusters());
+    stage.run(40);
+    Configuration rebuilt = survivor.get().group().configuration();
+    assertThat(rebuilt.getRebuildsCount()).isOne();
+
+    silence.heal();
+    stage.run(30);
+    assertThat(stage.group.hosts("c")).noneMatch(host -> host.get().group().active());
+    assertThat(stage.group.hosts("c")).anyMatch(host -> host.get().controller().isLeftBehind());
+    assertThat(List.of(survivor.get(), stage.group.node("b")))
+        .allMatch(node -> node.group().active() && node.group().configuration().equals(rebuilt));
+  }
+}
