@@ -107,7 +107,7 @@ record Home(
     }
     return head.getKind() == Head.Kind.HELD
         ? grants.grant(record, claim, ifOwned)
-        : grants.create(record, head, claim);
+        : grants.create(record, record.beforeCreation(), claim);
   }
 
   private Async<Grant.Builder> install(SeatRecord record, Activate claim, Transfer transfer) {

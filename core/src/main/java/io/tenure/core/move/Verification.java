@@ -8,6 +8,7 @@ import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.Seat;
@@ -33,7 +34,23 @@ public final class Verification implements Doubt.Judge {
   public Async<Doubt.Verdict> hear(int table, int seat, String id) {
     return survey
         .ask(table, id, Peek.newBuilder().setCandidates(true).build(), other -> other != seat)
-        .map(others -> doubt -> verdict(table, id, doubt, others));
+        .map(
+            others ->
+                doubt ->
+                    neverCame(seat, doubt, others)
+                        ? doubt.candidate()
+                        : verdict(table, id, doubt, others));
+  }
+
+  /** A pointer here would then be on no trail, and so outlast the object's other records. */
+  private static boolean neverCame(int seat, Doubt doubt, Survey.Sightings others) {
+    return doubt.candidate().getKind() == Head.Kind.NONE
+        && others.all().stream()
+            .allMatch(other -> other.refusal() == null && !pointsTo(seat, other.head()));
+  }
+
+  private static boolean pointsTo(int seat, Head head) {
+    return head.getKind() == Head.Kind.MOVED && head.getMovedTo() == seat;
   }
 
   private Head verdict(int table, String id, Doubt doubt, Survey.Sightings others) {
@@ -57,8 +74,8 @@ public final class Verification implements Doubt.Judge {
       return candidate;
     }
     probe.count("rebuild_record_verified");
+    requireNoneLost(table, id, doubt, others.all());
     if (!doubt.isTrusted()) {
-      requireNoneLost(table, id, doubt, others.all());
       // Inheriting raises it past every forgotten grant.
       return candidate;
     }
@@ -93,6 +110,10 @@ public final class Verification implements Doubt.Judge {
   }
 
   private void requireNoneLost(int table, String id, Doubt doubt, List<Survey.Sighting> others) {
+    Configuration configuration = configView.group().configuration();
+    if (doubt.rebuilds().stream().allMatch(each -> Rebuilds.lossesAgreed(configuration, each))) {
+      return;
+    }
     for (Survey.Sighting other : others) {
       if (mayHaveGoneTo(doubt, other) && configView.losses().wroteOff(table, other.seat(), id)) {
         throw inDoubt(

@@ -25,6 +25,6 @@ public record Doubt(Head candidate, List<Rebuild> rebuilds) {
 
   /** Whether an operator has said to go on from the survivors' copies. */
   public boolean isTrusted() {
-    return rebuilds.stream().allMatch(Rebuild::getTrusted);
+    return rebuilds.stream().anyMatch(rebuild -> rebuild.getTrustedIn() > 0);
   }
 }

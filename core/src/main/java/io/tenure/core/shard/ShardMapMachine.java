@@ -296,7 +296,7 @@ public final class ShardMapMachine
         : state.toBuilder().addDeclined(host).build();
   }
 
-  private static ShardState progressed(ShardState state, TermProgress progress) {
+  private ShardState progressed(ShardState state, TermProgress progress) {
     ShardState.Builder result = state.toBuilder();
     if (progress.getTerm() == state.getNext().getNumber()) {
       if (overruled(state.getNext(), state.getPlacement())) {
@@ -305,6 +305,9 @@ public final class ShardMapMachine
       var former = new TreeSet<>(state.getFormerList());
       former.addAll(Terms.holders(state));
       Terms.hosts(state.getNext()).forEach(former::remove);
+      if (controller.clusterRuns(Release.V0_3_1)) {
+        result.setEarlierSavingTerm(Terms.lastSaving(state));
+      }
       result.setOpen(state.getNext()).clearNext().clearEarly().clearRecovering().clearDeclined();
       result.clearMayBeOlder().clearFormer().addAllFormer(former);
     } else if (progress.getTerm() != state.getOpen().getNumber()) {

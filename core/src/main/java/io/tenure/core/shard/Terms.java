@@ -76,6 +76,13 @@ public final class Terms {
     return term.getUnmet().isEmpty() && !isShortHanded(term);
   }
 
+  /** A term since which no whole record has been acknowledged but in that term itself. */
+  public static long lastSaving(ShardState state) {
+    return canSave(state.getOpen()) || state.getEarlierSavingTerm() == 0
+        ? state.getOpen().getNumber()
+        : state.getEarlierSavingTerm();
+  }
+
   public static boolean isRecoveringDirectory(ShardState state) {
     return state.getRecovering() && state.getPlacement().getTable() == ShardId.DIRECTORY;
   }

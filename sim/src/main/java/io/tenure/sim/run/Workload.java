@@ -151,6 +151,8 @@ final class Workload {
   }
 
   boolean acceptsLoss() {
-    return group.configurations().latest().getEra() > 0;
+    // A rebuild begins an era too, and must lose nothing.
+    var latest = group.configurations().latest();
+    return latest.getEra() > latest.getRebuildsCount();
   }
 }

@@ -222,7 +222,8 @@ class DecidingTest {
     Rig rig = Rig.of(joined, "z");
     recover(rig, "a");
     rig.converge();
-    rig.world.runFor(ofSeconds(3));
+    // It first outwaits the standing that its lost hosts last asked for.
+    rig.world.runUntil(ofSeconds(25), () -> !rig.group("a").abstains());
     assertThat(rig.world.probe("configuration_vote_relearned")).isPositive();
     rig.change("z", add("z"));
     rig.converge();

@@ -8,9 +8,11 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Bequest;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.CopyRequest;
@@ -39,6 +41,7 @@ class RebuildTest {
   private static final List<String> IDS = IntStream.range(0, 8).mapToObj(n -> "p" + n).toList();
 
   private static final int ESCROW = 1;
+  private static final int INVENTORY = 2;
 
   @SuppressWarnings("NullAway.Init") // Each story begins by setting them.
   private Stage stage;
@@ -331,6 +334,20 @@ class RebuildTest {
   }
 
   @Test
+  void aNameThatTheKeptCopiesLackRepeatsNoEpoch() {
+    begin(4, "a");
+    String id =
+        IDS.stream().filter(each -> isOnSurvivor("inventory", each)).findAny().orElseThrow();
+    goAway();
+    long forgotten = stage.hold("a", "inventory", id).epoch();
+    rebuildAlone();
+    // The operator has agreed to go on without that creation.
+    stage.group.history().clear();
+
+    assertThat(stage.hold("a", "inventory", id).epoch()).isGreaterThan(forgotten);
+  }
+
+  @Test
   void aClassThatTheSurvivorNeverHeardOfIsLostAndNotNew() {
     begin(4, "a", "b");
     goAway();
@@ -361,6 +378,99 @@ class RebuildTest {
 
     keepOlder();
     assertThat(stage.get("a", "inventory", "p")).isEqualTo("sword");
+  }
+
+  @Test
+  void aWordFromBeforeThatLossDoesNotCoverIt() {
+    begin(3, "a", "b", "c");
+    stage.put("a", "inventory", "p", "old");
+    goAway();
+    stage.put("c", "inventory", "p", "new");
+    stage.drop(ClusterRequest.KindCase.PEEK, (from, to) -> to.equals("c"));
+    rebuild();
+    stage.run(10);
+    keepOlder();
+    stage.darken("c");
+    stage.retire("b", "c", "b");
+    stage.abandon("b", "c");
+
+    assertThat(stage.refusal(claim("a", "inventory", "p")))
+        .isIn(ErrorCode.UNAVAILABLE, ErrorCode.LOST);
+  }
+
+  @Test
+  void aWriteOnASubstituteThatWasDeclaredLostEarlierIsNotUndone() {
+    begin(3, "a", "b");
+    IDS.forEach(id -> stage.put("a", "inventory", id, "old"));
+    Machine<Node> mate = stage.group.addHost("a", stage.group.tags(survivor));
+    // It is never filled, and the survivor follows the controller but joins no term.
+    stage.world.network().drop(flight -> flight.body() instanceof CopyRequest);
+    goAway();
+    mate.start();
+    stage.run(10);
+    IDS.forEach(id -> stage.put("a", "inventory", id, "new"));
+    mate.powerOff();
+    stage.run(5);
+    var working = others().getFirst().get().controller();
+    stage.await(stage.group.persist(() -> working.recover(List.of(mate.name()), false)));
+    SimNetwork.Fault unjoined =
+        stage.world.network().drop(f -> f.body() instanceof ShardBatch && f.to().equals(survivor));
+    survivor.start();
+    stage.run(2);
+    destroyTheOthers();
+    unjoined.heal();
+    stage.run(3);
+    List<String> lost = names(others().subList(0, 2));
+    stage.await(stage.group.persist(() -> survivor.get().controller().recover(lost, true)));
+    others().subList(0, 2).forEach(Machine::start);
+    stage.killClient("a");
+    stage.run(30);
+
+    assertThat(survivor.get().shards().unavailable()).hasSize(4).allMatch(Outage::lost);
+  }
+
+  @Test
+  void aSeatThatAnObjectNeverCameToKeepsNoPointerToIt() {
+    begin(3, "a", "b");
+    stage.put("b", "inventory", "p", "sword");
+    rebuild();
+    stage.run(10);
+    stage.awaitHandover("a");
+
+    var invitation =
+        ClusterRequest.newBuilder()
+            .setTable(INVENTORY)
+            .setId("p")
+            .setToSeat(3)
+            .setSubject(1)
+            .setVersion(2)
+            .setTimeoutMs(1_000)
+            .setAdopt(Bequest.getDefaultInstance());
+    long patience = Duration.ofSeconds(2).toNanos();
+    stage.await(
+        stage
+            .group
+            .node("b")
+            .messenger()
+            .call(survivor.address(), invitation.build(), ClusterAnswer.class, patience));
+    assertThat(stage.records("a")).noneMatch(key -> key.kind() == Key.Kind.HOME);
+  }
+
+  @Test
+  void keepingWhatHasBeenHandedOverTurnsNoDeletedIdIntoALostOne() {
+    begin(4, "a", "b", "c");
+    Holding minted = stage.await(stage.client("a").mint("escrow"));
+    stage.await(stage.client("a").delete(minted));
+    stage.run(120);
+    stage.group.site("a").forEach(Machine::powerOff);
+    stage.run(8);
+    stage.retire("b", "a", "b");
+    stage.run(60);
+    rebuild();
+    stage.run(10);
+    keepOlder();
+
+    assertThat(stage.refusal(claim("b", "escrow", minted.id()))).isEqualTo(ErrorCode.NOT_FOUND);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.tenure.core.config.change.NextConfiguration.invalid;
 
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Rebuild;
 import java.util.List;
 import java.util.Map;
@@ -44,11 +45,12 @@ final class Rebuilding {
     }
     for (Rebuild.Builder rebuild : rebuilds) {
       List<Integer> doubted = List.copyOf(rebuild.getOlderTablesList());
-      rebuild.setTrusted(true).clearOlderTables();
+      rebuild.setTrustedIn(next.getVersion()).clearOlderTables();
       for (int table : doubted) {
-        if (hadStandbys(next, table, rebuild)) {
+        List<KeeperList> lists = listsOf(next, table, rebuild);
+        if (lists.stream().anyMatch(list -> list.getMembersCount() > 1)) {
           rebuild.addOlderTables(table);
-        } else {
+        } else if (!lists.isEmpty()) {
           rebuild.addKeptTables(table);
         }
       }
@@ -56,13 +58,16 @@ final class Rebuilding {
     return "keep the older copies of " + change.cluster();
   }
 
-  private static boolean hadStandbys(
+  /** None if all that the cluster had of the table has been handed over without it. */
+  private static List<KeeperList> listsOf(
       Configuration.Builder next, int table, Rebuild.Builder rebuild) {
     return next.getChainsList().stream()
         .filter(chain -> chain.getTable() == table)
         .flatMap(chain -> chain.getListsList().stream())
-        .filter(list -> list.getMembersCount() > 1)
-        .flatMap(list -> list.getMembersList().stream())
-        .anyMatch(member -> Rebuilds.concerns(rebuild, Seats.byId(next, member)));
+        .filter(
+            list ->
+                list.getMembersList().stream()
+                    .anyMatch(member -> Rebuilds.concerns(rebuild, Seats.byId(next, member))))
+        .toList();
   }
 }

@@ -52,10 +52,28 @@ public final class Rebuilds {
         .anyMatch(rebuild -> rebuild.getKeptTablesList().contains(table));
   }
 
+  /** Whether any cluster has gone on from older copies of the table. */
+  public static boolean keptAny(ConfigurationOrBuilder configuration, int table) {
+    return configuration.getRebuildsList().stream()
+        .anyMatch(rebuild -> rebuild.getKeptTablesList().contains(table));
+  }
+
   /** Whether an object may have left for that seat while the survivors were away. */
   public static boolean mayHaveSentTo(Rebuild rebuild, Seat seat) {
     return seat.getJoinedVersion() < rebuild.getVersion()
         && (seat.getRemovedVersion() == 0 || seat.getRemovedVersion() > rebuild.getKnownVersion());
+  }
+
+  /** Whether an operator has said to go on since any other cluster last lost something. */
+  public static boolean lossesAgreed(ConfigurationOrBuilder configuration, Rebuild rebuild) {
+    long agreedIn = rebuild.getTrustedIn();
+    return agreedIn > 0
+        && configuration.getSeatsList().stream()
+            .allMatch(seat -> seat.getAbandonedVersion() < agreedIn)
+        && configuration.getLossesList().stream()
+            .allMatch(
+                loss ->
+                    loss.getVersion() < agreedIn || loss.getClusterId() == rebuild.getClusterId());
   }
 
   static boolean concerns(RebuildOrBuilder rebuild, Seat seat) {

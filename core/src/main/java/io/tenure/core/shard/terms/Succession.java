@@ -149,10 +149,7 @@ final class Succession {
       return null;
     }
     // No write is saved in a term that is short of members, so a survivor need not have been in it.
-    long open =
-        state.getRecovering() && Terms.isShortHanded(state.getOpen()) && state.getSettledTerm() > 0
-            ? state.getSettledTerm()
-            : state.getOpen().getNumber();
+    long open = state.getRecovering() ? Terms.lastSaving(state) : state.getOpen().getNumber();
     List<Map.Entry<String, DiskReport>> reached =
         answers.entrySet().stream()
             .filter(answer -> answer.getValue().getTerm() >= Math.max(1, open))
