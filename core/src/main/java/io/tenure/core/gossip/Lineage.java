@@ -18,7 +18,7 @@ final class Lineage {
     Optional<Long> ours = changeId(one, common);
     Optional<Long> theirs = changeId(other, common);
     // The history is short, but every rebuild stays on record.
-    return ours.isPresent() && theirs.isPresent()
+    return (ours.isPresent() && theirs.isPresent())
         ? !ours.equals(theirs)
         : !rebuildEras(one, common).equals(rebuildEras(other, common));
   }

@@ -137,7 +137,10 @@ final class Audit {
             released -> Async.DONE,
             refusal -> {
               boolean gone = refusal.code() == ErrorCode.NOT_FOUND && !claim.create();
-              if (gone || (refusal.code() == ErrorCode.LOST && load.acceptsLoss())) {
+              // The LossWatch says whether it may be.
+              boolean lost =
+                  refusal.code() == ErrorCode.LOST && group.configurations().latest().getEra() > 0;
+              if (gone || lost) {
                 return Async.DONE;
               }
               throw new Refusal(

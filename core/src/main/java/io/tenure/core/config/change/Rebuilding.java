@@ -34,7 +34,9 @@ final class Rebuilding {
     return "rebuild " + change.cluster();
   }
 
-  /** Where other clusters have copies, those are the later, so such a table is left to give up. */
+  /**
+   * Where other clusters have copies of all, those are the later, so the table is left to give up.
+   */
   static String keepOlder(Configuration.Builder next, Change.KeepOlder change) {
     List<Rebuild.Builder> rebuilds =
         next.getRebuildsBuilderList().stream()
@@ -48,10 +50,10 @@ final class Rebuilding {
       rebuild.setTrustedIn(next.getVersion()).clearOlderTables();
       for (int table : doubted) {
         List<KeeperList> lists = listsOf(next, table, rebuild);
-        if (lists.stream().anyMatch(list -> list.getMembersCount() > 1)) {
-          rebuild.addOlderTables(table);
-        } else if (!lists.isEmpty()) {
+        if (lists.stream().anyMatch(list -> list.getMembersCount() == 1)) {
           rebuild.addKeptTables(table);
+        } else if (!lists.isEmpty()) {
+          rebuild.addOlderTables(table);
         }
       }
     }
