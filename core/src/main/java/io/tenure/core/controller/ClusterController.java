@@ -82,6 +82,7 @@ public final class ClusterController implements Controller {
   private final Contacts contacts;
   private final Consensus consensus;
   private final Proposer proposer;
+  private final Electorate electorate;
   private final LeaderLink link;
   private final Forwarder forwarder;
   private final Census census;
@@ -116,6 +117,9 @@ public final class ClusterController implements Controller {
     link =
         new LeaderLink(
             ports, messenger, tags, identity, contacts, consensus, roster, follower, strain);
+    electorate = new Electorate(ports.scheduler(), messenger, consensus, roster);
+    // So that a change of voters is dated when it comes, and not at the next poll.
+    link.onBeat(electorate::view);
     forwarder = new Forwarder(ports.scheduler(), messenger, identity, link, machines);
     var changeRoster =
         register(
@@ -378,6 +382,11 @@ public final class ClusterController implements Controller {
   @Override
   public Async<Done> confirmLeadership() {
     return proposer.confirmLeadership();
+  }
+
+  @Override
+  public Electorate electorate() {
+    return electorate;
   }
 
   @Override

@@ -101,6 +101,8 @@ public interface Controller {
   /** Completes if a quorum, asked after this call, still has this host as leader. Batched. */
   Async<Done> confirmLeadership();
 
+  Electorate electorate();
+
   /** On the leader: each voter, and whether it has answered in Raft since this call. */
   Async<Map<String, Boolean>> callVoters();
 

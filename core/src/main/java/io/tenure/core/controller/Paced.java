@@ -3,19 +3,19 @@ package io.tenure.core.controller;
 import io.tenure.core.port.Scheduler;
 
 /** Runs a task once for any number of requests: at once, or when its last rest is over. */
-final class Paced {
+public final class Paced {
   private final Scheduler scheduler;
   private final Runnable task;
   private long restUntilNanos;
   private boolean scheduled;
 
-  Paced(Scheduler scheduler, Runnable task) {
+  public Paced(Scheduler scheduler, Runnable task) {
     this.scheduler = scheduler;
     this.task = task;
     restUntilNanos = scheduler.nowNanos();
   }
 
-  void request() {
+  public void request() {
     if (!scheduled) {
       scheduled = true;
       long left = restUntilNanos - scheduler.nowNanos();
@@ -27,7 +27,7 @@ final class Paced {
     }
   }
 
-  void rest(long nanos) {
+  public void rest(long nanos) {
     restUntilNanos = scheduler.nowNanos() + nanos;
   }
 

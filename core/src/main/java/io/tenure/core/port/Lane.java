@@ -1,5 +1,7 @@
 package io.tenure.core.port;
 
+import io.tenure.core.wire.SessionTestimony;
+import io.tenure.core.wire.SessionPoll;
 import com.google.protobuf.Message;
 import io.tenure.core.wire.ContactProbe;
 import io.tenure.core.wire.ControlPush;
@@ -42,6 +44,8 @@ public enum Lane {
           HostLeaseReply.class,
           SessionRenewal.class,
           Lease.class,
+          SessionPoll.class,
+          SessionTestimony.class,
           StandingRequest.class,
           StandingReply.class,
           PeerComplaint.class,

@@ -1,5 +1,6 @@
 package io.tenure.core.session;
 
+import io.tenure.core.port.Scheduler;
 import com.google.protobuf.Message;
 import io.tenure.core.Settings;
 import io.tenure.core.config.Group;
@@ -37,7 +38,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Sessions as every host serves them: a table that all apply, and leases that the leader keeps. */
+/** Sessions as every host serves them: a table that all apply, and leases that the voters keep. */
 public final class ClusterSessions implements Sessions {
 
   private final Ports ports;
@@ -45,7 +46,9 @@ public final class ClusterSessions implements Sessions {
   private final Messenger messenger;
   private final Controller controller;
   private final Group group;
-  private final SessionTable table = new SessionTable();
+  private final LastHeard lastHeard;
+  private final SessionTable table;
+  private final Witnesses witnesses;
   private final Function<SessionCommand, Async<SessionResult>> commit;
   private final Set<Async<?>> forwarded = new LinkedHashSet<>();
   private @Nullable Leases leases;
@@ -57,9 +60,12 @@ public final class ClusterSessions implements Sessions {
     this.messenger = messenger;
     this.controller = controller;
     this.group = group;
+    lastHeard = new LastHeard(ports.scheduler());
+    table = new SessionTable(lastHeard);
+    witnesses = new Witnesses(ports, settings, messenger, controller, lastHeard, this::ownLease);
     commit =
         controller.register(
-            "sessions",
+            SessionTable.NAME,
             table,
             SessionCommand.getDefaultInstance(),
             SessionResult.getDefaultInstance(),
@@ -167,7 +173,30 @@ public final class ClusterSessions implements Sessions {
       return Async.refused(expired(session));
     }
     var renewal = SessionRenewal.newBuilder().setSession(session).setPrincipal(principal).build();
-    return askLeader(renewal, Lease.class, this::renewHere);
+    Async<Lease> byLeader = askLeader(renewal, Lease.class, this::renewHere);
+    return witnesses.inForce() ? orByVoters(byLeader, renewal) : byLeader;
+  }
+
+  /** An election among hosts that are short of CPU can outlast a lease, so none waits for one. */
+  private Async<Lease> orByVoters(Async<Lease> byLeader, SessionRenewal renewal) {
+    var result = new Async<Lease>();
+    var overdue = new Async<Done>();
+    Scheduler.Timer patience =
+        ports.scheduler().after(Timings.RENEWAL_PATIENCE_NANOS, () -> overdue.complete(Done.DONE));
+    byLeader.always(patience::cancel);
+    byLeader.whenDone(
+        result::complete,
+        refusal -> {
+          if (refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.UNKNOWN) {
+            overdue.complete(Done.DONE);
+          } else {
+            result.refuse(refusal);
+          }
+        });
+    overdue
+        .then(_ -> witnesses.renew(renewal))
+        .whenDone(result::complete, _ -> byLeader.forwardTo(result));
+    return result;
   }
 
   @Override
@@ -268,7 +297,7 @@ public final class ClusterSessions implements Sessions {
     if (leases != null) {
       leases.stop();
     }
-    leases = controller.leading() ? new Leases(ports, settings, controller, table, commit) : null;
+    leases = controller.leading() ? new Leases(ports, settings, controller, table, lastHeard, witnesses, commit) : null;
     // Their owners had better ask again than wait for a leader that may be dead.
     List.copyOf(forwarded).forEach(call -> call.refuse(leaderless()));
   }
@@ -307,20 +336,43 @@ public final class ClusterSessions implements Sessions {
 
   private Async<Lease> renewHere(SessionRenewal renewal) {
     long session = renewal.getSession();
-    return confirmedLeases()
-        .then(
-            term -> {
-              if (!term.renewable(session)) {
-                throw expired(session);
-              }
-              requirePrincipal(session, renewal.getPrincipal());
-              requireSeat(session);
-              if (!group.maySave()) {
-                throw isolated();
-              }
-              term.heard(session);
-              return Async.of(term.withNotices(lease(session)));
+    Async<Leases> confirmed = confirmedLeases();
+    Async<Done> noted =
+        Async.attempt(
+            () -> {
+              requireRenewable(renewal);
+              return leases == null ? Async.refused(leaderless()) : witnesses.note(session);
             });
+    return confirmed.then(
+        term -> {
+          requireRenewable(renewal);
+          return noted
+              .recover(refusal -> Async.refused(leaderless()))
+              .map(
+                  _ -> {
+                    requireRenewable(renewal);
+                    return term.withNotices(lease(session));
+                  });
+        });
+  }
+
+  /** Only the leader has notices of claimants. Those that matter are repeated. */
+  private Lease ownLease(SessionRenewal renewal) {
+    requireRenewable(renewal);
+    long session = renewal.getSession();
+    return lease(session).addAllRevoked(table.revoked(session)).build();
+  }
+
+  private void requireRenewable(SessionRenewal renewal) {
+    long session = renewal.getSession();
+    if (live(session) == null || (leases != null && leases.isEnding(session))) {
+      throw expired(session);
+    }
+    requirePrincipal(session, renewal.getPrincipal());
+    requireSeat(session);
+    if (!group.maySave()) {
+      throw isolated();
+    }
   }
 
   /** No lease outlasts the isolation limit, after which the cluster may be abandoned. */

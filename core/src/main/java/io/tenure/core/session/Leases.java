@@ -1,5 +1,7 @@
 package io.tenure.core.session;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.tenure.core.Settings;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Ports;
@@ -19,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The clocks that a leader keeps for one term. It inherits none, so every wait starts again: no
+ * What a leader waits for during one term. Without {@link Witnesses} a wait starts again: no
  * earlier leader can have confirmed a lease that was asked for after this one was elected.
  */
 final class Leases {
@@ -34,7 +36,9 @@ final class Leases {
   private final SessionTable table;
   private final Function<SessionCommand, Async<SessionResult>> commit;
   private final long outwaitNanos;
-  private final Long2LongMap heardAt = new Long2LongOpenHashMap();
+  private final LastHeard lastHeard;
+  private final Witnesses witnesses;
+  private final long electedNanos;
   private final LongSet expired = new LongOpenHashSet();
   private final WantedNotices wanted;
   private @Nullable Mark revocations;
@@ -46,11 +50,16 @@ final class Leases {
       Settings settings,
       Controller controller,
       SessionTable table,
+      LastHeard lastHeard,
+      Witnesses witnesses,
       Function<SessionCommand, Async<SessionResult>> commit) {
     this.ports = ports;
     this.controller = controller;
     this.table = table;
+    this.lastHeard = lastHeard;
+    this.witnesses = witnesses;
     this.commit = commit;
+    electedNanos = ports.scheduler().nowNanos();
     outwaitNanos = Settings.outwaitNanos(settings.sessionTtl());
     wanted = new WantedNotices(table, settings.sessionTtl().toNanos());
     timer = ports.scheduler().after(0, this::sweep);
@@ -60,12 +69,9 @@ final class Leases {
     timer.cancel();
   }
 
-  /**
-   * False once the session is dead, or dismissed, or its death has been proposed and so may yet
-   * commit.
-   */
-  boolean renewable(long session) {
-    return table.get(session) != null && !expired.contains(session);
+  /** Whether it was dismissed, or its death has been proposed and so may yet commit. */
+  boolean isEnding(long session) {
+    return expired.contains(session);
   }
 
   /** It then expires as a silent one does, so its game server has stopped acting by then. */
@@ -73,12 +79,9 @@ final class Leases {
     expired.add(session);
   }
 
-  void heard(long session) {
-    heardAt.put(session, ports.scheduler().nowNanos());
-  }
-
   void want(SessionWanted notice) {
-    if (renewable(notice.getTenancy().getSession())) {
+    long session = notice.getTenancy().getSession();
+    if (table.get(session) != null && !isEnding(session)) {
       wanted.add(notice, ports.scheduler().nowNanos());
     }
   }
@@ -91,30 +94,46 @@ final class Leases {
 
   private void sweep() {
     long now = ports.scheduler().nowNanos();
-    forgetTheDead();
+    expired.retainAll(table.ids());
     wanted.forgetOld(now);
-    long untilNextExpiry = expire(now);
+    long untilNextExpiry = expire();
     forgetRevocations(now);
     outwaitRecovery(now);
-    // A session opened since is first seen by the next sweep, so that must not be far off.
     long delay = Math.clamp(untilNextExpiry, outwaitNanos / SWEEPS_PER_LEASE, outwaitNanos / 10);
     timer = ports.scheduler().after(delay, this::sweep);
   }
 
-  private void forgetTheDead() {
-    heardAt.keySet().retainAll(table.ids());
-    expired.retainAll(table.ids());
-  }
-
-  private long expire(long now) {
-    var end = SessionCommand.End.newBuilder();
+  /** Returns how long it is until the next session may expire. */
+  private long expire() {
+    var overdue = new ArrayList<Long>();
     long untilNext = outwaitNanos;
     for (long session : table.ids().toLongArray()) {
-      heardAt.putIfAbsent(session, now);
-      long left = outwaitNanos - (now - heardAt.get(session));
-      if (left > 0) {
-        untilNext = Math.min(untilNext, left);
-      } else {
+      long left = leftNanos(session);
+      untilNext = Math.min(untilNext, left);
+      if (left <= 0) {
+        overdue.add(session);
+      }
+    }
+    if (!witnesses.inForce()) {
+      end(overdue);
+    } else if (!overdue.isEmpty()) {
+      witnesses.findLapsed(overdue, this::end);
+    }
+    return untilNext;
+  }
+
+  private long leftNanos(long session) {
+    return outwaitNanos
+        - (witnesses.inForce()
+            ? lastHeard.silentNanos(session)
+            : lastHeard.silentNanos(session, electedNanos));
+  }
+
+  private void end(List<Long> lapsed) {
+    var end = SessionCommand.End.newBuilder();
+    for (long session : lapsed) {
+      // It may have been renewed, or have ended, while the voters were asked.
+      if (leftNanos(session) <= 0) {
         end.addSessions(session);
         if (expired.add(session)) {
           // A line break in its label must not start a line of the log.
@@ -127,7 +146,6 @@ final class Leases {
     if (end.getSessionsCount() > 0) {
       propose(SessionCommand.newBuilder().setEnd(end));
     }
-    return untilNext;
   }
 
   /**

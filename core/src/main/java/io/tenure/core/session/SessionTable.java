@@ -1,5 +1,6 @@
 package io.tenure.core.session;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import io.tenure.core.controller.StateMachine;
 import io.tenure.core.session.Sessions.Session;
 import io.tenure.core.wire.SessionCommand;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The live sessions and their revocations. An id is a log position, so it is never used again. */
 final class SessionTable implements StateMachine<SessionCommand, SessionResult, SessionSnapshot> {
+  static final String NAME = "sessions";
   static final int MAX_SESSIONS = 50_000;
 
   /** Per session, so that a renewal always fits in a frame. */
@@ -31,7 +33,12 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   private final Long2ObjectMap<Map<Tenancy, Long>> revocations =
       new Long2ObjectLinkedOpenHashMap<>();
   private final List<Runnable> deathListeners = new ArrayList<>();
+  private final LastHeard lastHeard;
   private long recoveredAt;
+
+  SessionTable(LastHeard lastHeard) {
+    this.lastHeard = lastHeard;
+  }
 
   @Nullable Session get(long id) {
     return sessions.get(id);
@@ -98,6 +105,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
 
   @Override
   public void restore(SessionSnapshot snapshot) {
+    LongSet before = new LongOpenHashSet(ids());
     sessions.clear();
     revocations.clear();
     for (SessionSnapshot.Entry entry : snapshot.getSessionsList()) {
@@ -106,6 +114,9 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
           new Session(
               entry.getId(), entry.getLabel(), entry.getPrincipal(), entry.getStandingTables()));
     }
+    ids().forEach(lastHeard::opened);
+    before.removeAll(ids());
+    before.forEach(lastHeard::ended);
     snapshot.getRevocationsList().forEach(entry -> revoke(entry.getPosition(), entry.getTenancy()));
     recoveredAt = snapshot.getRecoveredAt();
     announceDeaths();
@@ -117,6 +128,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
    */
   @Override
   public void recovered(long position) {
+    ids().forEach(lastHeard::ended);
     sessions.clear();
     revocations.clear();
     recoveredAt = position;
@@ -129,6 +141,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     long id = Ids.session(open.getSeat(), position);
     sessions.put(
         id, new Session(id, open.getLabel(), open.getPrincipal(), open.getStandingTables()));
+    lastHeard.opened(id);
     return SessionResult.newBuilder().setSession(id).build();
   }
 
@@ -136,6 +149,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     for (long id : end.getSessionsList()) {
       sessions.remove(id);
       revocations.remove(id);
+      lastHeard.ended(id);
     }
     announceDeaths();
     return DONE;

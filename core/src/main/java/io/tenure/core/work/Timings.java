@@ -46,6 +46,9 @@ public final class Timings {
   /** For the leader's answer to a session's renewal, before another try. */
   public static final long RENEWAL_FORWARD_NANOS = SECONDS.toNanos(1);
 
+  /** For the same, before the voters are asked too. */
+  public static final long RENEWAL_PATIENCE_NANOS = MILLISECONDS.toNanos(500);
+
   /** For the controller to take a command, through a change of leader. */
   public static final long COMMAND_PATIENCE_NANOS = SECONDS.toNanos(3);
 

@@ -1,5 +1,9 @@
 package io.tenure.core.controller.raft;
 
+import java.util.Comparator;
+import io.tenure.core.wire.ControlCommand;
+import io.tenure.core.wire.VoterId;
+import io.tenure.core.wire.VoterView;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
@@ -52,6 +56,7 @@ public final class Consensus {
   private long fence;
   private int appointments;
   private int rejoins;
+  private int starts;
 
   /**
    * @param disk the id of the data folder; a log written under another is not this host's
@@ -113,6 +118,45 @@ public final class Consensus {
   public long serial() {
     Voter self = log.self();
     return self != null && (member != null || rejoining != null) ? self.serial() : 0;
+  }
+
+  /** Null unless this host votes, and has all that it may have forgotten in a restart. */
+  public @Nullable VoterView view() {
+    Voter self = log.self();
+    ControlMark applied = machine.applied();
+    if (member == null
+        || self == null
+        || member.isBelowFloor()
+        || applied.getEra() != log.era()
+        || applied.getIndex() < log.snapshot().mark().getIndex()) {
+      return null;
+    }
+    List<VoterId> voters =
+        log.voters().getVotersList().stream()
+            .sorted(Comparator.comparingLong(VoterId::getSerial))
+            .toList();
+    return voters.contains(self.toId())
+        ? VoterView.newBuilder()
+            .setEra(log.era())
+            .addAllVoters(voters)
+            .addAllRuns(runs.all())
+            .setSerial(self.serial())
+            .build()
+        : null;
+  }
+
+  /** How often this process has begun to vote. A clone may have had its place in between. */
+  public int starts() {
+    return starts;
+  }
+
+  /** The commands in this voter's log that have not been applied. */
+  public List<ControlCommand> unapplied() {
+    long applied = machine.applied().getIndex();
+    return log.entries().reversed().stream()
+        .takeWhile(entry -> entry.getIndex() > applied)
+        .flatMap(entry -> entry.getBatch().getCommandsList().stream())
+        .toList();
   }
 
   /** For how long this leader has had no answer from a voter. */
@@ -255,6 +299,7 @@ public final class Consensus {
             () -> listeners.forEach(Runnable::run));
     rejoining = null;
     member = started;
+    starts++;
     started.start();
     return started;
   }

@@ -140,6 +140,11 @@ final class RaftMember {
     return Voter.unpadded(node.getEffectiveMembers().getMembers());
   }
 
+  /** Whether its log may lack what it once acknowledged. */
+  boolean isBelowFloor() {
+    return Marks.before(log.last().toBuilder().clearEra().build(), floor);
+  }
+
   boolean changingVoters() {
     return node.getEffectiveMembers().getLogIndex() != node.getCommittedMembers().getLogIndex();
   }

@@ -1,0 +1,217 @@
+package io.tenure.core.session;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tenure.core.wire.VoterId;
+import io.tenure.core.Settings;
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Electorate;
+import io.tenure.core.controller.Paced;
+import io.tenure.core.controller.raft.Formats;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ControlCommand;
+import io.tenure.core.wire.SessionCommand;
+import io.tenure.core.wire.SessionPoll;
+import io.tenure.core.wire.SessionRenewal;
+import io.tenure.core.wire.SessionTestimony;
+import io.tenure.core.wire.VoterView;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Lease;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * A majority of the voters notes each renewal, and a session expires only once a majority has noted
+ * none for a whole lease. So its clock outlasts any leader, and while there is none, the voters can
+ * renew it themselves.
+ */
+final class Witnesses {
+  private static final long BETWEEN_NOTES_NANOS = MILLISECONDS.toNanos(5);
+
+  /** The state machine in which the controller logs each configuration. */
+  private static final String CONFIGURATIONS = "vote";
+
+  private final Ports ports;
+  private final Controller controller;
+  private final Electorate electorate;
+  private final LastHeard lastHeard;
+  private final Function<SessionRenewal, Lease> ownLease;
+  private final long outwaitNanos;
+  private final Paced notes;
+  private SessionPoll.Builder toNote = SessionPoll.newBuilder();
+  private Async<Done> noted = new Async<>();
+  private boolean inForce;
+  private long inForceSinceNanos;
+
+  /**
+   * @param ownLease what this host would grant by its own copy of the controller's state
+   */
+  Witnesses(
+      Ports ports,
+      Settings settings,
+      Messenger messenger,
+      Controller controller,
+      LastHeard lastHeard,
+      Function<SessionRenewal, Lease> ownLease) {
+    this.ports = ports;
+    this.controller = controller;
+    this.lastHeard = lastHeard;
+    this.ownLease = ownLease;
+    electorate = controller.electorate();
+    outwaitNanos = Settings.outwaitNanos(settings.sessionTtl());
+    notes = new Paced(ports.scheduler(), this::sendNotes);
+    controller.onUpgrade(this::inForce);
+    messenger.serve(SessionPoll.class, Scope.CLUSTER, (from, poll) -> Async.of(poll.hasView() ? takeNotes(poll) : testify(poll)));
+  }
+
+  /** Until every host runs 0.3.1, only the leader hears of a renewal. */
+  boolean inForce() {
+    if (!inForce && controller.clusterRuns(Release.V0_3_1)) {
+      inForce = true;
+      inForceSinceNanos = ports.scheduler().nowNanos();
+    }
+    return inForce;
+  }
+
+  /** Completes once no leader can let the session expire within a lease of this call. */
+  Async<Done> note(long session) {
+    lastHeard.renewed(session);
+    if (!inForce()) {
+      return Async.DONE;
+    }
+    toNote.addRenewed(session);
+    notes.request();
+    return noted;
+  }
+
+  /**
+   * Renews with no leader. A voter whose log may change the answer gives none, so the one that has
+   * applied most has missed nothing.
+   */
+  Async<Lease> renew(SessionRenewal renewal) {
+    return firstMajority(SessionPoll.newBuilder().setRenewal(renewal).build())
+        .map(
+            answers -> {
+              ports.probe().count("session_renewed_by_voters");
+              return Collections.max(
+                      answers, Comparator.comparingLong(SessionTestimony::getPosition))
+                  .getLease();
+            });
+  }
+
+  /** Tells, perhaps more than once, of those that had no lease running at the time of this call. */
+  void findLapsed(List<Long> sessions, Consumer<List<Long>> onLapsed) {
+    long askedNanos = ports.scheduler().nowNanos();
+    var _ =
+        electorate.poll(
+            SessionPoll.newBuilder().addAllOverdue(sessions).build(),
+            SessionTestimony.class,
+            SessionTestimony::getView,
+            majority -> {
+              // An answer may have been given at any time since.
+              long enough = outwaitNanos + ports.scheduler().nowNanos() - askedNanos;
+              onLapsed.accept(
+                  IntStream.range(0, sessions.size())
+                      .filter(at -> agreeing(majority.answers(), at, enough) >= majority.needed())
+                      .mapToObj(sessions::get)
+                      .toList());
+            });
+  }
+
+  private static long agreeing(List<SessionTestimony> answers, int at, long silentNanos) {
+    return answers.stream().filter(answer -> answer.getSilentNanos(at) >= silentNanos).count();
+  }
+
+  private void sendNotes() {
+    SessionPoll.Builder poll = toNote;
+    Async<Done> waiting = noted;
+    toNote = SessionPoll.newBuilder();
+    noted = new Async<>();
+    notes.rest(BETWEEN_NOTES_NANOS);
+    VoterView view = electorate.view();
+    if (view == null) {
+      waiting.refuse(noVoter());
+    } else {
+      firstMajority(poll.setView(view).build()).map(_ -> Done.DONE).forwardTo(waiting);
+    }
+  }
+
+  /**
+   * The leader proves by Raft that its view is current. So a voter needs no log for this, and counts
+   * while it is still catching up.
+   */
+  private SessionTestimony takeNotes(SessionPoll poll) {
+    VoterId self =
+        poll.getView().getVotersList().stream()
+            .filter(voter -> voter.getName().equals(ports.self().name()))
+            .findAny()
+            .orElseThrow(this::noVoter);
+    poll.getRenewedList().forEach(lastHeard::renewed);
+    return SessionTestimony.newBuilder()
+        .setView(poll.getView().toBuilder().setSerial(self.getSerial()))
+        .build();
+  }
+
+  private Async<List<SessionTestimony>> firstMajority(SessionPoll poll) {
+    var result = new Async<List<SessionTestimony>>();
+    electorate
+        .poll(
+            poll,
+            SessionTestimony.class,
+            SessionTestimony::getView,
+            majority -> result.complete(majority.answers()))
+        .always(() -> result.refuse(unavailable("most of the controller's voters do not answer")));
+    return result;
+  }
+
+  private SessionTestimony testify(SessionPoll poll) {
+    VoterView view = electorate.view();
+    if (view == null || !inForce()) {
+      throw noVoter();
+    }
+    var testimony = SessionTestimony.newBuilder().setView(view).setPosition(controller.position());
+    if (poll.hasRenewal()) {
+      long session = poll.getRenewal().getSession();
+      if (electorate.unapplied().stream().anyMatch(command -> bearsOn(command, session))) {
+        throw unavailable("a change that concerns the session is under way");
+      }
+      testimony.setLease(ownLease.apply(poll.getRenewal()));
+      lastHeard.renewed(session);
+    }
+    for (long session : poll.getOverdueList()) {
+      testimony.addSilentNanos(
+          Math.min(
+              lastHeard.silentNanos(session, electorate.sinceNanos()),
+              lastHeard.silentNanos(session, inForceSinceNanos)));
+    }
+    return testimony.build();
+  }
+
+  /** A lease depends on the session, its revocations and the configuration. */
+  private static boolean bearsOn(ControlCommand command, long session) {
+    if (!command.getMachine().equals(SessionTable.NAME)) {
+      return command.getMachine().equals(CONFIGURATIONS);
+    }
+    SessionCommand change = Formats.parse(SessionCommand.parser(), command.getBody());
+    return change.getEnd().getSessionsList().contains(session)
+        || change.getRevoke().getSession() == session;
+  }
+
+  private Refusal noVoter() {
+    return unavailable(ports.self() + " is not a voter, or has yet to catch up");
+  }
+
+  private static Refusal unavailable(String why) {
+    return new Refusal(ErrorCode.UNAVAILABLE, why);
+  }
+}
