@@ -25,9 +25,6 @@ class ElectionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "elections-put-off-leases: each leader gives a dead game server a whole lease again",
-      withExceptions = AssertionError.class)
   void aDeadGameServersSessionEndsThoughNoLeaderLastsALease() {
     Rig rig = Rig.of(5, 5, 8, BY_RACK);
     SimClient client = rig.group.client("use");

@@ -98,9 +98,6 @@ class StarvedHostsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "starved-rack-evicts: the election and a renewal together outlast the lease",
-      withExceptions = AssertionError.class)
   void soItDoesWhateverTheTiming() {
     for (long seed = 2; seed <= 40; seed++) {
       found(seed);

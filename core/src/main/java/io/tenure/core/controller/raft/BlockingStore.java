@@ -2,6 +2,7 @@ package io.tenure.core.controller.raft;
 
 import static io.tenure.core.controller.raft.RaftCodec.MODELS;
 
+import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -24,8 +25,15 @@ final class BlockingStore implements RaftStore {
   /** By the index of their snapshot: one may be taken while a later one is arriving. */
   private final TreeMap<Long, TreeMap<Integer, SnapshotChunk>> chunks = new TreeMap<>();
 
+  private LongConsumer beforeTruncation = _ -> {};
+
   BlockingStore(VoterLog log) {
     this.log = log;
+  }
+
+  /** Told just before the library drops its own entries up to an index. */
+  void beforeTruncation(LongConsumer listener) {
+    beforeTruncation = listener;
   }
 
   /** The library's first members are the snapshot's, so those and the role need no storing. */
@@ -109,7 +117,9 @@ final class BlockingStore implements RaftStore {
 
   /** Installing the snapshot has already dropped them. */
   @Override
-  public void truncateLogEntriesUntil(long index) {}
+  public void truncateLogEntriesUntil(long index) {
+    beforeTruncation.accept(index);
+  }
 
   @Override
   public void flush() {

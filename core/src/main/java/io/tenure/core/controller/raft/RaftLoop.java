@@ -1,5 +1,9 @@
 package io.tenure.core.controller.raft;
 
+import io.microraft.impl.task.RaftNodeStatusAwareTask;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftNode;
+import java.util.function.BooleanSupplier;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.tenure.core.port.Ports;
@@ -27,6 +31,7 @@ final class RaftLoop implements RaftNodeExecutor {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> effects = new ArrayDeque<>();
   private final LongSupplier graceNanos;
+  private BooleanSupplier nodeRuns = () -> false;
 
   /** The library takes time zero for "long ago". */
   private long clockNanos = Duration.ofHours(1).toNanos();
@@ -39,6 +44,14 @@ final class RaftLoop implements RaftNodeExecutor {
     this.log = log;
     this.graceNanos = graceNanos;
     readAtNanos = ports.scheduler().nowNanos();
+  }
+
+  /** Must come before the node's first task. */
+  void serve(RaftNode node) {
+    nodeRuns =
+        () ->
+            node.getStatus() != RaftNodeStatus.INITIAL
+                && !RaftNodeStatus.isTerminal(node.getStatus());
   }
 
   Clock clock() {
@@ -111,7 +124,12 @@ final class RaftLoop implements RaftNodeExecutor {
     if (!running) {
       running = true;
       while (!tasks.isEmpty() || !effects.isEmpty()) {
-        (tasks.isEmpty() ? effects : tasks).remove().run();
+        Runnable next = (tasks.isEmpty() ? effects : tasks).remove();
+        if (next instanceof RaftNodeStatusAwareTask task && nodeRuns.getAsBoolean()) {
+          Internals.runUncaught(task);
+        } else {
+          next.run();
+        }
       }
       running = false;
     }

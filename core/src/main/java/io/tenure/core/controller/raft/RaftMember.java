@@ -1,5 +1,6 @@
 package io.tenure.core.controller.raft;
 
+import io.microraft.exception.RaftException;
 import com.google.protobuf.ByteString;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
@@ -113,6 +114,8 @@ final class RaftMember {
                 .setStateMachine(new Applier(loop, log, store, machine, this::termApplied))
                 .setRaftNodeReportListener(report -> loop.emit(() -> reported(report)))
                 .build();
+    loop.serve(node);
+    store.beforeTruncation(index -> Internals.skipTo(node.state().log(), index));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failure to start is reported as fatal.
@@ -291,10 +294,20 @@ final class RaftMember {
             (ordered, failure) -> {
               if (failure == null) {
                 loop.emitAfterSync(() -> result.complete(ordered.getResult()));
+              } else if (isInternal(failure)) {
+                loop.emit(
+                    () -> {
+                      throw new IllegalStateException("Raft failed", failure);
+                    });
               } else {
                 loop.emit(() -> result.refuse(deposed()));
               }
             });
+  }
+
+  /** What the library expects has a subclass of its own. Anything else it wraps in this one. */
+  private static boolean isInternal(Throwable failure) {
+    return failure.getClass() == RaftException.class && failure.getCause() != null;
   }
 
   private Refusal deposed() {
