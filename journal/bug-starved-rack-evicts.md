@@ -1,10 +1,22 @@
-# A starved cluster that loses its leader's rack ends its sessions
+# A starved cluster that lost its leader's rack ended its sessions
 
-**Open.** The docs admitted it, and the model that worked on the clients measured it: `StarvedHostsTest.aStarvedClusterStillReplacesASilentRackAndOnlyThat`
-passes with its own seed, but failed 88 of 150 others at 26dc97f. With this release's fixes it failed 37 of 60.
+The docs admitted it, and the model that worked on the clients measured it: `StarvedHostsTest.aStarvedClusterStillReplacesASilentRackAndOnlyThat`
+passed with its own seed, but failed 88 of 150 others.
 
-**Cause**, from reading and not traced. Each hop waits for a host's next turn. The voters' grace, the election, the new leader's first commit and a renewal then add up to more than the 7.5 s that a lease has left.
+**Cause**, from a trace of the messages. Only a leader could renew. With stalls of up to 0.7 s the voters missed the leader after 2.6 s, and the next one had
+applied its first entry after 6.1 s at the median and 14 s at most. A renewal then took 2 s more, and the last good one had been sent up to 4 s before the loss.
 
-No fix has been tried.
+**Fix.** The voters keep the sessions' clocks (`session.Witnesses`, on `controller.Electorate`). A host whose leader has not answered a renewal in 0.5 s asks them,
+and a majority renews. A session expires only once a majority has noted no renewal for a lease. In 200 seeds no owner then lost an object, and the least that was left of a lease was 2.6 s.
 
-**Test.** `StarvedHostsTest.soItDoesWhateverTheTiming`, which is expected to fail.
+Shortening each step of the election was not tried: the sum was too far over.
+
+**A wrong turn.** At first a voter had to have the log to note the leader's renewals. Owners then outlasted the election, and 14 seeds of 60 lost them ten seconds later:
+the leader had added a voter, four of six were needed, and the newcomer had no log yet. A note now needs none.
+
+**A second cause.** That newcomer took minutes to get its log, and nothing could be committed meanwhile, so 26 seeds of 200 could not write. MicroRaft steps
+back by one entry for each refused append. A refusal now says where the log ends, and the leader goes straight there.
+
+**Cost.** A renewal sends each voter one more message, shared among all that come within 5 ms. A session expires about 0.1 s later.
+
+**Tests.** `StarvedHostsTest.soItDoesWhateverTheTiming`, and in `SessionsTest` the two that name the voters.

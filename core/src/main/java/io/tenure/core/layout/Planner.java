@@ -44,7 +44,6 @@ import org.slf4j.event.Level;
  */
 final class Planner {
   private static final Logger LOG = LoggerFactory.getLogger(Planner.class);
-  private static final long GRACE_NANOS = SECONDS.toNanos(60);
   private static final long GLANCE_NANOS = SECONDS.toNanos(2);
   private static final long FOLLOW_UP_NANOS = MILLISECONDS.toNanos(200);
   // Following up reads every shard, so a large cluster does it less often.
@@ -79,7 +78,7 @@ final class Planner {
   // The tables that wait for the budget to mend something.
   private final Set<Integer> mendingWaits = new HashSet<>();
   private final Ramp ramp = new Ramp();
-  private final Absences absences = new Absences();
+  private final Absences absences;
   private final Coalesced rampStep;
   private final Coalesced stoppingStep;
   private List<Object> diskVerdicts = List.of();
@@ -116,6 +115,7 @@ final class Planner {
     this.surveyor = surveyor;
     this.health = health;
     this.room = room;
+    absences = new Absences(ports.scheduler(), controller, this::unwell);
     rampStep = new Coalesced(ports.scheduler(), Ramp.STEP_NANOS, this::planSoon);
     stoppingStep = new Coalesced(ports.scheduler(), Ramp.STOPPING_STEP_NANOS, this::planSoon);
   }
@@ -156,7 +156,7 @@ final class Planner {
       ramp.forget();
     }
     ramp.noteWell(well(), ports.scheduler().nowNanos());
-    absences.note(roster.hosts(), ports.scheduler().nowNanos());
+    absences.note();
     if (next != null && hasUnplannedLoss()) {
       // A further host is lost, so the planner's rest is over.
       next.cancel();
@@ -167,6 +167,13 @@ final class Planner {
 
   private List<Peer> well() {
     return roster.hosts().stream().filter(this::isWell).map(Roster.Host::peer).toList();
+  }
+
+  private List<String> unwell() {
+    return roster.hosts().stream()
+        .filter(host -> !isWell(host))
+        .map(host -> host.peer().name())
+        .toList();
   }
 
   private boolean isWell(Roster.Host host) {
@@ -182,6 +189,7 @@ final class Planner {
 
   private void glance() {
     glance = ports.scheduler().after(GLANCE_NANOS, this::glance);
+    absences.logIfDue();
     checkDisks();
   }
 
@@ -450,9 +458,9 @@ final class Planner {
       if (host.getWhyUnusable().isEmpty() && host.getWhySick().isEmpty()) {
         lostAtNanos.remove(host.getName());
       } else if (!lostAtNanos.containsKey(host.getName())) {
-        long since = absences.since(host.getName(), now);
-        lostAtNanos.put(host.getName(), since);
-        ports.scheduler().after(Math.max(0, GRACE_NANOS - (now - since)), this::planSoon);
+        long away = absences.awayNanos(host.getName());
+        lostAtNanos.put(host.getName(), now - away);
+        ports.scheduler().after(Math.max(0, Absences.GRACE_NANOS - away), this::planSoon);
         tables.all().reversed().forEach(table -> rescues.add(table.number()));
       }
     }
@@ -460,7 +468,7 @@ final class Planner {
 
   private boolean mayReturn(String host) {
     Long lostAt = lostAtNanos.get(host);
-    return lostAt != null && ports.scheduler().nowNanos() - lostAt < GRACE_NANOS;
+    return lostAt != null && ports.scheduler().nowNanos() - lostAt < Absences.GRACE_NANOS;
   }
 
   /** All that the readings decide. Free space changes all the time; this seldom does. */

@@ -1,7 +1,5 @@
 package io.tenure.core.port;
 
-import io.tenure.core.wire.SessionTestimony;
-import io.tenure.core.wire.SessionPoll;
 import com.google.protobuf.Message;
 import io.tenure.core.wire.ContactProbe;
 import io.tenure.core.wire.ControlPush;
@@ -17,7 +15,9 @@ import io.tenure.core.wire.HostQuery;
 import io.tenure.core.wire.HostReport;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.RaftEnvelope;
+import io.tenure.core.wire.SessionPoll;
 import io.tenure.core.wire.SessionRenewal;
+import io.tenure.core.wire.SessionTestimony;
 import io.tenure.core.wire.StandingReply;
 import io.tenure.core.wire.StandingRequest;
 import io.tenure.protocol.wire.Lease;

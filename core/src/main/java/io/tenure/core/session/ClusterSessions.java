@@ -1,6 +1,5 @@
 package io.tenure.core.session;
 
-import io.tenure.core.port.Scheduler;
 import com.google.protobuf.Message;
 import io.tenure.core.Settings;
 import io.tenure.core.config.Group;
@@ -8,6 +7,7 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
@@ -297,7 +297,10 @@ public final class ClusterSessions implements Sessions {
     if (leases != null) {
       leases.stop();
     }
-    leases = controller.leading() ? new Leases(ports, settings, controller, table, lastHeard, witnesses, commit) : null;
+    leases =
+        controller.leading()
+            ? new Leases(ports, settings, controller, table, lastHeard, witnesses, commit)
+            : null;
     // Their owners had better ask again than wait for a leader that may be dead.
     List.copyOf(forwarded).forEach(call -> call.refuse(leaderless()));
   }

@@ -1,7 +1,5 @@
 package io.tenure.core.session;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.tenure.core.Settings;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Ports;
@@ -11,10 +9,10 @@ import io.tenure.core.wire.SessionCommand;
 import io.tenure.core.wire.SessionResult;
 import io.tenure.core.wire.SessionWanted;
 import io.tenure.protocol.wire.Lease;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

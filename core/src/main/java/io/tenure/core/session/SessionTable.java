@@ -1,6 +1,5 @@
 package io.tenure.core.session;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import io.tenure.core.controller.StateMachine;
 import io.tenure.core.session.Sessions.Session;
 import io.tenure.core.wire.SessionCommand;
@@ -10,6 +9,7 @@ import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Tenancy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

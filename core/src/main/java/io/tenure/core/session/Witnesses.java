@@ -2,7 +2,6 @@ package io.tenure.core.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tenure.core.wire.VoterId;
 import io.tenure.core.Settings;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Electorate;
@@ -20,6 +19,7 @@ import io.tenure.core.wire.SessionCommand;
 import io.tenure.core.wire.SessionPoll;
 import io.tenure.core.wire.SessionRenewal;
 import io.tenure.core.wire.SessionTestimony;
+import io.tenure.core.wire.VoterId;
 import io.tenure.core.wire.VoterView;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
@@ -71,7 +71,10 @@ final class Witnesses {
     outwaitNanos = Settings.outwaitNanos(settings.sessionTtl());
     notes = new Paced(ports.scheduler(), this::sendNotes);
     controller.onUpgrade(this::inForce);
-    messenger.serve(SessionPoll.class, Scope.CLUSTER, (from, poll) -> Async.of(poll.hasView() ? takeNotes(poll) : testify(poll)));
+    messenger.serve(
+        SessionPoll.class,
+        Scope.CLUSTER,
+        (from, poll) -> Async.of(poll.hasView() ? takeNotes(poll) : testify(poll)));
   }
 
   /** Until every host runs 0.3.1, only the leader hears of a renewal. */
@@ -147,8 +150,8 @@ final class Witnesses {
   }
 
   /**
-   * The leader proves by Raft that its view is current. So a voter needs no log for this, and counts
-   * while it is still catching up.
+   * The leader proves by Raft that its view is current. So a voter needs no log for this, and
+   * counts while it is still catching up.
    */
   private SessionTestimony takeNotes(SessionPoll poll) {
     VoterId self =

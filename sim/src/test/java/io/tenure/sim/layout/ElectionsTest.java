@@ -5,8 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.sim.group.SimClient;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the leader waits for, while the leader keeps changing. */
 class ElectionsTest {
@@ -22,6 +22,25 @@ class ElectionsTest {
 
     assertThat(awaiting(rig, dead)).isZero();
     assertThat(rig.status().replicasToCopy()).isZero();
+  }
+
+  @Test
+  void soItIsThoughEveryVoterRestartsMeanwhile() {
+    Rig rig = Rig.of(9, 9, 8, BY_RACK).populate(32, 100);
+    List<String> voters = rig.group.node("use").roster().voters();
+    rig.changeRules(BY_RACK, "host not in (" + String.join(", ", voters) + ")");
+    String dead = rig.settle().layouts().getFirst().getFirst();
+    rig.host(dead).kill();
+    rig.world.runFor(ofSeconds(20));
+
+    for (String voter : voters) {
+      rig.host(voter).restart();
+      rig.world.runFor(ofSeconds(5));
+    }
+    assertThat(awaiting(rig, dead)).isPositive();
+    rig.world.runFor(ofSeconds(28));
+
+    assertThat(awaiting(rig, dead)).isZero();
   }
 
   @Test

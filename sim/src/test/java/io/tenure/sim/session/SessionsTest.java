@@ -12,6 +12,10 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
+import io.tenure.core.wire.ControlPush;
+import io.tenure.core.wire.RaftEnvelope;
+import io.tenure.core.wire.SessionPoll;
+import io.tenure.core.wire.SessionRenewal;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
@@ -87,11 +91,51 @@ class SessionsTest {
   }
 
   @Test
-  void aNewLeaderStartsEveryLeaseAgain() {
+  void aNewLeaderNeitherShortensNorRestartsALease() {
+    world.runFor(ofSeconds(3));
+    renew();
     world.runFor(ofSeconds(8));
     host(true).kill();
-    world.runFor(ofSeconds(11));
-    assertThat(renew().getSession()).isEqualTo(session);
+    world.runFor(ofMillis(2_900));
+    assertThat(sessions.live(session)).isNotNull();
+    world.runFor(ofMillis(500));
+    assertThat(sessions.live(session)).isNull();
+  }
+
+  @Test
+  void aSessionThatOnlyTheOtherVotersRenewLastsAndHearsOfRevocations() {
+    Machine<Node> leader = host(true);
+    world
+        .network()
+        .drop(
+            flight ->
+                flight.to().equals(leader)
+                    && (flight.body() instanceof SessionRenewal
+                        || flight.body() instanceof SessionPoll));
+    keepRenewing(30);
+    assertThat(world.probe("session_expired")).isZero();
+
+    sessions.revoke(tenancy());
+    world.runFor(ofMillis(100));
+    assertThat(renew().getRevokedList()).containsExactly(tenancy());
+  }
+
+  @Test
+  void theVotersRenewNothingPastARevocationThatOnlyADeadLeaderKnewToBeCommitted() {
+    Machine<Node> leader = host(true);
+    world
+        .network()
+        .drop(
+            flight ->
+                flight.from().equals(leader)
+                    && (flight.body() instanceof ControlPush
+                        || (flight.body() instanceof RaftEnvelope raft
+                            && raft.getAppend().getEntriesCount() == 0)));
+    leader.get().sessions().revoke(tenancy());
+    world.runUntil(() -> world.probe("session_revocation") > 0);
+    leader.powerOff();
+
+    assertThat(renew().getRevokedList()).containsExactly(tenancy());
   }
 
   @Test

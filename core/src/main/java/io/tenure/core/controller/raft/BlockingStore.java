@@ -2,7 +2,6 @@ package io.tenure.core.controller.raft;
 
 import static io.tenure.core.controller.raft.RaftCodec.MODELS;
 
-import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -16,6 +15,7 @@ import io.tenure.core.wire.VoterBallot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a {@link VoterLog} to MicroRaft as the blocking store that it expects. */

@@ -1,11 +1,10 @@
 package io.tenure.core.controller.raft;
 
-import io.microraft.impl.task.RaftNodeStatusAwareTask;
-import io.microraft.RaftNodeStatus;
 import io.microraft.RaftNode;
-import java.util.function.BooleanSupplier;
+import io.microraft.RaftNodeStatus;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.RaftNodeStatusAwareTask;
 import io.tenure.core.port.Ports;
 import io.tenure.core.work.Timings;
 import java.time.Clock;
@@ -16,6 +15,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**

@@ -1,6 +1,5 @@
 package io.tenure.core.controller.raft;
 
-import io.microraft.exception.RaftException;
 import com.google.protobuf.ByteString;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
@@ -8,7 +7,10 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftRole;
+import io.microraft.exception.RaftException;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftNodeReport;
@@ -190,13 +192,31 @@ final class RaftMember {
             }
           });
     }
-    RaftMessage message = RaftCodec.decode(envelope);
+    RaftMessage message = RaftCodec.decode(steppedBack(envelope));
     if (message != null && !belowFloor(envelope.toBuilder())) {
       loop.enter(() -> node.handle(message));
     }
     if (heir != null) {
       loop.execute(this::inviteHeir);
     }
+  }
+
+  /**
+   * The library steps back by one entry for each failed append, and a new voter that a quorum needs
+   * would hold up every commit for as many round trips. So all but the last step are taken here.
+   */
+  private RaftEnvelope steppedBack(RaftEnvelope answer) {
+    LeaderState leader = node.state().leaderState();
+    FollowerState follower =
+        leader == null || !answer.hasLastIndex() || answer.getTerm() != node.getTerm().getTerm()
+            ? null
+            : leader.getFollowerStateOrNull(Voter.of(answer.getFrom()));
+    if (follower == null || answer.getAppendFailedAt() != follower.nextIndex()) {
+      return answer;
+    }
+    long firstLacked = Math.max(answer.getLastIndex(), follower.matchIndex()) + 1;
+    follower.nextIndex(Math.min(follower.nextIndex(), firstLacked + 1));
+    return answer.toBuilder().setAppendFailedAt(follower.nextIndex()).build();
   }
 
   /** Gives up the votes and acknowledgements counted so far, and stands again. */
@@ -340,6 +360,9 @@ final class RaftMember {
   private void transmit(Voter to, RaftMessage message) {
     RaftEnvelope.Builder envelope = RaftCodec.encode(message);
     long now = ports.scheduler().nowNanos();
+    if (envelope.hasAppendFailedAt()) {
+      envelope.setLastIndex(log.last().getIndex());
+    }
     if (envelope.getVoteGranted()) {
       // The library would stand at its next tick, against the candidate that it just backed.
       quietUntilNanos = now + AFTER_VOTING_NANOS + log.usualSyncNanos() + loop.grace();

@@ -80,7 +80,10 @@ final class RaftMemberTest {
   void anExceptionInOneOfTheLibrarysHandlersStopsTheHost() {
     RaftMember member = appoint();
     var skipping =
-        ControlEntry.newBuilder().setTerm(1).setIndex(5).setBatch(ControlBatch.getDefaultInstance());
+        ControlEntry.newBuilder()
+            .setTerm(1)
+            .setIndex(5)
+            .setBatch(ControlBatch.getDefaultInstance());
     var append = RaftEnvelope.Append.newBuilder().addEntries(skipping);
 
     assertThatThrownBy(() -> receive(member, RaftEnvelope.newBuilder().setAppend(append)))
