@@ -10,3 +10,7 @@ heartbeat, and allowed nothing until its first entry had committed. The voters a
 **Cost.** A silent leader is replaced two syncs later: about a millisecond on a sound disk.
 
 **Test.** `ElectionTest.aNewLeaderOnVerySlowDisksKeepsItsOfficeWhateverTheTiming`, over 600 seeds.
+
+**A second cause** failed about one seed in 1,000, so that test failed after every other shift in timing. A candidate's timer ran while its own
+request still waited for the disk, and a timer left from an earlier term ended a later election. Candidates raised their terms several times in one sync, and deposed
+a leader that had just won. A timer now starts once the request has left, and belongs to its term. None of 18,000 seeds then failed.

@@ -100,11 +100,27 @@ final class RaftLoop implements RaftNodeExecutor {
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     long nanos = unit.toNanos(delay) / SPEED;
     if (task instanceof LeaderElectionTimeoutTask) {
-      // An election takes a sync at the candidate and one at each voter, however slow those are.
-      nanos += 3 * log.usualSyncNanos() + grace() / 2;
-      nanos += ports.random().nextLong(nanos);
+      int term = log.ballot().getTerm();
+      // The candidate's requests leave only then.
+      emitAfterSync(() -> timeElection(term, nanos, task));
+    } else {
+      ports.scheduler().after(nanos, () -> execute(task));
     }
-    ports.scheduler().after(nanos, () -> execute(task));
+  }
+
+  /** The library's timer would end whichever election it found under way. */
+  private void timeElection(int term, long usualNanos, Runnable standAgain) {
+    // An answer waits for the sync under way at its voter, and for the next, however slow those are.
+    long nanos = usualNanos + 3 * log.usualSyncNanos() + grace() / 2;
+    ports
+        .scheduler()
+        .after(
+            nanos + ports.random().nextLong(nanos),
+            () -> {
+              if (log.ballot().getTerm() == term) {
+                execute(standAgain);
+              }
+            });
   }
 
   /** The library's timeout is fixed, so grace slows its clock. Nothing safe depends on that. */
