@@ -8,6 +8,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
@@ -36,6 +37,7 @@ class QuietHandoverTest {
   private final World world = new World(1);
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
   private Release release = Release.CURRENT;
+  private ClassSpec escrow = SimGroup.ESCROW;
 
   @Test
   void whatASmallClustersHostReceivesDoesNotGrowWithTheRetiredCluster() {
@@ -177,6 +179,9 @@ class QuietHandoverTest {
 
   @Test
   void aStandbyThatCannotStandInStillGetsNewStandbysOfItsOwn() {
+    // Among equal round trips, chance would choose them.
+    var standbys = Map.of("big", List.of("a", "d"), "a", List.of("b", "c"));
+    escrow = new ClassSpec("escrow", 3, true, escrow.rules(), standbys);
     populate(3, 4, 4);
     var view = group.node("a").group();
     int big = group.node("big").group().seat().getId();
@@ -236,7 +241,7 @@ class QuietHandoverTest {
     group.init(shards);
     SMALL.forEach(cluster -> group.addCluster(cluster, 3, 3));
     group.init(shardsElsewhere);
-    group.found(group.clusters(), List.of(SimGroup.INVENTORY, SimGroup.ESCROW));
+    group.found(group.clusters(), List.of(SimGroup.INVENTORY, escrow));
     world.runFor(Duration.ofSeconds(3));
 
     Machine<Node> host = group.hosts("big").getFirst();

@@ -110,7 +110,8 @@ final class RaftLoop implements RaftNodeExecutor {
 
   /** The library's timer would end whichever election it found under way. */
   private void timeElection(int term, long usualNanos, Runnable standAgain) {
-    // An answer waits for the sync under way at its voter, and for the next, however slow those are.
+    // An answer waits for the sync under way at its voter, and for the next, however slow those
+    // are.
     long nanos = usualNanos + 3 * log.usualSyncNanos() + grace() / 2;
     ports
         .scheduler()
