@@ -21,6 +21,13 @@ damage to such a write is mended. Release 0.3.0 would believe such a mark withou
 | Log | | Up to 32 bytes a change for roll calls, where over 120 replicas change in a second |
 | After the last write | 2 roll calls | Each with a mark |
 
-**What is left.** Damage to both the write and its mark, in two files, on every member, within the second before the next mark.
+**Damage to both the write and its mark**, on every member, still rolled it back. A power cut can garble both, as they go side by side, and must need no operator. So no reading of those two can tell.
+But a cut cannot garble two marks that are written one after the other. So a primary now counts itself only once the second mark file has followed the first. One damaged mark leaves the other,
+and two prove damage: bad bytes at the log's end then cost their record, or the replica. Backups do not wait for a second, since a shard whose disks are in doubt hears every member.
+
+That costs each commit one more sync in a row on its primary, shared among all that wait, and overlapping the round trip to the backups.
+`LastWriteTest.norIsItUndoneIfItsMarksAreDamagedToo` fails four of its six cases without it.
+
+**What is left.** A last write that is zeroed from a frame's first byte, with both marks destroyed too, leaves a log that looks whole. To refuse that, every host whose two marks are damaged would have to drop all its replicas.
 
 **Tests.** `shard.BadBlockTest`, `DamagedStateTest.aLastWriteThatIsDamagedOnEveryMemberCostsItsRecord`, and `LogEndTest.aSmallWriteAndItsMark…`.

@@ -11,7 +11,6 @@ Found by the storage tester, a model.
 
 **Cost.** One optional field, which also tells the source that the asker understands. A round trip and a sync for each such record.
 
-**Still open.** A record whose key or head cannot be read on any replica has nothing to send, and still leaves a gap. One wrong bit [is corrected](bug-K12-one-bit-loses-shard.md).
-Each replica hashes keys under its own secret, so the row's hash means nothing to another.
+A record that has lost its key too was [fixed afterwards](bug-ruined-head-closes-shard.md).
 
-**Tests.** `DamagedStateTest.aRecordThatNoReplicaHasSoundIsCopiedAsDamaged`; `soIsOneWhoseHeadNoReplicaCanRead` is expected to fail.
+**Test.** `DamagedStateTest.aRecordThatNoReplicaHasSoundIsCopiedAsDamaged`.

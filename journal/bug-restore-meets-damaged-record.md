@@ -13,9 +13,8 @@ also the remedy for a `survive: rack` object that is damaged everywhere.
 A record whose head is damaged too cannot be replaced: it may have been the pointer that leads to the object. So a restore
 refuses its class before it closes the group.
 
-**Still open.** A head that no read or scrub has found damaged by then still stops the restore, with the group closed.
+A head that comes to light only later was [fixed afterwards](bug-restore-meets-damaged-head.md).
 
 **Cost.** Until such a head is dealt with, no other object of its class can be restored. One optional field.
 
 **Tests.** `AcrossARestoreTest.statesThatAreDamagedEverywhereAreReplacedOrDeleted` and `aHeadThatIsKnownToBeDamaged…`.
-`aHeadThatIsDamagedOnceTheGroupIsClosed…` is expected to fail.

@@ -92,7 +92,7 @@ final class Cuts {
     if (served.primary().hasUnreadable()) {
       throw Refusals.unavailable(
           ("shard %d of class %s has a record whose head is damaged. Unless another replica mends"
-                  + " it, see \"A record damaged on every replica\" in the runbooks, or restore"
+                  + " it, give that record up with `tenure config give-up`, or restore"
                   + " the other classes with --class")
               .formatted(served.index(), configView.objectClass(served.table()).getName()));
     }

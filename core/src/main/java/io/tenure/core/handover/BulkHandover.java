@@ -255,7 +255,9 @@ public final class BulkHandover {
       passCohorts = open;
       List<Cohort> passing =
           open.stream().filter(c -> c.passesOn(configView, primary.shard())).toList();
-      open.stream().filter(c -> !passing.contains(c)).forEach(chores::requireNoOwners);
+      open.stream()
+          .filter(c -> c.isGivenUp(configView, primary.shard()))
+          .forEach(chores::requireNoOwners);
       var closing = new ArrayList<Async<Done>>(List.of(served.pin(configView.version())));
       for (Cohort cohort : open) {
         for (Duty duty : cohort.duties()) {

@@ -20,9 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Cohort {
   /** What a cohort's duties share. */
-  record Kind(int table, int member, List<Integer> readFrom, boolean partial) {
+  record Kind(int table, int member, List<Integer> readFrom, boolean partial, boolean alone) {
     static Kind of(Duty duty) {
-      return new Kind(duty.table(), duty.member(), duty.readFrom(), duty.partial());
+      return new Kind(
+          duty.table(),
+          duty.member(),
+          duty.readFrom(),
+          duty.partial(),
+          duty.partial() && duty.alone());
     }
   }
 
@@ -94,12 +99,18 @@ final class Cohort {
   boolean awaits(ConfigView configView, ShardId shard) {
     return !isEmpty()
         && !swept.get(shard.index())
-        && (kind.partial() || passesOn(configView, shard));
+        && (kind.partial() || !isGivenUp(configView, shard));
   }
 
-  /** False of a shard that was given up, whatever it may have. */
+  /** False of a shard that was given up, unless it has kept records that are nowhere else. */
   boolean passesOn(ConfigView configView, ShardId shard) {
-    return !configView.losses().gone().forgotShard(kind.member(), kind.table(), shard.index());
+    return (kind.alone() && kind.table() != ShardId.DIRECTORY)
+        ? !configView.losses().gone().emptiedShard(kind.member(), kind.table(), shard.index())
+        : !isGivenUp(configView, shard);
+  }
+
+  boolean isGivenUp(ConfigView configView, ShardId shard) {
+    return configView.losses().gone().forgotShard(kind.member(), kind.table(), shard.index());
   }
 
   void noteSwept(ServedShard served) {

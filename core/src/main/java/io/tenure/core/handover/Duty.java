@@ -23,6 +23,7 @@ import java.util.List;
  * @param member the seat as which this cluster is on the list
  * @param readFrom for a stand-in, the list's members, whom the heir needs; otherwise empty
  * @param partial whether it ends without the shards that the member has given up
+ * @param alone whether the list has no other member
  */
 record Duty(
     Role role,
@@ -32,7 +33,8 @@ record Duty(
     int holderSince,
     int member,
     List<Integer> readFrom,
-    boolean partial) {
+    boolean partial,
+    boolean alone) {
   enum Role {
     /** The holder stays, and commits its records again with the new standbys. */
     RECOMMIT,
@@ -83,7 +85,8 @@ record Duty(
                   ChainId.isDirectory(chain) ? Places.keyIndex(list) : list.getHolderSince(),
                   member,
                   role == Role.STAND_IN ? list.getMembersList() : List.of(),
-                  partial));
+                  partial,
+                  list.getMembersCount() == 1));
         }
       }
     }

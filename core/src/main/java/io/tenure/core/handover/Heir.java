@@ -26,6 +26,7 @@ import io.tenure.core.wire.Recall;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.work.Memory;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.Collections;
@@ -130,7 +131,7 @@ public final class Heir implements SeatRecords.Inheritance {
         if (list.getIndex() < finishedBelow) {
           break;
         }
-        if (configView.losses().isWrittenOff(record.served().table(), list, record.id())) {
+        if (isWrittenOff(list) && !isStillRead(list)) {
           skippedLost = true;
         } else if (skippedLost && list.getMembersCount() > 1 && unfinished.contains(list)) {
           // Standbys keep no note of who read them, so what they have may be outdated.
@@ -140,6 +141,20 @@ public final class Heir implements SeatRecords.Inheritance {
         }
       }
       return null;
+    }
+
+    private boolean isWrittenOff(KeeperList list) {
+      return configView.losses().isWrittenOff(record.served().table(), list, record.id());
+    }
+
+    /** Whether its only member has lost just some records, and may have this one. */
+    private boolean isStillRead(KeeperList list) {
+      return unfinished.contains(list)
+          && !without.contains(list.getHolderSince())
+          && configView
+              .losses()
+              .gone()
+              .keepsTheRest(record.served().table(), list, Ids.hash(record.id()));
     }
 
     /**
@@ -218,6 +233,7 @@ public final class Heir implements SeatRecords.Inheritance {
       finishedBelow = Math.max(finishedBelow, answer.getFinishedBelow());
       Head found = answer.getHead();
       if (found.getKind() == Head.Kind.NONE) {
+        skippedLost |= isWrittenOff(list);
         return next();
       }
       // What was copied to the standbys of a later list may have been read there, without a note.

@@ -10,6 +10,7 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Parcel;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
@@ -277,7 +278,7 @@ public final class SeatRecords {
   public <T> Async<T> granted(
       ServedShard served, int seat, String id, Function<SeatRecord, Async<T>> work) {
     // The shard's disk may have turned up after all, but the heir will not ask it about owners.
-    if (configView.losses().forgot(seat, served.table(), id)) {
+    if (configView.losses().forgot(seat, served.table(), id) && !isStillAsked(served, seat, id)) {
       throw new Refusal(ErrorCode.STALE_EPOCH, "the object's shard was lost and given up");
     }
     return inTurn(
@@ -285,6 +286,13 @@ public final class SeatRecords {
         new Key(Key.Kind.HOME, seat, 0, id),
         Purpose.OWNER,
         record -> record.settle().then(done -> work.apply(record)));
+  }
+
+  /** Whether the seat has lost only damaged records, and has no standby to speak for it. */
+  private boolean isStillAsked(ServedShard served, int seat, String id) {
+    KeeperList list = ConfigView.lastOfHolder(configView.chain(served.table(), seat), 0);
+    return list != null
+        && configView.losses().gone().keepsTheRest(served.table(), list, Ids.hash(id));
   }
 
   /** For a holder that has been superseded: the record just as it lies here. */

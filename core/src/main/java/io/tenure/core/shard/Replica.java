@@ -8,9 +8,11 @@ import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.PositionRange;
 import io.tenure.core.wire.ReplicaMeta;
+import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.TermStart;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,9 @@ public final class Replica {
   private static final int FORMAT = 1;
   private static final int MAX_RANGES_ASKED = 256;
 
+  /** Their positions stay in the configuration. */
+  private static final int MOST_FORGONE_AT_ONCE = 256;
+
   public final ShardId id;
   private final Store store;
   private final Probe probe;
@@ -36,6 +41,8 @@ public final class Replica {
   private long term;
   private History history;
   private Ranges gaps;
+  private Ruins ruins;
+  private List<Long> soughtInVain = List.of();
   private boolean slightGaps;
   private ShortRecords shortRecords;
   private long horizon;
@@ -54,7 +61,8 @@ public final class Replica {
     term = meta.getTerm();
     promised = term;
     history = new History(meta.getHistoryList());
-    gaps = Ranges.of(meta.getGapsList());
+    ruins = new Ruins(meta.getRuinsList());
+    gaps = Ranges.of(meta.getGapsList()).minus(ruins.addTo(Ranges.NONE));
     slightGaps = meta.getSlightGaps();
     shortRecords = new ShortRecords(meta.getShortKeys());
     horizon = meta.getHorizon();
@@ -125,15 +133,68 @@ public final class Replica {
 
   /** Whether the disk durably covers every committed position, with nothing damaged. */
   public boolean complete() {
-    return gaps.isEmpty() && unsyncedPages == 0 && disk.damaged().isEmpty();
+    return gaps.isEmpty() && unsyncedPages == 0 && ruins.isEmpty() && disk.damaged().isEmpty();
   }
 
   public Ranges missing() {
-    Ranges missing = gaps;
+    Ranges missing = ruins.addTo(gaps);
     for (long position : disk.damaged()) {
       missing = missing.plus(position - 1, position);
     }
     return missing;
+  }
+
+  /** The positions of the records that it cannot read, ascending. */
+  public List<Long> damaged() {
+    return Stream.concat(disk.damaged().stream(), ruins.list().stream().map(Ruin::getPosition))
+        .sorted()
+        .toList();
+  }
+
+  /** Throws if the disk's answer for the key would be an outdated one. */
+  public void requireKnown(ByteString key) {
+    if (ruins.hide(disk, key)) {
+      throw Store.damage();
+    }
+  }
+
+  /** Throws if a pass over the disk's keys would miss a record. */
+  public void requireAllKnown() {
+    if (!ruins.isEmpty()) {
+      throw Store.damage();
+    }
+  }
+
+  /** Every host that may have a copy of the shard has answered, and has none of these records. */
+  public void soughtInVain(List<Long> positions) {
+    soughtInVain = positions;
+  }
+
+  /** The first few damaged records that no replica can mend. */
+  public List<Long> beyondRepair() {
+    return soughtInVain.isEmpty()
+        ? List.of()
+        : damaged().stream().filter(soughtInVain::contains).limit(MOST_FORGONE_AT_ONCE).toList();
+  }
+
+  /**
+   * Removes those of these records that it cannot read, which an operator has given up. They leave
+   * no tombstone, so the horizon passes them: a disk that missed one may have an older record.
+   */
+  public boolean forgo(List<Long> givenUp) {
+    List<Long> due =
+        givenUp.isEmpty()
+            ? List.of()
+            : damaged().stream().filter(givenUp::contains).filter(this::cleanThrough).toList();
+    if (due.isEmpty()) {
+      return false;
+    }
+    raiseHorizon(due.getLast());
+    disk.damaged().stream().filter(due::contains).forEach(disk::forgo);
+    disk.replacedBy(ruins.remove(due::contains)).forEach(disk::forgo);
+    disk.setMeta(meta());
+    probe.count("shard_record_forgone");
+    return true;
   }
 
   public long bytesToCome() {
@@ -223,6 +284,7 @@ public final class Replica {
       }
       slightGaps = false;
       gaps = gaps.plus(0, position);
+      ruins.remove(at -> at <= position);
       disk.discard(meta(), position);
     }
   }
@@ -277,7 +339,17 @@ public final class Replica {
         return page(head.getPosition() - 1, head.getPosition(), List.of(record));
       }
     }
+    for (Ruin ruin : wanted.isEmpty() ? List.<Ruin>of() : allRuins()) {
+      if (wanted.contains(ruin.getPosition())) {
+        CopyPage empty = page(ruin.getPosition() - 1, ruin.getPosition(), List.of());
+        return empty.toBuilder().setRuin(ruin).build();
+      }
+    }
     return CopyPage.getDefaultInstance();
+  }
+
+  private List<Ruin> allRuins() {
+    return Stream.concat(disk.ruins().stream(), ruins.list().stream()).toList();
   }
 
   private CopyPage page(long after, long through, List<ShardEntry> records) {
@@ -303,6 +375,11 @@ public final class Replica {
         disk.merge(record);
       }
     }
+    if (!page.hasRuin()) {
+      mendRuins(page);
+    } else if (!gaps.contains(page.getRuin().getPosition()) || !ruins.add(page.getRuin())) {
+      return false;
+    }
     gaps = gaps.minus(page.getRange().getAfter(), page.getRange().getThrough());
     disk.setMeta(meta());
     unsyncedPages++;
@@ -312,6 +389,14 @@ public final class Replica {
           synced.run();
         });
     return true;
+  }
+
+  /** Each that the page covers has come with its key, or was replaced, or was given up. */
+  private void mendRuins(CopyPage page) {
+    List<Ruin> covered = ruins.remove(Ranges.of(List.of(page.getRange()))::contains);
+    disk.replacedBy(
+            covered.stream().filter(ruin -> ruin.getPosition() <= page.getHorizon()).toList())
+        .forEach(disk::forgo);
   }
 
   /** Whether this disk has applied every removal up to the position. */
@@ -335,6 +420,8 @@ public final class Replica {
     disk = store.replica(id.packed());
     term = 0;
     gaps = Ranges.NONE;
+    ruins = new Ruins(List.of());
+    soughtInVain = List.of();
     horizon = 0;
   }
 
@@ -346,7 +433,8 @@ public final class Replica {
     return meta.setFormat(FORMAT)
         .setTerm(term)
         .addAllHistory(history.spans())
-        .addAllGaps(gaps.list())
+        .addAllGaps(ruins.addTo(gaps).list())
+        .addAllRuins(ruins.list())
         .setSlightGaps(slightGaps && hasGaps())
         .setHorizon(horizon)
         .setInDoubt(inDoubt)

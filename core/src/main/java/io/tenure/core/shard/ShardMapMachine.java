@@ -164,7 +164,10 @@ public final class ShardMapMachine
       ShardId shard = ShardId.unpack(order.getShard());
       ShardState state = states.get(shard);
       if (state != null && state.getGivenUpIn() < order.getVersion()) {
-        put(shard, givenUp(state, order.getVersion()), changed);
+        put(
+            shard,
+            order.getRuinedCount() > 0 ? forgone(state, order) : givenUp(state, order.getVersion()),
+            changed);
       }
     }
     if (command.getCloseLostFor() != 0 || command.getDecided() != 0) {
@@ -257,6 +260,13 @@ public final class ShardMapMachine
     return state.toBuilder().setClosedFor(version > command.getDecided() ? version : 0).build();
   }
 
+  private static ShardState forgone(ShardState state, ShardGivenUp order) {
+    return state.toBuilder()
+        .setGivenUpIn(order.getVersion())
+        .addAllForgone(order.getRuinedList())
+        .build();
+  }
+
   /** A shard that is not lost may have taken new writes, so it stays as it is. */
   private static ShardState givenUp(ShardState state, long version) {
     ShardState.Builder result =
@@ -314,6 +324,7 @@ public final class ShardMapMachine
       return state;
     }
     result.clearComplete().addAllComplete(progress.getCompleteList());
+    result.clearRuined().addAllRuined(progress.getRuinedList());
     result.setPrimaryFilling(progress.getPrimaryFilling());
     result.setLost(state.getLost() && progress.getPrimaryFilling());
     int complete = progress.getCompleteCount();

@@ -27,6 +27,7 @@ final class CommitMarks {
   private Mark due;
   private long markedEnd;
   private boolean marking;
+  private boolean repeatDue;
 
   CommitMarks(Scheduler scheduler, MarkFiles files, Log log, RollCall rollCall, long markedEnd) {
     this.scheduler = scheduler;
@@ -49,13 +50,23 @@ final class CommitMarks {
     log.sync(
         () -> {
           due = own;
-          waiting.add(() -> logged.always(synced));
-          if (waiting.size() == 1 && !marking) {
-            // Not at once, as others that can share this mark are yet to be told.
-            scheduler.soon(this::mark);
-          }
+          awaitMark(() -> logged.always(synced));
         },
         () -> logged.complete(Done.DONE));
+  }
+
+  /** Calls back once both files have what the latest mark has. */
+  void repeat(Runnable repeated) {
+    repeatDue = true;
+    awaitMark(repeated);
+  }
+
+  private void awaitMark(Runnable marked) {
+    waiting.add(marked);
+    if (waiting.size() == 1 && !marking) {
+      // Not at once, as others that can share this mark are yet to be told.
+      scheduler.soon(this::mark);
+    }
   }
 
   private void mark() {
@@ -64,11 +75,12 @@ final class CommitMarks {
     }
     List<Runnable> covered = waiting;
     waiting = new ArrayList<>();
-    if (due.end() == markedEnd) {
+    if (due.end() == markedEnd && !(repeatDue && markedEnd > 0)) {
       covered.forEach(Runnable::run);
       return;
     }
     marking = true;
+    repeatDue = false;
     markedEnd = due.end();
     SegmentEnds ends = log.endsThrough(markedEnd);
     files.write(

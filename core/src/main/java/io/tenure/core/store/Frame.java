@@ -41,7 +41,9 @@ record Frame(
     /** Every row has been written since the {@link #SNAPSHOT}. */
     SNAPSHOT_END(13),
     /** The head names the last frame of each replica changed since the address in the position. */
-    ROLL_CALL(14);
+    ROLL_CALL(14),
+    /** The record at the position goes. Since 0.3.1. */
+    FORGO(15);
 
     final int code;
 

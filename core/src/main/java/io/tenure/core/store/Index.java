@@ -103,6 +103,14 @@ final class Index {
     }
   }
 
+  void removeAt(long position) {
+    for (int number = rows.size() - 1; number >= 0; number--) {
+      if (rows.position(number) == position) {
+        remove(number);
+      }
+    }
+  }
+
   boolean mayHaveTombstonesThrough(long position) {
     return tombstones > 0 && tombstoneFloor <= position;
   }

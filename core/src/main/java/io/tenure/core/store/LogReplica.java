@@ -5,6 +5,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.store.Frame.Op;
+import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -159,6 +160,22 @@ final class LogReplica implements Store.Replica {
   @Override
   public List<ShardEntry> headsOfDamaged() {
     return records.headsOfDamaged();
+  }
+
+  @Override
+  public List<Ruin> ruins() {
+    return records.ruins();
+  }
+
+  @Override
+  public void forgo(long position) {
+    write(Op.FORGO, position, ByteString.EMPTY);
+    records.bookmark.forget();
+  }
+
+  @Override
+  public List<Long> replacedBy(List<Ruin> ruins) {
+    return records.replacedBy(ruins);
   }
 
   @Override

@@ -63,7 +63,7 @@ public final class LogStore implements Store {
           compactor.consider();
         });
     work.memory().keep(() -> segments.rows() * ROW_BYTES + replicas.size() * Memory.REPLICA_BYTES);
-    recover(mark);
+    recover(mark, mark == null && markFiles.areBothDamaged());
     marks =
         new CommitMarks(ports.scheduler(), markFiles, log, rollCall, mark == null ? 0 : mark.end());
     ports.scheduler().soon(compactor::consider);
@@ -88,6 +88,11 @@ public final class LogStore implements Store {
   @Override
   public void sync(Runnable synced) {
     marks.sync(synced);
+  }
+
+  @Override
+  public void seal(Runnable sealed) {
+    marks.repeat(sealed);
   }
 
   @Override
@@ -135,9 +140,9 @@ public final class LogStore implements Store {
     lookahead.forCommits(some);
   }
 
-  private void recover(@Nullable Mark mark) {
+  private void recover(@Nullable Mark mark, boolean marksLost) {
     var recovery = new Recovery(ports.probe(), this::newState);
-    log.resumeAfter(recovery.replay(segments, log.replayFrom(), mark));
+    log.resumeAfter(recovery.replay(segments, log.replayFrom(), mark, marksLost));
     inDoubt = recovery.endsTorn() || segments.foundBadHeader();
     recovery.replicas().forEach(this::add);
     replicas.values().stream()

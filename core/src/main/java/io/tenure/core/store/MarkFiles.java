@@ -56,6 +56,12 @@ public final class MarkFiles {
     return latest;
   }
 
+  /** A crash tears at most one, and the second is begun only once the first is sound. */
+  boolean areBothDamaged() {
+    return disk.list().containsAll(names)
+        && names.stream().map(disk::open).allMatch(file -> file.size() > 0 && read(file) == null);
+  }
+
   public void write(Mark mark, Runnable synced) {
     Disk.File file = disk.open(names.get(nextFile));
     nextFile = (nextFile + 1) % names.size();

@@ -4,9 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardEntry;
-import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,13 +29,6 @@ final class Records {
     bookmark = new Bookmark(index, scheduler);
   }
 
-  static Refusal damaged() {
-    return new Refusal(
-        ErrorCode.UNAVAILABLE,
-        "This host's copy of the record is damaged, and is being rebuilt. Try again.",
-        200);
-  }
-
   /** A record whose head is still remembered has most likely not gone cold since it was used. */
   Async<Done> fetch(ByteString key) {
     Row row = index.find(hash.of(key));
@@ -54,7 +46,7 @@ final class Records {
       return null;
     }
     if (row.isDamaged()) {
-      throw damaged();
+      throw Store.damage();
     }
     RecentHeads recent = state.recentHeads();
     ByteString head = recent.get(row);
@@ -99,6 +91,36 @@ final class Records {
     return index.damagedRows().stream().map(this::front).filter(Objects::nonNull).toList();
   }
 
+  List<Ruin> ruins() {
+    return index.damagedRows().stream()
+        .filter(row -> front(row) == null)
+        .map(
+            row ->
+                Ruin.newBuilder()
+                    .setPosition(row.position())
+                    .setSecret(hash.secret())
+                    .setHigh(row.key().high())
+                    .setLow(row.key().low())
+                    .build())
+        .toList();
+  }
+
+  List<Long> replacedBy(List<Ruin> ruins) {
+    var positions = new ArrayList<Long>();
+    for (int number = 0; number < (ruins.isEmpty() ? 0 : index.size()); number++) {
+      Row row = index.get(number);
+      ShardEntry front = front(row);
+      if (front != null
+          && ruins.stream()
+              .anyMatch(
+                  ruin ->
+                      row.position() < ruin.getPosition() && Store.isKeyOf(ruin, front.getKey()))) {
+        positions.add(row.position());
+      }
+    }
+    return positions;
+  }
+
   static ShardEntry withBody(ShardEntry head, ByteString body) {
     return head.toBuilder().setKind(ShardEntry.Kind.PUT).setBody(body).build();
   }
@@ -133,7 +155,7 @@ final class Records {
           if (!row.isTombstone()) {
             ShardEntry front = front(row);
             if (front == null) {
-              throw damaged();
+              throw Store.damage();
             }
             keys.add(new Store.Front(front.getKey(), front.getHead(), row.bodyBytes()));
           }
@@ -161,7 +183,7 @@ final class Records {
 
   private static ShardEntry require(@Nullable ShardEntry entry, ByteString key) {
     if (entry == null) {
-      throw damaged();
+      throw Store.damage();
     }
     if (!entry.getKey().equals(key)) {
       throw new IllegalStateException("The index points at another key's record");

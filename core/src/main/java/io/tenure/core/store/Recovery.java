@@ -50,10 +50,10 @@ final class Recovery implements SegmentReader.Visitor {
   }
 
   /** Returns the address at which the log ends. */
-  long replay(Segments segments, long firstSegment, @Nullable Mark commitMark) {
+  long replay(Segments segments, long firstSegment, @Nullable Mark commitMark, boolean marksLost) {
     mark = commitMark;
     long markedEnd = commitMark == null ? 0 : commitMark.end();
-    var reader = new SegmentReader(this, commitMark);
+    var reader = new SegmentReader(this, commitMark, marksLost);
     long end = 0;
     for (Segment segment : segments.all()) {
       long number = segment.number();

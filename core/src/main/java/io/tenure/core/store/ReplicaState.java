@@ -102,6 +102,7 @@ final class ReplicaState {
         index.removeThrough(entry.getPosition());
       }
       case FORGET -> index.removeTombstonesThrough(entry.getPosition());
+      case FORGO -> index.removeAt(entry.getPosition());
       case DROP -> clear();
       case CREATE, ROWS, SNAPSHOT_END -> {}
       case STAGE, MOVED, ROLL_CALL -> throw new IllegalArgumentException(frame.op() + " is loose");

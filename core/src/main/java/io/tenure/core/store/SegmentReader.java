@@ -33,10 +33,15 @@ final class SegmentReader {
 
   private final Visitor visitor;
   private final long markedEnd;
+  private final boolean marksLost;
   private final @Nullable SegmentEnds markedEnds;
   private ByteBuffer in = ByteBuffer.allocate(0);
 
-  SegmentReader(Visitor visitor, MarkFiles.@Nullable Mark mark) {
+  /**
+   * @param marksLost whether any of the log may have been acknowledged, for all that is known
+   */
+  SegmentReader(Visitor visitor, MarkFiles.@Nullable Mark mark, boolean marksLost) {
+    this.marksLost = marksLost;
     this.visitor = visitor;
     markedEnd = mark == null ? 0 : mark.end();
     markedEnds = SegmentEnds.of(mark);
@@ -77,12 +82,15 @@ final class SegmentReader {
       // The write that was under way may have garbled all of its first page.
       syncedEnd = frameEnds.intStream().filter(at -> at <= page).max().orElse(SegmentHeader.BYTES);
     }
-    syncedEnd = Math.max(syncedEnd, marked);
+    syncedEnd = Math.max(syncedEnd, marksLost ? frameEnds.topInt() : marked);
     int end = read(segment, syncedEnd, Math.max(syncedEnd, lastFrame + 1));
     if (Math.min(end, in.limit()) > unproven) {
       segment.writeAgain(in, page, Math.min(end, in.limit()));
     }
     if (end <= lastFrame || !isBlank(end)) {
+      if (marksLost) {
+        visitor.gap(Segment.address(segment.number(), end));
+      }
       visitor.torn();
     }
     return end;

@@ -3,7 +3,10 @@ package io.tenure.core.store;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardEntry;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -23,6 +26,23 @@ import org.jspecify.annotations.Nullable;
  * was at some earlier time, or not at all; it must never come back with a silent hole.
  */
 public interface Store {
+  /** What a read that meets damage throws. */
+  static Refusal damage() {
+    return new Refusal(
+        ErrorCode.UNAVAILABLE,
+        "This host's copy of the record is damaged, and is being rebuilt. Try again. If that lasts, no"
+            + " replica has it: see `tenure config give-up --dry-run`, and \"A record damaged on every"
+            + " replica\" in the runbooks.",
+        200);
+  }
+
+  /** Whether it is the key that the record had. */
+  static boolean isKeyOf(Ruin ruin, ByteString key) {
+    return KeyHash.withSecret(ruin.getSecret())
+        .of(key)
+        .equals(new KeyHash.Digest(ruin.getHigh(), ruin.getLow()));
+  }
+
   /** Every replica that has been changed and not dropped, in order of id. */
   List<Replica> replicas();
 
@@ -34,6 +54,14 @@ public interface Store {
    * pass for a torn write. Syncs are shared.
    */
   void sync(Runnable synced);
+
+  /**
+   * After a {@link #sync}, calls back once that holds even if its proof is damaged as well. It
+   * takes one more write, which is shared.
+   */
+  default void seal(Runnable sealed) {
+    sealed.run();
+  }
 
   /**
    * Whether the log ended in bad bytes when this process started. A torn write leaves those, and so
@@ -167,6 +195,19 @@ public interface Store {
 
     /** Those damaged records that have lost only their body, without it. */
     default List<ShardEntry> headsOfDamaged() {
+      return List.of();
+    }
+
+    /** The other damaged records, which have lost their key. */
+    default List<Ruin> ruins() {
+      return List.of();
+    }
+
+    /** Removes the record at a position, and leaves no tombstone. */
+    void forgo(long position);
+
+    /** The positions of the records that these had replaced, if it has any. It reads every key. */
+    default List<Long> replacedBy(List<Ruin> ruins) {
       return List.of();
     }
 

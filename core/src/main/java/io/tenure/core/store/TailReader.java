@@ -56,7 +56,7 @@ final class TailReader implements Store.Tail {
     Change saved = saved(change);
     ByteString body = saved != null ? read(saved) : records.body(change.front.getKey());
     if (body == null) {
-      throw Records.damaged();
+      throw Store.damage();
     }
     return Records.withBody(change.front, body);
   }
@@ -71,7 +71,7 @@ final class TailReader implements Store.Tail {
   private @Nullable Change saved(Change change) {
     Change saved = bodies.get(change.key());
     if (saved != null && (saved.bodyLost || saved.kind == ShardEntry.Kind.TOMBSTONE)) {
-      throw Records.damaged();
+      throw Store.damage();
     }
     return saved;
   }
@@ -79,7 +79,7 @@ final class TailReader implements Store.Tail {
   private Row committed(Change change) {
     Row row = index.find(change.key());
     if (row == null || row.isTombstone() || row.bodyAt() == Row.LOST) {
-      throw Records.damaged();
+      throw Store.damage();
     }
     return row;
   }

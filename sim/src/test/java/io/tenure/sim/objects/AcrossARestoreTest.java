@@ -1,7 +1,6 @@
 package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -29,7 +28,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing that began before a restore may land after it, or keep it from ending. */
 class AcrossARestoreTest {
@@ -220,10 +218,6 @@ class AcrossARestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "restore-meets-damaged-head: a head that is found damaged on every replica only after the closing keeps the restore from ending",
-      withExceptions = AssertionError.class)
   void aHeadThatIsDamagedOnceTheGroupIsClosedDoesNotKeepItSo() {
     stage.put("a", "inventory", "unlucky", "sword");
     Keeper.Backup backup = keeper.backup();
@@ -231,7 +225,12 @@ class AcrossARestoreTest {
     ruinHead();
     stage.run(80);
 
-    assertThatCode(() -> keeper.restore(backup)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> keeper.restore(backup)).hasMessageContaining("config give-up");
+    stage.await(stage.group.node("a").giveUps().giveUp(null, "", "test", false));
+    stage.awaitHandover("a");
+    keeper.restore(backup);
+
+    assertThat(stage.get("b", "inventory", "unlucky")).isEqualTo("sword");
   }
 
   /** In two bits, which no checksum can mend. */

@@ -3,18 +3,18 @@ package io.tenure.sim.shard;
 import static io.tenure.sim.shard.ShardCluster.SHARD;
 import static io.tenure.sim.shard.ShardCluster.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.ShardMap;
 import io.tenure.core.wire.ShardBatch;
+import io.tenure.core.wire.ShardGivenUp;
 import io.tenure.core.work.Permit;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A damaged state costs its own record at most, whoever comes to lead its shard. */
 class DamagedStateTest extends OnSpareHosts {
@@ -71,9 +71,6 @@ class DamagedStateTest extends OnSpareHosts {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ruined-head-closes-shard: a record with no readable key is copied as a gap",
-      withExceptions = AssertionError.class)
   void soIsOneWhoseHeadNoReplicaCanRead() {
     cluster.world.await(cluster.primary().save(bytes("k"), bytes(ROT), bytes("state")));
     replaceAMemberAndRestartTheOthers();
@@ -82,15 +79,57 @@ class DamagedStateTest extends OnSpareHosts {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "damaged-head-blocks-handover: a scan stops for good at a key with two wrong bits",
-      withExceptions = AssertionError.class)
-  void aScanGetsPastAHeadThatNoReplicaCanRead() {
-    cluster.world.await(cluster.primary().save(bytes("k"), bytes(ROT), bytes("state")));
-    List.of(a, b, c).forEach(name -> cluster.machine(name).disk().corrupt(bytes(ROT)));
-    cluster.world.runFor(Duration.ofMinutes(2));
+  void aMemberThatMissedARuinedRecordDoesNotServeTheOneBeforeIt() {
+    bringBackAMemberThatMissedARuin();
 
-    assertThatCode(() -> cluster.primary().scan().fronts(10)).doesNotThrowAnyException();
+    assertOnlyItsRecordIsRefused();
+    assertThatThrownBy(() -> cluster.primary().head(bytes("k"))).isInstanceOf(Refusal.class);
+    assertThatThrownBy(() -> cluster.primary().scan().fronts(10)).hasMessageContaining("give-up");
+  }
+
+  @Test
+  void aScanGetsPastAHeadThatNoReplicaCanReadOnceItIsGivenUp() {
+    bringBackAMemberThatMissedARuin();
+    ShardMap map = cluster.host(c).shards.map();
+    cluster.until(() -> map.state(SHARD).getRuinedCount() == 1);
+
+    cluster.world.await(
+        map.giveUp(
+            List.of(
+                ShardGivenUp.newBuilder()
+                    .setShard(SHARD.packed())
+                    .setVersion(2)
+                    .addAllRuined(map.state(SHARD).getRuinedList())
+                    .build())));
+    cluster.settle();
+    restart(a, b, c, d);
+
+    assertThat(cluster.read("other")).isEqualTo("sound");
+    assertThat(cluster.primary().scan().next(10)).containsExactly(bytes("other"));
+    for (String name : List.of(a, b, c)) {
+      assertThat(cluster.host(name).store.replica(SHARD.packed()).head(bytes("k"))).isNull();
+    }
+  }
+
+  private void bringBackAMemberThatMissedARuin() {
+    cluster.world.runFor(Duration.ofSeconds(4));
+    kill(c);
+    cluster.place(a, b, d);
+    cluster.until(() -> cluster.primary().isFullyReplicated());
+    cluster.world.await(cluster.primary().save(bytes("k"), bytes(ROT), bytes("state")));
+    cluster.save("other", "sound");
+    cluster.world.runFor(Duration.ofSeconds(4));
+    List.of(a, b, d).forEach(name -> cluster.machine(name).disk().corrupt(bytes(ROT)));
+    cluster.world.runFor(Duration.ofMinutes(2));
+    cluster.machine(c).start();
+    cluster.place(c, a, b);
+    cluster.world.runFor(Duration.ofSeconds(20));
+  }
+
+  private void restart(String... names) {
+    kill(names);
+    List.of(names).forEach(name -> cluster.machine(name).start());
+    cluster.settle();
   }
 
   private void replaceAMemberAndRestartTheOthers() {

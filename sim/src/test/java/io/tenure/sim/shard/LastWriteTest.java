@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.work.Permit;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bad bytes in the last write before a crash, which may or may not have been acknowledged. */
@@ -40,6 +42,32 @@ class LastWriteTest extends OnSpareHosts {
     if (inItsHead) {
       assertThat(cluster.primary().head(bytes("k"))).isEqualTo(bytes(LAST));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, mark-0", "1, mark-1", "1, mark-0 mark-1",
+    "3, mark-0", "3, mark-1", "3, mark-0 mark-1"
+  })
+  void norIsItUndoneIfItsMarksAreDamagedToo(int replicas, String marks) {
+    if (replicas == 1) {
+      standAlone();
+    }
+    cluster.save("other", "sound");
+    cluster.save("k", "one");
+    cluster.save("k", LAST + FILLER);
+    List<String> members = List.of(a, b, c).subList(0, replicas);
+    for (String name : members) {
+      killAndDamage(name);
+      for (String file : List.of(marks.split(" "))) {
+        cluster.machine(name).disk().spoil(file, 0, 4096, SimDisk.Spoiling.GARBLED);
+      }
+    }
+    members.forEach(name -> cluster.machine(name).start());
+
+    assertThat(cluster.read("other")).isEqualTo("sound");
+    assertThatThrownBy(() -> cluster.primary().body(bytes("k"), Permit.WITHIN_STEP))
+        .isInstanceOf(Refusal.class);
   }
 
   @Test

@@ -58,12 +58,20 @@ public final class Casualties {
 
   private void addOnlyCopies(ShardLoss loss) {
     for (LostShards shards : loss.getTablesList()) {
-      if (shards.getTable() != ChainId.DIRECTORY && shards.getKeptAloneCount() > 0) {
+      if (shards.getTable() == ChainId.DIRECTORY || shards.getKeptAloneCount() == 0) {
+        continue;
+      }
+      if (shards.getRuinedCount() > 0) {
+        lost.add(
+            "up to %d of the %s objects, whose records are damaged on every replica"
+                .formatted(GivingUp.ruinedRecords(shards), className(next, shards.getTable())));
+      }
+      if (shards.getIndexesCount() > shards.getRuinedCount()) {
         lost.add(
             "the %s objects in %d of the cluster's %d shards"
                 .formatted(
                     className(next, shards.getTable()),
-                    shards.getIndexesCount(),
+                    shards.getIndexesCount() - shards.getRuinedCount(),
                     loss.getShardCount()));
       }
     }

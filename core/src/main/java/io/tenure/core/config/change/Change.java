@@ -2,6 +2,8 @@ package io.tenure.core.config.change;
 
 import io.tenure.core.wire.LostMints;
 import io.tenure.core.wire.Rebuild;
+import io.tenure.core.wire.RuinedRecords;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +44,20 @@ public sealed interface Change {
    * @param clusterId tells it from an earlier or later cluster of that name
    * @param shardCount how many shards each of its tables has
    * @param shards the indexes of those that are lost, by table
+   * @param ruined of other shards, the records that are damaged on every replica
    */
   record GiveUp(
-      String cluster, long clusterId, int shardCount, SortedMap<Integer, List<Integer>> shards)
+      String cluster,
+      long clusterId,
+      int shardCount,
+      SortedMap<Integer, List<Integer>> shards,
+      SortedMap<Integer, List<RuinedRecords>> ruined)
       implements Change {
+    public GiveUp(
+        String cluster, long clusterId, int shardCount, SortedMap<Integer, List<Integer>> shards) {
+      this(cluster, clusterId, shardCount, shards, Collections.emptySortedMap());
+    }
+
     @Override
     public List<String> clusters() {
       return List.of(cluster);

@@ -5,12 +5,17 @@ import static io.tenure.core.config.change.NextConfiguration.invalid;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.LostShards;
+import io.tenure.core.wire.RuinedRecords;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 
 /**
- * Giving up shards of which no disk has a current copy.
+ * Giving up shards of which no disk has a current copy, and records that are damaged on every
+ * replica. The shard of such a record counts as lost too, but a list that has no other member still
+ * reads what is left of it.
  *
  * <p>The cluster takes a new seat, which is the heir of its last one. So whatever was lost belongs
  * to seats that will never grant again, and a record that is missing from the new seat really does
@@ -22,10 +27,11 @@ final class GivingUp {
 
   /** Returns the change's summary. The next configuration's chains have been pruned. */
   static String apply(Configuration.Builder next, Change.GiveUp change) {
-    if (change.shards().isEmpty()) {
+    if (change.shards().isEmpty() && change.ruined().isEmpty()) {
       throw invalid(
           "%s has no lost shard. A shard is lost only once each of its hosts has come back without"
-              + " it, or was declared lost with 'tenure cluster recover'",
+              + " it, or was declared lost with 'tenure cluster recover'. A damaged record counts only"
+              + " while all of its shard's hosts, and former ones, are up or were declared lost",
           change.cluster());
     }
     long cluster = change.clusterId();
@@ -34,9 +40,9 @@ final class GivingUp {
             .setVersion(next.getVersion())
             .setClusterId(cluster)
             .setShardCount(change.shardCount());
-    change
-        .shards()
-        .forEach((table, indexes) -> loss.addTables(lost(next, cluster, table, indexes)));
+    var tables = new TreeSet<>(change.shards().keySet());
+    tables.addAll(change.ruined().keySet());
+    tables.forEach(table -> loss.addTables(lost(next, change, table)));
     next.addLosses(loss);
     Abandonment.beginEra(next);
     Seat last = Seats.of(next, cluster);
@@ -46,15 +52,31 @@ final class GivingUp {
       next.getSeatsBuilder(last.getId() - 1).setRemovedVersion(next.getVersion()).setHeir(heir);
     }
     int count = change.shards().values().stream().mapToInt(List::size).sum();
-    return "give up %d lost shard%s of %s"
-        .formatted(count, count == 1 ? "" : "s", change.cluster());
+    int records = loss.getTablesList().stream().mapToInt(GivingUp::ruinedRecords).sum();
+    var parts = new ArrayList<String>();
+    if (count > 0) {
+      parts.add("%d lost shard%s".formatted(count, count == 1 ? "" : "s"));
+    }
+    if (records > 0) {
+      parts.add("%d damaged record%s".formatted(records, records == 1 ? "" : "s"));
+    }
+    return "give up %s of %s".formatted(String.join(" and ", parts), change.cluster());
   }
 
-  private static LostShards lost(
-      Configuration.Builder next, long cluster, int table, List<Integer> indexes) {
-    LostShards.Builder lost = LostShards.newBuilder().setTable(table).addAllIndexes(indexes);
+  static int ruinedRecords(LostShards lost) {
+    return lost.getRuinedList().stream().mapToInt(RuinedRecords::getPositionsCount).sum();
+  }
+
+  private static LostShards lost(Configuration.Builder next, Change.GiveUp change, int table) {
+    LostShards.Builder lost =
+        LostShards.newBuilder()
+            .setTable(table)
+            .addAllIndexes(change.shards().getOrDefault(table, List.of()));
+    for (RuinedRecords ruined : change.ruined().getOrDefault(table, List.of())) {
+      lost.addIndexes(ruined.getIndex()).addRuined(ruined);
+    }
     for (ListChain chain : next.getChainsList()) {
-      if (chain.getTable() == table && keepsAlone(next, cluster, chain)) {
+      if (chain.getTable() == table && keepsAlone(next, change.clusterId(), chain)) {
         lost.addKeptAlone(chain.getSubject());
       }
     }

@@ -3,6 +3,7 @@ package io.tenure.core.config.change;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.Places;
 import io.tenure.core.wire.ConfigurationOrBuilder;
+import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.LostShards;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
@@ -37,6 +38,33 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
   /** Whether it has given up that shard, of its own cluster's. */
   public boolean forgotShard(int member, int table, int index) {
     return anyLoss(member, table, (_, lost) -> lost.getIndexesList().contains(index));
+  }
+
+  /** Whether it has given up that shard with all that was in it, and not just damaged records. */
+  public boolean emptiedShard(int member, int table, int index) {
+    return anyLoss(
+        member,
+        table,
+        (_, lost) ->
+            lost.getIndexesList().contains(index)
+                && lost.getRuinedList().stream().noneMatch(each -> each.getIndex() == index));
+  }
+
+  /**
+   * Whether the list's only member still has the name's record, unless that was a damaged one. With
+   * nobody else to ask, it is read even though the list is written off for the name.
+   */
+  public boolean keepsTheRest(int table, KeeperList list, long hash) {
+    int member = list.getMembers(0);
+    return table != ChainId.DIRECTORY
+        && list.getMembersCount() == 1
+        && !isAbandoned(member)
+        && !anyLoss(
+            member,
+            table,
+            (loss, lost) ->
+                covers(loss, lost, hash)
+                    && emptiedShard(member, table, Ids.shard(hash, loss.getShardCount())));
   }
 
   public boolean forgotAny(int member, int table) {

@@ -14,17 +14,18 @@ import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardState;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Decides which of this host's incomplete replicas fetch their records next: fewest copies first. A
@@ -204,6 +205,8 @@ public final class Copier {
       Pool pool, Replica replica, ShardState state, HostPolicy.Reservation reservation) {
     pool.running.add(replica);
     List<Peer> sources = sources(state);
+    boolean allInReach = candidates(state).allMatch(Roster.Host::up);
+    List<Long> sought = replica.damaged();
     Async<Copy.Outcome> filled =
         new Copy(
                 messenger,
@@ -228,6 +231,7 @@ public final class Copier {
           }
           if (filled.now() == Copy.Outcome.FRUITLESS) {
             backOff(replica, state, sources);
+            replica.soughtInVain(allInReach ? sought : List.of());
           }
           onCopied.accept(replica);
           startSoon();
@@ -242,19 +246,17 @@ public final class Copier {
 
   /** Complete members first, and of those the primary last, since it has the clients to serve. */
   private List<Peer> sources(ShardState state) {
+    return candidates(state).filter(Roster.Host::up).map(Roster.Host::peer).toList();
+  }
+
+  /** The other hosts that may have a copy, but for those that were declared lost. */
+  private Stream<Roster.Host> candidates(ShardState state) {
     var hosts = new LinkedHashSet<>(state.getCompleteList().reversed());
     hosts.addAll(Terms.hosts(Terms.latest(state)));
     hosts.addAll(Terms.hosts(state.getOpen()));
     hosts.addAll(state.getFormerList());
     hosts.remove(ports.self().name());
-    var peers = new ArrayList<Peer>();
-    for (String name : hosts) {
-      Roster.Host host = roster.host(name);
-      if (host != null && host.up()) {
-        peers.add(host.peer());
-      }
-    }
-    return peers;
+    return hosts.stream().map(roster::host).filter(Objects::nonNull);
   }
 
   private boolean isMember(Replica replica) {

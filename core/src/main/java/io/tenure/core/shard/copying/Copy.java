@@ -85,7 +85,8 @@ final class Copy {
     if (!wanted.getAsBoolean()) {
       result.complete(Outcome.INTERRUPTED);
     } else if (replica.copyRequest().getMissingList().equals(request.getMissingList())
-        && page.getRecordsCount() == 0) {
+        && page.getRecordsCount() == 0
+        && !page.hasRuin()) {
       // The source has already replaced the damaged record that was asked for.
       nextSource();
     } else {

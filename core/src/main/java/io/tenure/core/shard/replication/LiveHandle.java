@@ -80,13 +80,13 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public @Nullable ByteString head(ByteString key) {
-    return disk().head(key);
+    return diskFor(key).head(key);
   }
 
   @Override
   public ByteString body(ByteString key, Permit permit) {
     permit.take(bodyBytes(key));
-    return disk().body(key);
+    return diskFor(key).body(key);
   }
 
   @Override
@@ -210,7 +210,7 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public boolean hasUnreadable() {
-    return headsOfDamaged().size() < disk().damaged().size();
+    return headsOfDamaged().size() < primary.replica().damaged().size();
   }
 
   @Override
@@ -234,6 +234,7 @@ final class LiveHandle implements PrimaryHandle {
       if (!serving) {
         throw ended();
       }
+      primary.replica().requireAllKnown();
       return keys.fronts(limit);
     };
   }
@@ -276,6 +277,12 @@ final class LiveHandle implements PrimaryHandle {
     boolean needsBody =
         entry.getKind() == ShardEntry.Kind.HEAD && primary.needsBody(entry.getKey());
     return new Tail.Proposal(entry, needsBody, needsBody ? disk().body(entry.getKey()).size() : 0);
+  }
+
+  private Store.Replica diskFor(ByteString key) {
+    Store.Replica disk = disk();
+    primary.replica().requireKnown(key);
+    return disk;
   }
 
   /** After the handle the disk may belong to another term, or be gone. */

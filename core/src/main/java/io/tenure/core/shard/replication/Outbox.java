@@ -116,8 +116,12 @@ public final class Outbox {
       store.sync(
           () -> {
             ownArrears.clear(lot);
-            marks.forEach(Primary.SyncMark::reached);
-            Prefetcher.inGroups(primaries, lookahead::forAdvancing, Primary::advance);
+            // On a backup, damage to a write and its mark looks like a power cut's. Not so here.
+            store.seal(
+                () -> {
+                  marks.forEach(Primary.SyncMark::reached);
+                  Prefetcher.inGroups(primaries, lookahead::forAdvancing, Primary::advance);
+                });
           });
     }
   }

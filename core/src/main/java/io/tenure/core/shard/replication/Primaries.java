@@ -166,6 +166,11 @@ public final class Primaries {
     return ports.probe();
   }
 
+  /** An older host's copy of the map would leave them out. */
+  boolean mapKnowsOfRuins() {
+    return controller.clusterRuns(Release.V0_3_1);
+  }
+
   /** An older primary acknowledges a record before its backups have heard of the commit. */
   boolean tailsAreUnacknowledged() {
     return controller.clusterRuns(Release.V0_3_1);

@@ -431,8 +431,12 @@ final class Primary {
     backups.stream()
         .filter(BackupProgress::complete)
         .forEach(b -> progress.addComplete(b.member.getHost()));
+    if (host.mapKnowsOfRuins()) {
+      progress.addAllRuined(replica.beyondRepair());
+    }
     boolean known =
         !state.hasNext()
+            && state.getRuinedList().equals(progress.getRuinedList())
             && state.getCompleteList().equals(progress.getCompleteList())
             && state.getPrimaryFilling() == progress.getPrimaryFilling()
             && (!state.getLost() || progress.getPrimaryFilling());

@@ -100,15 +100,7 @@ public final class ShardService implements Shards {
     work.watch(primaries::uncommitted);
     var steps = new CopySteps(ports.self(), work, map);
     copier =
-        new Copier(
-            ports,
-            messenger,
-            roster,
-            map,
-            replicas,
-            placementCheck,
-            steps,
-            primaries::coverageChanged);
+        new Copier(ports, messenger, roster, map, replicas, placementCheck, steps, this::copied);
     new Backup(ports, messenger, store, map, replicas, primaries, placementCheck, copier::consider);
     new DiskService(ports.self(), replicas, primaries, steps).serve(messenger, controller);
 
@@ -240,9 +232,21 @@ public final class ShardService implements Shards {
     }
     if (isSpare(replica, state)) {
       replicas.drop(replica);
+    } else if (replica.forgo(state.getForgoneList())) {
+      primaries.coverageChanged(replica);
+      copier.consider(replica);
     } else {
       copier.consider(replica);
     }
+  }
+
+  /** What was given up waits for the gaps below it, or may come to light only now. */
+  private void copied(Replica replica) {
+    ShardState state = map.state(replica.id);
+    if (state != null && replica.equals(replicas.find(replica.id.packed()))) {
+      replica.forgo(state.getForgoneList());
+    }
+    primaries.coverageChanged(replica);
   }
 
   /** A later term was complete without this copy. That stays true however old the map is. */

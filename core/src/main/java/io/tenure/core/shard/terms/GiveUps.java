@@ -9,10 +9,12 @@ import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardMap;
+import io.tenure.core.wire.RuinedRecords;
 import io.tenure.core.wire.ShardState;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code config give-up}. A disk may come back at any moment, so the controller first closes the
  * shards that are still lost, and only those go to the vote. The {@link Reopener} acts on its
- * outcome.
+ * outcome. Damaged records need no closing: one that is mended meanwhile is kept.
  */
 public final class GiveUps {
   private final String cluster;
@@ -76,7 +78,36 @@ public final class GiveUps {
                 shards
                     .computeIfAbsent(shard.getTable(), _ -> new ArrayList<>())
                     .add(shard.getIndex()));
-    return new Change.GiveUp(cluster, controller.clusterId(), controller.shardCount(), shards);
+    return new Change.GiveUp(
+        cluster, controller.clusterId(), controller.shardCount(), shards, ruined(chosen.negate()));
+  }
+
+  private SortedMap<Integer, List<RuinedRecords>> ruined(Predicate<ShardState> kept) {
+    var ruined = new TreeMap<Integer, List<RuinedRecords>>();
+    for (ShardState state : map.states()) {
+      if (state.getRuinedCount() > 0
+          && kept.test(state)
+          && !state.getForgoneList().containsAll(state.getRuinedList())) {
+        ruined
+            .computeIfAbsent(state.getPlacement().getTable(), _ -> new ArrayList<>())
+            .add(
+                RuinedRecords.newBuilder()
+                    .setIndex(state.getPlacement().getIndex())
+                    .addAllPositions(state.getRuinedList())
+                    .build());
+      }
+    }
+    // An earlier release would take all of such a shard for lost.
+    if (!ruined.isEmpty() && !group.groupRuns(Release.V0_3_1)) {
+      if (map.states().stream().allMatch(kept)) {
+        throw new Refusal(
+            ErrorCode.CHANGE_PENDING,
+            "damaged records can be given up only once every host of the group runs release "
+                + Release.V0_3_1);
+      }
+      ruined.clear();
+    }
+    return ruined;
   }
 
   private void requireUpgraded() {

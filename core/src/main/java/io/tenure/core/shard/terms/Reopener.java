@@ -13,6 +13,7 @@ import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.wire.ShardState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,7 @@ public final class Reopener {
                 ShardGivenUp.newBuilder()
                     .setShard(shard.packed())
                     .setVersion(loss.getVersion())
+                    .addAllRuined(ruined(lost, index))
                     .build());
           }
         }
@@ -73,6 +75,13 @@ public final class Reopener {
     } else if (map.states().stream().anyMatch(this::isClosedInVain)) {
       await(map.noteDecided(group.configuration().getVersion()));
     }
+  }
+
+  private static List<Long> ruined(LostShards lost, int index) {
+    return lost.getRuinedList().stream()
+        .filter(each -> each.getIndex() == index)
+        .flatMap(each -> each.getPositionsList().stream())
+        .toList();
   }
 
   private boolean isClosedInVain(@Nullable ShardState state) {

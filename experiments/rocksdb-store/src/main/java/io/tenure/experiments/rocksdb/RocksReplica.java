@@ -201,6 +201,11 @@ final class RocksReplica implements Store.Replica {
   }
 
   @Override
+  public void forgo(long position) {
+    throw new UnsupportedOperationException("The race damages no record");
+  }
+
+  @Override
   public void drop() {
     heads(_ -> true).forEach(this::remove);
     tail.forEach(entry -> rocks.delete(tailKey(entry)));

@@ -1,0 +1,60 @@
+package io.tenure.core.shard;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.Ruin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/**
+ * The records that came to a replica with no key, because their source could read none. Each stands
+ * in for a gap, which would close the whole shard, and refuses only the key that has its digest.
+ */
+final class Ruins {
+  /** They are written with the metadata. Any more stay gaps. */
+  private static final int MOST = 1024;
+
+  private final List<Ruin> ruins;
+
+  Ruins(List<Ruin> stored) {
+    ruins = new ArrayList<>(stored);
+  }
+
+  List<Ruin> list() {
+    return List.copyOf(ruins);
+  }
+
+  boolean isEmpty() {
+    return ruins.isEmpty();
+  }
+
+  boolean add(Ruin ruin) {
+    return ruins.size() < MOST && ruins.add(ruin);
+  }
+
+  /** Returns those that were at such positions. */
+  List<Ruin> remove(LongPredicate positions) {
+    List<Ruin> removed = ruins.stream().filter(each -> positions.test(each.getPosition())).toList();
+    ruins.removeAll(removed);
+    return removed;
+  }
+
+  Ranges addTo(Ranges others) {
+    Ranges all = others;
+    for (Ruin ruin : ruins) {
+      all = all.plus(ruin.getPosition() - 1, ruin.getPosition());
+    }
+    return all;
+  }
+
+  /** Whether the disk's record under the key, or its lack of one, was replaced by one of these. */
+  boolean hide(Store.Replica disk, ByteString key) {
+    for (Ruin ruin : ruins) {
+      if (Store.isKeyOf(ruin, key) && disk.position(key) < ruin.getPosition()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

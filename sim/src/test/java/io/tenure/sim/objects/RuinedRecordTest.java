@@ -1,0 +1,138 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.config.ChangeOutcome;
+import io.tenure.core.record.Key;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A record that is damaged on every replica of cluster a is given up, and costs nothing else. */
+class RuinedRecordTest {
+  private static final String ID = "unlucky";
+  private static final List<String> OTHERS = IntStream.range(0, 8).mapToObj(n -> "p" + n).toList();
+
+  private final Stage stage = Stage.of("a", "b", "c");
+
+  @AfterEach
+  void noPromiseIsBroken() {
+    stage.group.check();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anObjectThatWasOnlyThereIsLostAndTheOthersAreKept(boolean inItsKey) {
+    save("inventory");
+    ruin(inItsKey ? key(Key.Kind.HOME) : ByteString.copyFromUtf8("the latest state"));
+    assertThat(claim("inventory")).isEqualTo(ErrorCode.UNAVAILABLE);
+    List<Holding> held = OTHERS.stream().map(id -> stage.hold("a", "inventory", id)).toList();
+
+    assertThat(giveUp().lost()).singleElement().asString().contains("up to 1 of the inventory");
+    held.forEach(
+        each ->
+            stage.await(stage.client("a").writeAndRelease(each, ByteString.copyFromUtf8("kept"))));
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("a");
+
+    assertThat(claim("inventory")).isEqualTo(ErrorCode.LOST);
+    assertTheOthersAreKept("inventory");
+    assertThatThrownBy(this::giveUp).hasMessageContaining("no lost shard");
+  }
+
+  @Test
+  void aRetirementThatItHeldUpFinishes() {
+    save("inventory");
+    ruin(key(Key.Kind.HOME));
+    stage.retire("b", "a", "b");
+    stage.run(70);
+    assertThat(claim("inventory")).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    giveUp();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("b");
+    stage.darken("a");
+
+    assertTheOthersAreKept("inventory");
+  }
+
+  @Test
+  void aProtectedObjectComesBackFromItsStandbys() {
+    save("escrow");
+    ruin(key(Key.Kind.HOME));
+
+    assertThat(giveUp().lost()).isEmpty();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("a");
+
+    assertThat(stage.get("b", "escrow", ID)).startsWith("the latest state");
+    assertTheOthersAreKept("escrow");
+  }
+
+  @Test
+  void anObjectIsFoundThoughItsPointerWasGivenUp() {
+    save("inventory");
+    stage.get("c", "inventory", ID);
+    ruin(key(Key.Kind.HOME));
+
+    giveUp();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+
+    assertThat(stage.get("a", "inventory", ID)).startsWith("the latest state");
+  }
+
+  @Test
+  void orItsDirectoryEntry() {
+    save("inventory");
+    ruin(key(Key.Kind.DIRECTORY));
+
+    giveUp();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("a");
+
+    assertThat(stage.get("b", "inventory", ID)).startsWith("the latest state");
+    assertTheOthersAreKept("inventory");
+  }
+
+  private void save(String className) {
+    OTHERS.forEach(id -> stage.put("a", className, id, "kept"));
+    stage.put("a", className, ID, "an older state");
+    stage.put("a", className, ID, "the latest state");
+  }
+
+  private ByteString key(Key.Kind kind) {
+    stage.run(2);
+    return stage.records("a").stream()
+        .filter(each -> each.kind() == kind && each.id().endsWith(ID))
+        .findAny()
+        .orElseThrow()
+        .bytes();
+  }
+
+  /** In two bits, which no checksum can mend. The scrub then finds it. */
+  private void ruin(ByteString bytes) {
+    stage.run(2);
+    stage.group.hosts("a").forEach(host -> host.disk().corrupt(bytes));
+    stage.run(90);
+  }
+
+  private ErrorCode claim(String className) {
+    return stage.refusal(stage.client("b").activate(className, ID, Claim.FAIL.orCreate()));
+  }
+
+  private ChangeOutcome giveUp() {
+    return stage.await(stage.group.node("a").giveUps().giveUp(null, "", "test", false));
+  }
+
+  private void assertTheOthersAreKept(String className) {
+    assertThat(OTHERS).allMatch(id -> stage.get("b", className, id).equals("kept"));
+  }
+}
