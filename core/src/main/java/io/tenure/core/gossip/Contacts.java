@@ -63,7 +63,10 @@ public final class Contacts {
   public void contacted(long cluster, Address contact, boolean answered) {
     if (answered) {
       failedAtNanos.remove(contact);
-      dark.remove(cluster);
+      if (dark.remove(cluster)) {
+        // The leader may never hear it, and sends its outlook only to a host that has another.
+        revision = 0;
+      }
     } else {
       failed(contact);
     }
