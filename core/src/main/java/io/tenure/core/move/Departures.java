@@ -226,7 +226,7 @@ public final class Departures {
       Refusal bar = grants.barToCreating(head, fetch.getClaim());
       return bar == null ? go.get() : record.refuse(bar);
     }
-    return owners.ifFree(record, ifOwned, go);
+    return owners.ifFree(record, fetch.getClaim(), ifOwned, go);
   }
 
   /** A prefetch waits for everyone else, and none of them hears of it. Nobody sees its refusals. */
@@ -253,7 +253,11 @@ public final class Departures {
     Head head = record.head();
     Head.Builder moved = pointerFor(head, record.seat(), record.id(), fetch);
     ClusterAnswer answer =
-        pointer(record, moved.build(), fetch).setTakenOver(head.getOwned()).build();
+        pointer(record, moved.build(), fetch)
+            .setTakenOver(head.getOwned())
+            .addAllLine(
+                waiters.leftBehind(record.served(), record.seat(), record.id(), fetch.getClaim()))
+            .build();
     Async<Done> committed = record.changeHead(moved);
     return !committed.isDone() && sharesLog(record, fetch) && head.getKind() == Head.Kind.HELD
         ? Async.of(answer)

@@ -262,6 +262,7 @@ final class Search {
     }
     furthest = Math.max(furthest, next.generation());
     boolean takenOver = answer.getTakenOver();
+    parts.waiters().keepPlaces(served, seat, claim, answer.getLineList());
     // If there is no room for it, the sender still has it for the next try.
     return parts
         .rpc()

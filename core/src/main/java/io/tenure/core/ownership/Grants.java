@@ -109,7 +109,7 @@ public final class Grants {
           ? grantFree(record, claim).then(grant -> secured(record, grant))
           : Async.refused(ended());
     }
-    return owners.ifFree(record, ifOwned, () -> grantFree(record, claim));
+    return owners.ifFree(record, claim, ifOwned, () -> grantFree(record, claim));
   }
 
   /** Whether the object's grant is one that the claim's own session says it does not use. */

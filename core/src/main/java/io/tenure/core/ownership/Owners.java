@@ -11,7 +11,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.Head;
 import io.tenure.core.work.Memory;
-import io.tenure.core.work.Timings;
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.IfOwned;
@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class Owners {
   private static final long REMINDER_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A taker presses more often than this, even from afar. After a longer gap it is a new one. */
-  private static final long TAKER_GONE_NANOS = Duration.ofSeconds(3).toNanos();
+  /** Long enough for a taker whose revocation was refused to come back, even from afar. */
+  private static final long FULL_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** From its last use. A dispute is simply begun again if it is forgotten. */
   private static final long DISPUTE_NANOS = Duration.ofMinutes(2).toNanos();
@@ -42,22 +42,29 @@ public final class Owners {
   private final Sessions sessions;
   private final Map<Long, Predicate<Tenancy>> connections = new HashMap<>();
   private final LinkedHashMap<Tenancy, Dispute> disputes = new LinkedHashMap<>();
+  private final Map<Long, Full> fullSessions = new HashMap<>();
+
+  /** The controller's last word that it keeps no more revocations for a session. */
+  private record Full(Refusal refusal, long atNanos) {}
 
   /** What has been done so far to make one owner give up one grant. */
   private static final class Dispute {
     long usedNanos;
     long toldNanos;
     long doubtedNanos;
-    long takingSinceNanos;
-    long lastTakeNanos;
+    @Nullable Takers takers;
     boolean told;
     boolean revoking;
     boolean revoked;
 
     Dispute(long nowNanos) {
-      lastTakeNanos = nowNanos - TAKER_GONE_NANOS;
       doubtedNanos = nowNanos;
       toldNanos = nowNanos - REMINDER_NANOS;
+    }
+
+    Takers takers() {
+      takers = takers == null ? new Takers() : takers;
+      return takers;
     }
   }
 
@@ -65,7 +72,11 @@ public final class Owners {
     this.ports = ports;
     this.configView = configView;
     this.sessions = sessions;
-    sessions.onDeath(() -> connections.keySet().removeIf(id -> sessions.live(id) == null));
+    sessions.onDeath(
+        () -> {
+          connections.keySet().removeIf(id -> sessions.live(id) == null);
+          fullSessions.keySet().removeIf(id -> sessions.live(id) == null);
+        });
   }
 
   /** Remembers how a live session can be told at once that an object is wanted. */
@@ -109,19 +120,26 @@ public final class Owners {
    * Serves a claim on a free object, or refuses it as {@code OWNED}. Only a claimant that fails is
    * shown the refusal, so only its refusal is confirmed; the others go on waiting.
    */
-  public <T> Async<T> ifFree(SeatRecord record, IfOwned ifOwned, Supplier<Async<T>> serve) {
-    Refusal owned = obstacle(record, ifOwned);
+  public <T> Async<T> ifFree(
+      SeatRecord record, Activate claim, IfOwned ifOwned, Supplier<Async<T>> serve) {
+    Refusal owned = obstacle(record, Claimant.of(claim), ifOwned);
     if (owned == null) {
       return serve.get();
     }
     return ifOwned == IfOwned.FAIL ? record.served().refuse(owned) : Async.refused(owned);
   }
 
+  /** What keeps an object from the heir of this retired cluster; null if nothing does. */
+  public @Nullable Refusal obstacle(SeatRecord record, IfOwned ifOwned) {
+    return obstacle(record, Claimant.HEIR, ifOwned);
+  }
+
   /**
    * Null if the object is free. Otherwise does what the claimant asks about the owner, a step
-   * further at each call, and returns the {@code OWNED} refusal.
+   * further at each call, and returns the {@code OWNED} refusal; or {@code OVERLOADED}, if too many
+   * of the owner's objects are being taken.
    */
-  public @Nullable Refusal obstacle(SeatRecord record, IfOwned ifOwned) {
+  private @Nullable Refusal obstacle(SeatRecord record, Claimant claimant, IfOwned ifOwned) {
     Sessions.Session owner = of(record);
     if (owner == null) {
       return null;
@@ -129,7 +147,10 @@ public final class Owners {
     if (ifOwned == IfOwned.FAIL) {
       doubt(tenancy(record));
     } else {
-      press(tenancy(record), ifOwned == IfOwned.TAKE);
+      Refusal full = press(tenancy(record), ifOwned == IfOwned.TAKE ? claimant : null);
+      if (full != null && !claimant.equals(Claimant.HEIR)) {
+        return full;
+      }
     }
     String cluster = ports.self().cluster();
     return new Refusal(
@@ -166,26 +187,35 @@ public final class Owners {
     return dispute;
   }
 
-  private void press(Tenancy tenancy, boolean take) {
+  /** Null unless the taker's time has come, and there is no room for its revocation. */
+  private @Nullable Refusal press(Tenancy tenancy, @Nullable Claimant taker) {
     long now = ports.scheduler().nowNanos();
     Dispute dispute = dispute(tenancy, now);
-    if (take) {
-      if (now - dispute.lastTakeNanos >= TAKER_GONE_NANOS) {
-        dispute.takingSinceNanos = now;
-      }
-      dispute.lastTakeNanos = now;
+    boolean due = taker != null && !dispute.revoking && dispute.takers().press(taker, now);
+    Full full = due ? fullSessions.get(tenancy.getSession()) : null;
+    if (full != null && now - full.atNanos() < FULL_NANOS) {
+      return full.refusal();
     }
-    boolean revoke =
-        take && !dispute.revoking && now - dispute.takingSinceNanos >= Timings.TIME_TO_SAVE_NANOS;
     // The leader counts from the last notice before a revocation, to give a late hearer its time.
-    if (revoke || now - dispute.toldNanos >= REMINDER_NANOS) {
+    if (due || now - dispute.toldNanos >= REMINDER_NANOS) {
       tell(tenancy, dispute, now);
     }
-    if (revoke) {
+    if (due) {
       ports.probe().count("grant_revoked");
       dispute.revoking = true;
-      sessions.revoke(tenancy).whenDone(done -> outwaited(tenancy), _ -> dispute.revoking = false);
+      sessions
+          .revoke(tenancy)
+          .whenDone(
+              done -> outwaited(tenancy),
+              refusal -> {
+                dispute.revoking = false;
+                if (refusal.code() == ErrorCode.OVERLOADED) {
+                  fullSessions.put(
+                      tenancy.getSession(), new Full(refusal, ports.scheduler().nowNanos()));
+                }
+              });
     }
+    return null;
   }
 
   /** A connection may be dead unnoticed, so a reminder goes into the owner's renewal as well. */

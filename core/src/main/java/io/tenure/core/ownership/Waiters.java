@@ -3,6 +3,7 @@ package io.tenure.core.ownership;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.Limits;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nothing here can see that a claimant at another seat has withdrawn or died. So it is sent away
  * after a short stint, or once the object is free, and its place is kept while it asks again.
+ *
+ * <p>The line moves with its object. Were those who follow to queue again, the farthest would
+ * always come last, or after the object had left once more.
  */
 public final class Waiters {
   private static final long POLL_NANOS = Duration.ofMillis(200).toNanos();
@@ -126,6 +130,45 @@ public final class Waiters {
     }
   }
 
+  /** The object leaves for this claim. Returns the other claimants, who will follow it. */
+  public List<Activate> leftBehind(ServedShard served, int seat, String id, Activate leaving) {
+    Line line = lineFor(served, seat, id);
+    if (line == null) {
+      return List.of();
+    }
+    List<Activate> others =
+        line.waiters.stream()
+            .filter(each -> !each.is(leaving) && !Announcements.isPrefetch(each.claim))
+            .map(each -> Claimant.of(each.claim).toWire())
+            .distinct()
+            .toList();
+    // Each must now learn where it went, and no kept place may hold that up.
+    line.dropKeptPlaces();
+    scheduler.soon(line::advance);
+    return others;
+  }
+
+  /** The object has come for this claim, and these were {@link #leftBehind}. */
+  public void keepPlaces(ServedShard served, int seat, Activate claim, List<Activate> following) {
+    if (following.isEmpty() || waiting + following.size() > MAX_WAITERS) {
+      return;
+    }
+    Line line = lines.computeIfAbsent(new Name(served.table(), seat, claim.getId()), Line::new);
+    int at = 0;
+    for (Activate claimant : following) {
+      if (line.placeOf(claimant) == null) {
+        line.waiters.add(at++, keptPlace(line, claimant));
+        waiting++;
+      }
+    }
+  }
+
+  private Waiter<Done> keptPlace(Line line, Activate claimant) {
+    var place = new Waiter<Done>(line, claimant, (_, _) -> Async.DONE, null);
+    place.sendAway(Done.DONE);
+    return place;
+  }
+
   private @Nullable Line lineFor(ServedShard served, int seat, String id) {
     return lines.isEmpty() ? null : lines.get(new Name(served.table(), seat, id));
   }
@@ -195,6 +238,10 @@ public final class Waiters {
       return waiters.reversed().stream().filter(each -> each.is(claim)).findFirst().orElse(null);
     }
 
+    void dropKeptPlaces() {
+      waiters.stream().filter(each -> each.away).toList().forEach(Waiter::leave);
+    }
+
     void advance() {
       tryAgain = trying;
       if (trying) {
@@ -230,7 +277,8 @@ public final class Waiters {
     final Attempt<T> attempt;
     final @Nullable T askAgain;
     Scheduler.Timer deadline;
-    boolean trying;
+    Scheduler.Timer nudge = () -> {};
+    @Nullable Async<T> trying;
     boolean outOfTime;
     boolean displaced;
 
@@ -248,6 +296,20 @@ public final class Waiters {
           askAgain != null && waitNanos > STINT_NANOS && !Announcements.isPrefetch(claim)
               ? scheduler.after(STINT_NANOS, () -> sendAway(askAgain))
               : scheduler.after(waitNanos, this::giveUp);
+      if (askAgain == null && claim.getIfOwned() == IfOwned.TAKE) {
+        pressLater();
+      }
+    }
+
+    /** Newer takes stand before this one, and may all be given up before their time has come. */
+    private void pressLater() {
+      nudge =
+          scheduler.after(
+              Timings.TIME_TO_SAVE_NANOS,
+              () -> {
+                pressLater();
+                var _ = tryNow();
+              });
     }
 
     boolean is(Activate other) {
@@ -255,13 +317,16 @@ public final class Waiters {
     }
 
     Async<T> tryNow() {
-      trying = true;
+      if (trying != null) {
+        return trying;
+      }
       // An owner is evicted only by a call that has just come.
       IfOwned ifOwned = askAgain == null ? claim.getIfOwned() : IfOwned.WAIT;
       Async<T> outcome = Async.attempt(() -> attempt.run(ifOwned, true));
+      trying = outcome;
       outcome.always(
           () -> {
-            trying = false;
+            trying = null;
             if (!away) {
               outcome.whenDone(this::served, this::refused);
             }
@@ -290,7 +355,7 @@ public final class Waiters {
       outOfTime = true;
       if (away) {
         leave();
-      } else if (!trying) {
+      } else if (trying == null) {
         finish(displaced ? Async.refused(repeated) : lastTry(attempt, true));
       }
     }
@@ -320,6 +385,7 @@ public final class Waiters {
 
     private void leave() {
       deadline.cancel();
+      nudge.cancel();
       if (line.waiters.remove(this)) {
         waiting--;
       }

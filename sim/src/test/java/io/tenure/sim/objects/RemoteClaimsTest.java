@@ -78,6 +78,37 @@ class RemoteClaimsTest {
     assertStillOwns(owner);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void norDoSeveralInARow(String cluster) {
+    Hold owner = stage.holdDeaf("a", "inventory", "p");
+    takeAndWithdrawFor(5, cluster);
+
+    assertStillOwns(owner);
+  }
+
+  @Test
+  void butTheyDoNotPutOffOneThatStays() {
+    stage.holdDeaf("a", "inventory", "p");
+    Async<Response> take = send("a", claim("a", IfOwned.TAKE));
+    for (int tenths = 0; tenths < 30; tenths++) {
+      send("a", claim("a", IfOwned.TAKE).setRequest(3_000 + tenths).setWaitMs(1_000));
+      stage.world.runFor(Duration.ofMillis(100));
+    }
+    stage.world.runFor(Duration.ofMillis(10_500));
+
+    assertThat(take.isDone() && take.now().hasGrant()).isTrue();
+  }
+
+  private void takeAndWithdrawFor(int seconds, String cluster) {
+    for (int second = 0; second < seconds; second++) {
+      Activate.Builder take = claim(cluster, IfOwned.TAKE).setRequest(3_000 + second);
+      send(cluster, take);
+      stage.run(1);
+      stage.await(send(cluster, take.setWithdraw(true)));
+    }
+  }
+
   @Test
   void aTakeWhoseSessionIsClosedEvictsNobody() {
     Hold owner = stage.holdDeaf("a", "inventory", "p");
@@ -130,6 +161,7 @@ class RemoteClaimsTest {
 
   private void assertStillOwns(Hold owner) {
     stage.run(20);
+    assertThat(stage.world.probe("grant_revoked")).isZero();
     var session = SessionRef.newBuilder().setSession(owner.getSession());
     assertThat(stage.raw("a", Request.newBuilder().setRenew(session)).getLease().getRevokedList())
         .isEmpty();

@@ -147,6 +147,32 @@ class TakeTest {
     assertThat(stage.await(awaited).getFailure().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
+  @Test
+  void takesPastTheLimitOfOneSessionAreRefused() {
+    Stage stage = Stage.of("use");
+    long owner = stage.holdDeaf("use", "inventory", "p").getSession();
+    long taker = stage.await(stage.client("use").session());
+    var takes = new ArrayList<Async<Response>>();
+    for (int player = 0; player < 4_096 + 50; player++) {
+      var create = claim(owner, 2_000 + player).setId("p" + player).setCreate(true);
+      stage.raw("use", Request.newBuilder().setActivate(create));
+    }
+    for (int player = 0; player < 4_096 + 50; player++) {
+      var take = claim(taker, 2_000 + player).setId("p" + player).setIfOwned(IfOwned.TAKE);
+      takes.add(
+          stage
+              .client("use")
+              .raw(stage.group.host("use/h1"), Request.newBuilder().setActivate(take)));
+      stage.world.runFor(Duration.ofNanos(200_000));
+    }
+    stage.run(4);
+
+    assertThat(takes.stream().filter(Async::isDone).map(take -> take.now().getFailure().getCode()))
+        .hasSize(50)
+        .containsOnly(ErrorCode.OVERLOADED);
+    assertThat(stage.world.probe("grant_revoked")).isLessThanOrEqualTo(takes.size());
+  }
+
   private static Duration timeToTake(Stage stage) {
     long began = stage.world.nowNanos();
     stage.await(stage.client("use").activate("inventory", "p", Claim.TAKE));

@@ -1,0 +1,17 @@
+package io.tenure.core.ownership;
+
+import io.tenure.protocol.wire.Activate;
+
+/** What all the copies and repeats of one claim have in common. */
+record Claimant(long session, long request) {
+  /** Stands for every claim that an heir passes on, as it does not say whose they are. */
+  static final Claimant HEIR = new Claimant(-1, 0);
+
+  static Claimant of(Activate claim) {
+    return new Claimant(claim.getSession(), claim.getRequest());
+  }
+
+  Activate toWire() {
+    return Activate.newBuilder().setSession(session).setRequest(request).build();
+  }
+}
