@@ -60,7 +60,7 @@ public final class BackupCommand implements Subcommand, Runnable {
         Pending.begin(
             out::progress, () -> named.post("/v1/backup", Map.of(), BackupRoutes.Taken.class));
     String taken = Instant.now().toString();
-    try (var reader = new CutReader(named, cut, out::progress);
+    try (var reader = new CutReader(named, cut, CutReader.PATIENCE, out::progress);
         var absent = folder.absentWriter()) {
       reader.findHosts();
       out.progress(

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -35,6 +36,7 @@ final class Census {
   private final Consumer<ObjectInfo> found;
   private final Set<String> stranded = ConcurrentHashMap.newKeySet();
   private final Map<Pages.Source, String> unreachable = new ConcurrentHashMap<>();
+  private final AtomicLong latestVersion = new AtomicLong();
   private final LongAdder shardsRead = new LongAdder();
   private final LongAdder characters = new LongAdder();
   private final AtomicInteger unreadable = new AtomicInteger();
@@ -131,7 +133,17 @@ final class Census {
   }
 
   private Pages.Sources sources() {
-    return Backoff.retrying(() -> host.get("/v1/catalog/" + className, Pages.Sources.class));
+    long shown = latestVersion.get();
+    return Backoff.retrying(
+        () -> {
+          var sources = host.get("/v1/catalog/" + className, Pages.Sources.class);
+          // Behind a load balancer, this may be another host than the pages came through.
+          if (sources.isBefore(shown)) {
+            throw CommandFailure.of(
+                ErrorCode.UNAVAILABLE, "the host has yet to learn of configuration " + shown);
+          }
+          return sources;
+        });
   }
 
   private void readRange(long from, long to) {
@@ -189,6 +201,7 @@ final class Census {
     String cursor = "0";
     while (true) {
       Pages.Page page = host.get(path + "&cursor=" + cursor, Pages.Page.class);
+      latestVersion.accumulateAndGet(page.version(), Math::max);
       for (ObjectInfo object : page.objects()) {
         characters.add(OBJECT_CHARACTERS + (object.state() == null ? 0 : object.state().length()));
         each.accept(object);

@@ -9,6 +9,7 @@ import io.tenure.core.backup.Backups;
 import io.tenure.core.backup.Source;
 import io.tenure.host.api.BackupRoutes;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,11 +27,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a cut from all hosts side by side, and has them keep it until this is closed. */
 final class CutReader implements AutoCloseable {
+  /** How long a shard may be out of reach. A failover takes seconds. */
+  static final Duration PATIENCE = Duration.ofMinutes(1);
+
   private static final int CALLS_AT_ONCE_FOR_A_HOST = 2;
   private static final long KEEP_SECONDS = 5;
 
   private final HostClient named;
   private final BackupRoutes.Taken cut;
+  private final Duration patience;
   private final Ticker ticker;
   private final Map<Source, Entrances> entrances = new ConcurrentHashMap<>();
   private final ScheduledExecutorService keeper = Executors.newSingleThreadScheduledExecutor();
@@ -39,9 +44,11 @@ final class CutReader implements AutoCloseable {
 
   private record Part(String className, String cluster, BackupFolder.Writer writer) {}
 
-  CutReader(HostClient named, BackupRoutes.Taken cut, Consumer<String> progress) {
+  CutReader(
+      HostClient named, BackupRoutes.Taken cut, Duration patience, Consumer<String> progress) {
     this.named = named;
     this.cut = cut;
+    this.patience = patience;
     ticker = new Ticker(progress);
     shards = cut.sources().stream().mapToLong(Source::shards).sum() * cut.classes().size();
     var _ =
@@ -152,6 +159,10 @@ final class CutReader implements AutoCloseable {
 
     void waitFor(Source source, CommandFailure refusal) {
       ticker.accept("Waiting for cluster " + source.cluster() + ": " + refusal.getMessage());
+    }
+
+    boolean isOutOfPatience(long sinceNanos) {
+      return System.nanoTime() - sinceNanos > patience.toNanos();
     }
 
     void stopIfFailed() {

@@ -11,7 +11,6 @@ import io.tenure.core.wire.CutRecord;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.BackupRoutes;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * so that its pages stay off the links that replication uses. Small shards share a call.
  */
 final class PartReader {
-  /** How long a shard may be out of reach. A failover takes seconds. */
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
-
   private final Entrances hosts;
   private final Backups.Reading reading;
   private final BackupFolder.Writer writer;
@@ -118,15 +114,21 @@ final class PartReader {
 
   private void read(@Nullable String preferred, List<Shard> shards) {
     String process = preferred;
-    long heard = System.nanoTime();
+    // A refusal begins the shard again, so only what is new shows that the reading gets anywhere.
+    long reached = -1;
+    long stuckSince = 0;
     var backoff = new Backoff();
     for (List<Shard> left = shards; !left.isEmpty(); ) {
       watch.stopIfFailed();
       try {
         left = save(left, ask(process, left));
-        heard = System.nanoTime();
       } catch (CommandFailure refusal) {
-        if (!Backoff.isPassing(refusal.code()) || System.nanoTime() - heard > PATIENCE.toNanos()) {
+        long saved = shards.stream().mapToLong(shard -> shard.seen.size()).sum();
+        if (saved > reached) {
+          reached = saved;
+          stuckSince = System.nanoTime();
+        }
+        if (!Backoff.isPassing(refusal.code()) || watch.isOutOfPatience(stuckSince)) {
           throw refusal;
         }
         if (left.size() > 1) {

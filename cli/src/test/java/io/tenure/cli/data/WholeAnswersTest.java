@@ -1,8 +1,10 @@
 package io.tenure.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.tenure.cli.HostClient;
 import io.tenure.core.backup.Source;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.catalog.Pages;
@@ -20,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +72,26 @@ class WholeAnswersTest {
   }
 
   @Test
+  void aClusterThatOnlySomeHostsBehindABalancerKnowOfIsListed() {
+    var added = new Pages.Source(3, "added");
+    var asked = new AtomicInteger();
+    on(
+        "/v1/catalog/c",
+        _ ->
+            asked.incrementAndGet() <= 3
+                ? new Pages.Sources("2.0", 1, List.of(HEIR), List.of(), null)
+                : new Pages.Sources("3.0", 1, List.of(HEIR, added), List.of(), null));
+    var object = new ObjectInfo("p", false, "added", null, "1", 1, null, null, null);
+    on(
+        "/v1/catalog/c/page",
+        path ->
+            new Pages.Page(
+                path.contains("seat=3") ? List.of(object) : List.of(), "0", Pages.HASH_END, 3));
+
+    assertThat(Ran.at(url, "object", "list", "c").out().lines()).containsExactly("p  added  1");
+  }
+
+  @Test
   void strandedNamesAreNotCalledAllWhileOneCouldNotBeLookedUp() {
     var both = List.of(HEIR);
     on("/v1/catalog/c", _ -> new Pages.Sources("2.0", 1, both, both, List.of()));
@@ -109,6 +132,29 @@ class WholeAnswersTest {
     assertThat(Ran.at(url, "backup", folder).status()).isZero();
 
     assertThat(idsInBackup()).containsExactlyInAnyOrder("old", "new");
+  }
+
+  @Test
+  void aBackupGivesUpOnAShardThatAlwaysFailsPastItsFirstPage() throws IOException {
+    var asked = new AtomicInteger();
+    var first = CutPage.newBuilder().setNext(7);
+    first.addRecordsBuilder().getObjectBuilder().setId("p");
+    on(
+        "/v1/backup/page",
+        _ ->
+            asked.incrementAndGet() > 8
+                ? new Refused("INVALID", "it would go on for ever")
+                : asked.get() % 2 == 1
+                    ? CutPages.newBuilder().addPages(first).build().toByteArray()
+                    : new Refused("UNAVAILABLE", "a record is damaged"));
+    var cut = cut(new Source(1, "deu", 1));
+
+    // Less than the pauses between its tries add up to.
+    try (var reader = new CutReader(new HostClient(url), cut, Duration.ofMillis(100), _ -> {})) {
+      reader.findHosts();
+      assertThatThrownBy(() -> reader.readInto(new BackupFolder(folder), _ -> {}))
+          .hasMessageContaining("a record is damaged");
+    }
   }
 
   @Test
@@ -165,7 +211,7 @@ class WholeAnswersTest {
   }
 
   private static Pages.Page page(ObjectInfo... objects) {
-    return new Pages.Page(List.of(objects), "0", Pages.HASH_END);
+    return new Pages.Page(List.of(objects), "0", Pages.HASH_END, 0);
   }
 
   /** The script is given the request's address and body. */

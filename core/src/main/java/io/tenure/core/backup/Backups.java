@@ -188,20 +188,15 @@ public final class Backups {
             .setLostOfTable(table);
     return rpc.ask(
             source.seat(), ClusterRequest.newBuilder().setTable(ShardId.DIRECTORY).setPage(request))
-        .handle(
+        .map(
             answer -> {
               long next = answer.getPage().getCursor();
               CutPage.Builder page = CutPage.newBuilder().setNext(next == 0 ? 0 : ~next);
               answer.getPage().getListedList().stream()
                   .filter(PageAnswer.Listed::hasHead)
                   .forEach(listed -> page.addAbsencesBuilder().setId(listed.getId()));
-              return Async.of(page.build());
-            },
-            // The listing does not outlast a refusal, so the shard is begun again.
-            refusal ->
-                cursor.token() == FIRST_ENTRIES
-                    ? Async.refused(refusal)
-                    : Async.of(onToEntries(CutPage.getDefaultInstance())));
+              return page.build();
+            });
   }
 
   /** In place of a page that there is no room for, an empty one that has it asked for again. */

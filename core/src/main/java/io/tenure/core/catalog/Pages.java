@@ -51,7 +51,7 @@ public final class Pages {
   private static final int MAX_CURSORS = 256;
 
   /** Stands for a later part that there was no room for, and so ends the page before it. */
-  private static final Page UNFINISHED = new Page(List.of(), "1", 0);
+  private static final Page UNFINISHED = new Page(List.of(), "1", 0, 0);
 
   private final Ports ports;
   private final ConfigView configView;
@@ -82,6 +82,10 @@ public final class Pages {
     public boolean handingOver() {
       return !stamp.endsWith(".0");
     }
+
+    public boolean isBefore(long version) {
+      return Long.parseLong(stamp.substring(0, stamp.indexOf('.'))) < version;
+    }
   }
 
   /** Any {@code count} of these seats together know all that a list knows. */
@@ -91,8 +95,12 @@ public final class Pages {
     }
   }
 
-  /** One page. The next begins at the same hash with the cursor, or else at {@code nextHash}. */
-  public record Page(List<ObjectInfo> objects, String cursor, long nextHash) {}
+  /**
+   * One page. The next begins at the same hash with the cursor, or else at {@code nextHash}.
+   *
+   * @param version no host that had a part in it knew of a later one; 0 from a host before 0.3.1
+   */
+  public record Page(List<ObjectInfo> objects, String cursor, long nextHash, long version) {}
 
   public Pages(
       Ports ports,
@@ -217,7 +225,8 @@ public final class Pages {
                         .map(listed -> describe(listed, cluster, request.getStates()))
                         .toList(),
                     Long.toString(answer.getPage().getCursor()),
-                    Math.min(answer.getPage().getNextHash(), request.getEndHash())));
+                    Math.min(answer.getPage().getNextHash(), request.getEndHash()),
+                    configView.version()));
   }
 
   /** The first part, and as many of the next as are whole and follow on without a gap. */
@@ -226,7 +235,7 @@ public final class Pages {
     long reached = from;
     for (Page part : parts) {
       if (!part.cursor().equals("0")) {
-        return reached == from ? part : new Page(objects, "0", reached);
+        return reached == from ? part : new Page(objects, "0", reached, configView.version());
       }
       objects.addAll(part.objects());
       long expected = endOfShardAt(reached);
@@ -236,7 +245,7 @@ public final class Pages {
         break;
       }
     }
-    return new Page(objects, "0", reached);
+    return new Page(objects, "0", reached, configView.version());
   }
 
   private Source source(int seat) {
@@ -265,12 +274,13 @@ public final class Pages {
 
   private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest remote, Permit permit) {
     PageRequest request = remote.getPage();
-    Cursor cursor =
-        request.getCursor() == 0
-            ? new Cursor(served, served.primary().scan(), new ArrayList<>())
-            : cursors.remove(request.getCursor());
+    Cursor cursor = cursors.remove(request.getCursor());
     if (cursor == null || cursor.served() != served) {
-      throw Refusals.unavailable("the listing of this shard was interrupted; begin it again");
+      // A backup repeats its last call, and does not mind being given a name twice.
+      if (request.getCursor() != 0 && request.getLostOfTable() == 0) {
+        throw Refusals.unavailable("the listing of this shard was interrupted; begin it again");
+      }
+      cursor = new Cursor(served, served.primary().scan(), new ArrayList<>());
     }
     var page = PageAnswer.newBuilder().setNextHash(servedShards.firstHash(served.index() + 1));
     if (request.getTravellers() && request.getCursor() == 0) {
