@@ -12,6 +12,7 @@ import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.KeeperList;
@@ -177,8 +178,32 @@ final class Musters {
                   if (!configView.isOurs(muster.getSeat())) {
                     throw Refusals.unavailable("the request reached a host of another cluster");
                   }
-                  return muster.getPassedOn() ? cuts.take(muster) : passOn(muster);
+                  if (!muster.getPassedOn()) {
+                    return passOn(muster);
+                  }
+                  requireAbleToRewrite(muster);
+                  return cuts.take(muster);
                 }));
+  }
+
+  /** A restore that closed the group now would keep it closed until the replicas were back. */
+  private void requireAbleToRewrite(Muster muster) {
+    for (long packed : muster.getShardsList()) {
+      ShardId shard = ShardId.unpack(packed);
+      PrimaryHandle primary = shards.primary(shard);
+      if (muster.getToRewriteList().contains(shard.table())
+          && primary != null
+          && !primary.isFullyReplicated()) {
+        try {
+          primary.requireRules();
+        } catch (Refusal unmet) {
+          throw new Refusal(
+              ErrorCode.CHANGE_PENDING,
+              "waiting to save %s objects; bring their hosts back, or change the class with `tenure class apply`: %s"
+                  .formatted(configView.objectClass(shard.table()).getName(), unmet.reason()));
+        }
+      }
+    }
   }
 
   private Async<MusterAnswer> passOn(Muster muster) {

@@ -1,0 +1,17 @@
+# A partial restore can duplicate items (open)
+
+**Found by** the docs, which admitted it.
+
+**How it shows.** Ann has a sword in the backup, and gives it to Bob. A restore of Ann alone leaves both with it.
+
+**Why it cannot be fixed.** A state is bytes to Tenure. Take two runs with the same calls and the same bytes, from two games. In one, Ann's write and Bob's are a trade. In the
+other, a bad deploy ruined Ann's inventory and Bob bought a sword. Restoring Ann alone is wrong in the first, and in the second it is what the command is for.
+
+| Considered | Why not |
+|---|---|
+| Restore every object that shared a session with a chosen one | It must change only what was chosen. One game server links all its players, so that is a whole restore |
+| Refuse if any other object has changed since the backup | It is then allowed only where a whole restore does the same |
+
+It is refused without `--force`, and the refusal says why.
+
+**Test.** `RestoreLimitsTest.aPartialOneDuplicatesNoItem`, expected to fail.
