@@ -119,7 +119,8 @@ public final class Chores {
           return true;
         }
         if (key.kind() == Key.Kind.HOME) {
-          looseEnds.note(served, key.subject(), key.id(), record.head(Head.getDefaultInstance()));
+          looseEnds.noteStored(
+              served, key.subject(), key.id(), record.head(Head.getDefaultInstance()));
         }
         return false;
       }

@@ -3,6 +3,7 @@ package io.tenure.core.handover;
 import com.google.protobuf.ByteString;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
@@ -67,7 +68,16 @@ public final class LooseEnds {
     rpc.serve(ClusterRequest.KindCase.FORGET, this::forget);
   }
 
-  void note(ServedShard served, int seat, String id, Head head) {
+  /** For a sweep. A reservation may be from when its standbys had to take it for an object. */
+  void noteStored(ServedShard served, int seat, String id, Head head) {
+    if (head.getReserved() && configView.clusterRuns(Release.V0_3_1)) {
+      enqueue(served, seat, id, 0);
+    } else {
+      note(served, seat, id, head);
+    }
+  }
+
+  private void note(ServedShard served, int seat, String id, Head head) {
     if (head.getCarrying() != Head.Kind.NONE || isForgettable(id, head) || isUnclaimed(head)) {
       enqueue(served, seat, id, 0);
     }
@@ -85,10 +95,16 @@ public final class LooseEnds {
     return head.getReserved() && sessions.live(head.getSession()) == null;
   }
 
-  /** Leaves a plain tombstone, which is then forgotten like any other. */
-  private Async<Done> cancel(SeatRecord record) {
-    if (!isUnclaimed(record.head())) {
+  /**
+   * Sends a reservation to the standbys again. One that is unclaimed becomes a plain tombstone,
+   * which is then forgotten like any other.
+   */
+  private Async<Done> review(SeatRecord record) {
+    if (!record.head().getReserved()) {
       return Async.DONE;
+    }
+    if (!isUnclaimed(record.head())) {
+      return record.change(record.head().toBuilder(), ByteString.EMPTY);
     }
     ports.probe().count("reservation_cancelled");
     return record.change(record.head().toBuilder().clearReserved(), ByteString.EMPTY);
@@ -139,7 +155,7 @@ public final class LooseEnds {
                 return ask(request(end, head.getMovedTo()).setCollectFrom(end.seat));
               }
               if (head.getReserved()) {
-                return records.current(end.served, end.seat, end.id, IfOwned.FAIL, this::cancel);
+                return records.current(end.served, end.seat, end.id, IfOwned.FAIL, this::review);
               }
               if (!isForgettable(end.id, head)) {
                 return Async.DONE;

@@ -83,7 +83,7 @@ public final class ConfigView {
     return losses;
   }
 
-  boolean clusterRuns(Release release) {
+  public boolean clusterRuns(Release release) {
     return controller.clusterRuns(release);
   }
 
