@@ -64,6 +64,9 @@ public interface Group {
   /** How much standing this host can vouch for on behalf of a seat; 0 if none. */
   long standingLeftNanos(int seat);
 
+  /** The same for its owners, who have longer if the seat was retired while it answered. */
+  long owningLeftNanos(int seat);
+
   /** The classes whose owners need standing, for a lease to list. */
   List<ObjectClass> standingClasses();
 

@@ -196,6 +196,11 @@ public final class GroupMember implements Group {
   }
 
   @Override
+  public long owningLeftNanos(int seat) {
+    return lease.owningLeftNanos(seat);
+  }
+
+  @Override
   public List<ObjectClass> standingClasses() {
     return protections.classes();
   }

@@ -2,18 +2,21 @@ package io.tenure.core.config;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tenure.core.config.change.Parting;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.gossip.Contacts;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.HostLeaseReply;
 import io.tenure.core.wire.HostLeaseRequest;
 import io.tenure.core.wire.LeaseTerms;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +76,15 @@ final class HostLease {
 
   long standingLeftNanos(int seat) {
     return standing.leftNanos(seat, parts.nowNanos());
+  }
+
+  long owningLeftNanos(int seat) {
+    Configuration held = parts.held().get();
+    if (seat == 0 || seat != standing.seat() || seat > held.getSeatsCount()) {
+      return 0;
+    }
+    Duration extra = Parting.extraTime(Seats.byId(held, seat), parts.settings());
+    return standing.leftWithGraceNanos(extra.toNanos(), parts.nowNanos());
   }
 
   long savingLeftNanos() {

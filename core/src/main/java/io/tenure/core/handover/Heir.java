@@ -3,6 +3,7 @@ package io.tenure.core.handover;
 import com.google.protobuf.ByteString;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Chains;
+import io.tenure.core.config.change.Parting;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
@@ -56,9 +57,13 @@ public final class Heir implements SeatRecords.Inheritance {
     this.rpc = rpc;
   }
 
-  /** How much longer a retired holder's standing, and so its owners, may last; 0 once outwaited. */
+  /**
+   * How much longer the owners that need a retired holder's standing may last; 0 once outwaited.
+   */
   static long standingLeftNanos(ConfigView configView, Settings settings, Seat retired) {
-    long waited = configView.group().heldForNanos(retired.getRemovedVersion());
+    long waited =
+        configView.group().heldForNanos(retired.getRemovedVersion())
+            - Settings.outwaitNanos(Parting.extraTime(retired, settings));
     return Math.max(0, Settings.outwaitNanos(settings.standing()) - waited);
   }
 
@@ -128,7 +133,9 @@ public final class Heir implements SeatRecords.Inheritance {
     @Nullable KeeperList nextList() {
       while (earlier.hasNext()) {
         KeeperList list = earlier.next();
-        if (list.getIndex() < finishedBelow) {
+        // A mark keeps a forgotten id from coming back. No name is ever forgotten, and release
+        // 0.2.0 could write the mark too early.
+        if (list.getIndex() < finishedBelow && configView.minted(record.id()).isPresent()) {
           break;
         }
         if (isWrittenOff(list) && !isStillRead(list)) {

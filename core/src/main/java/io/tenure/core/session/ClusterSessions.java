@@ -381,7 +381,7 @@ public final class ClusterSessions implements Sessions {
   /** No lease outlasts the isolation limit, after which the cluster may be abandoned. */
   private Lease.Builder lease(long session) {
     long ttlNanos = Math.min(settings.sessionTtl().toNanos(), group.savingLeftNanos());
-    long standingNanos = group.standingLeftNanos(Ids.seatOf(session));
+    long standingNanos = group.owningLeftNanos(Ids.seatOf(session));
     List<ObjectClass> classes = group.standingClasses();
     Session known = live(session);
     return Lease.newBuilder()

@@ -9,9 +9,9 @@ import io.tenure.client.Holding;
 import io.tenure.core.config.change.Change;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owners in a live cluster have a minute to save once it is retired. */
 class MinuteToSaveTest {
@@ -21,11 +21,41 @@ class MinuteToSaveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "minute-to-save: its owner has only as long as the retired cluster's standing",
-      withExceptions = AssertionError.class)
   void anObjectThatOutlivesItsCluster() {
     savesLateInTheMinute(SimGroup.ESCROW.name());
+  }
+
+  @Test
+  void anOwnerThatIsCutOffDuringItsMinuteStopsBeforeTheNextGrant() {
+    SimGroup group = SimGroup.serving(1, List.of("a", "b", "c"));
+    World world = group.world();
+    SimClient client = group.client("a");
+    Holding held = world.await(client.activate("escrow", "x", Claim.FAIL.orCreate()));
+    group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    world.runFor(ofSeconds(30));
+    world.await(client.write(held, "late"));
+
+    group.isolate(group.site("a"));
+    SimClient next = group.client("b", ofSeconds(90));
+    Holding taken = world.await(next.activate("escrow", "x", Claim.FAIL));
+
+    assertThat(held.isOwned()).isFalse();
+    assertThat(Stage.text(taken)).isEqualTo("late");
+    group.check();
+  }
+
+  @Test
+  void aClusterThatWasDarkAtItsRetirementIsNotWaitedForLonger() {
+    var stage = Stage.of("a", "b", "c");
+    Holding held = stage.hold("a", "escrow", "x");
+    stage.darken("a");
+    stage.retire("b", "a", "b");
+    long retired = stage.world.nowNanos();
+
+    stage.get("b", "escrow", "x");
+
+    assertThat(stage.world.nowNanos() - retired).isLessThan(ofSeconds(30).toNanos());
+    assertThat(held.isOwned()).isFalse();
   }
 
   private static void savesLateInTheMinute(String className) {
@@ -34,7 +64,7 @@ class MinuteToSaveTest {
     Holding held = group.world().await(client.activate(className, "x", Claim.FAIL.orCreate()));
 
     group.change("b", new Change.Retire(List.of("a"), false, "b"));
-    group.world().runFor(ofSeconds(45));
+    group.world().runFor(ofSeconds(59));
 
     assertThat(catchThrowable(() -> group.world().await(client.write(held, "last")))).isNull();
   }

@@ -6,11 +6,17 @@ import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardMark;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -18,6 +24,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OpenLossesTest {
   private final Stage stage = Stage.of("a", "b", "c", "d");
   private final Forgetting forgetting = new Forgetting(stage);
+  private boolean arrived;
 
   @Test
   @ExpectedToFail(
@@ -47,19 +54,78 @@ class OpenLossesTest {
     assertThat(catchThrowable(() -> stage.get("c", "inventory", "p"))).isNull();
   }
 
+  /** Why the case above stays open: its sender has seen the same as this one's. */
   @Test
-  @ExpectedToFail(
-      value = "false-finished-mark: an heir believes a mark that release 0.2.0 wrote too early",
-      withExceptions = AssertionError.class)
+  void aRecordWhoseHeirChangedItUnheardIsNotServedOlder() {
+    stage.put("a", "inventory", "p", "sword");
+    stage
+        .world
+        .network()
+        .drop(
+            flight -> {
+              arrived |=
+                  flight.body() instanceof ClusterRequest request
+                      && request.hasAdopt()
+                      && request.getParcel().getItemsCount() > 0;
+              return arrived
+                  && flight.from().cluster().equals("b")
+                  && List.of("a", "c", "d").contains(flight.to().cluster());
+            });
+    stage.retire("c", "a", "b");
+    stage.run(2);
+    stage.put("b", "inventory", "p", "shield");
+
+    forgetting.lose("b", "c");
+
+    assertThat(stage.refusal(stage.client("c").activate("inventory", "p", Claim.FAIL)))
+        .isEqualTo(ErrorCode.LOST);
+  }
+
+  @Test
   void anHeirReadsAListThatWasFalselyMarkedFinished() {
     String id = idIn(INVENTORY, 0, "p");
     stage.put("a", "inventory", id, "sword");
+
+    retireUnderAFalseMark(id);
+
+    assertThat(catchThrowable(() -> stage.get("c", "inventory", id))).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "false-finished-mark: for a minted id, an heir believes a mark that 0.2.0 wrote too early",
+      withExceptions = AssertionError.class)
+  void soItDoesForAMintedId() {
+    Holding minted = stage.await(stage.client("a").mint("inventory"));
+    stage.await(stage.client("a").release(minted));
+
+    retireUnderAFalseMark(minted.id());
+
+    assertThat(catchThrowable(() -> stage.get("c", "inventory", minted.id()))).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "new-name-is-lost: nothing tells it from a name whose entry and record are both gone",
+      withExceptions = AssertionError.class)
+  void aNameThatNeverExistedIsNotLost() {
+    var lone = new Stage(List.of("a"), "b", "c");
+    var its = new Forgetting(lone);
+    its.giveUp("a", Forgetting.DIRECTORY, 0);
+    its.giveUp("a", INVENTORY, 0);
+    lone.run(OWNERS_STOP_SECONDS);
+
+    assertThat(catchThrowable(() -> lone.hold("a", "inventory", idIn(INVENTORY, 0, "new"))))
+        .isNull();
+  }
+
+  private void retireUnderAFalseMark(String id) {
     forgetting.stallSweeps();
     stage.retire("c", "a", "b");
     var mark = ShardMark.newBuilder().setFinishedBelow(1).build();
-    PrimaryHandle heir = forgetting.primary("b", new ShardId(INVENTORY, 0));
+    PrimaryHandle heir =
+        forgetting.primary("b", new ShardId(INVENTORY, Ids.shard(Ids.hash(id), 2)));
     stage.await(heir.mark(ServedShard.seatMark(1).bytes(), mark.toByteString()));
-
-    assertThat(catchThrowable(() -> stage.get("c", "inventory", id))).isNull();
   }
 }

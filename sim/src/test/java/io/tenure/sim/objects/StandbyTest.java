@@ -32,9 +32,13 @@ class StandbyTest {
     Hold proof = stage.holdDeaf("a", "escrow", "e");
     stage.drop(ClusterRequest.KindCase.RECALL, (from, to) -> true);
     stage.drop(ClusterRequest.KindCase.ADOPT, (from, to) -> true);
+    // One that answers at its retirement is waited for until its sessions have ended.
+    var cut = stage.darken("a");
     stage.retire("b", "a", "b");
+    cut.heal();
     stage.run(23);
     stage.hold("c", "escrow", "e");
+    assertThat(stage.group.node("a").sessions().live(proof.getSession())).isNotNull();
 
     assertThat(stage.raw("a", Request.newBuilder().setRead(proof)).hasFailure()).isTrue();
     assertThat(stage.raw("a", Stage.write(proof, 1, "late")).hasFailure()).isTrue();

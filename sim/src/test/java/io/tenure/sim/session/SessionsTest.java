@@ -176,7 +176,9 @@ class SessionsTest {
   void aRetiredClusterRenewsForAMinute() {
     group.change("deu", new Change.Retire(List.of("use"), false, null));
     keepRenewing(55);
-    assertThat(renew().getStandingMs()).isZero();
+    // To the end of the minute, and no later than 70 s, which the heir outwaits.
+    assertThat(renew().getStandingMs()).isBetween(5_000, 15_000);
+    assertThat(group.node("use").group().standingLeftNanos(Ids.seatOf(session))).isZero();
     world.runFor(ofSeconds(7));
     assertRefused(() -> sessions.renew(session, "alice"), ErrorCode.SESSION_EXPIRED);
     assertThat(sessions.live(session)).isNotNull();

@@ -222,6 +222,7 @@ public final class NextConfiguration {
     // All of them, since an older release may have written long ones.
     next.getHistoryBuilderList().forEach(Summaries::shorten);
     Gate.openIfDue(next, world);
+    Parting.mark(next, world);
     WriteOffs.record(current, next);
     return Folding.fold(next.build());
   }
