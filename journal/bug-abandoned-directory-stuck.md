@@ -7,8 +7,8 @@ refused.
 
 **Cause.** As in [directory-waits-for-ever](bug-directory-waits-for-ever.md).
 
-**Fix.** The same. The surviving keeper finishes the list before anything is retired, so the tester's script had to stall the
-newcomer to reach the state at all.
+**Fix.** The same. The surviving keeper finishes the list before anything is retired, so the script reaches the state only by
+keeping half of the newcomer's hosts down until the abandonment. Stopping one of its three hosts was not enough: two replicas commit a vote.
 
 **Cost.** None of its own.
 

@@ -10,4 +10,11 @@ grants an object, saves a write, and dies with its answer lost. Every cluster th
 would, in the second run, hand out an older state as if nothing had happened. More rounds only move the last message that may be
 lost. The loss is bounded: once a parcel goes unanswered, only empty ones follow.
 
-**Test.** `OpenLossesTest.aRecordThatNeverReachedItsHeirOutlivesIt`, expected to fail.
+| Also considered | Why it is no fix |
+|---|---|
+| Send nothing unasked | The answer to the heir's recall is lost in the same way |
+| Trust what was never acknowledged as arrived | That is the second run: it serves "sword" after "shield" was saved |
+| The heir keeps a parcel aside until the sender has noted its arrival | The word that it has is then the message that is lost. As many records are written off, a round trip later |
+| The heir asks the sender before it first changes a record | Fewer are written off, but not those being asked for. And what a dark sender has handed over would be stranded again |
+
+**Tests.** `OpenLossesTest` has both runs: `aRecordThatNeverReachedItsHeirOutlivesIt`, expected to fail, and `aRecordWhoseHeirChangedItUnheardIsNotServedOlder`.

@@ -160,6 +160,12 @@ public final class Machine<T> {
     }
   }
 
+  /** Ends a pause of that length, during which the clock stood still too. */
+  public void resumeUnaware(Duration pause) {
+    Objects.requireNonNull(process).takeFromClock(pause.toNanos());
+    resume();
+  }
+
   /** Adds to the way of all that this machine sends, to hosts and clients alike. */
   public void sendLate(Duration delay) {
     world.trace().note(this + " sends " + delay.toMillis() + " ms late");

@@ -28,7 +28,7 @@ final class SimProcess implements Scheduler, Network {
   private final double clockRate;
 
   /** Like a real monotonic clock's, the origin is arbitrary and readings may be negative. */
-  private final long clockOrigin;
+  private long clockOrigin;
 
   private final ArrayDeque<Runnable> soon = new ArrayDeque<>();
   private final List<EventQueue.Event> backlog = new ArrayList<>();
@@ -103,6 +103,10 @@ final class SimProcess implements Scheduler, Network {
   void resume() {
     paused = false;
     world.schedule(0, this, () -> {});
+  }
+
+  void takeFromClock(long trueNanos) {
+    clockOrigin -= (long) (trueNanos * clockRate);
   }
 
   /** Like a pause, until the result is run; but stalls may overlap each other, and a pause. */

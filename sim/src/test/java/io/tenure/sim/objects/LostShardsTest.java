@@ -35,11 +35,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three of cluster a's nine hosts come back with empty disks, and had every copy of a shard. */
 class LostShardsTest {
@@ -280,6 +282,24 @@ class LostShardsTest {
 
   @Test
   void hostsThatAreCutFromTheirControllerStopSaving() {
+    assertCutOffHostsStopSaving(_ -> world.runFor(Duration.ofSeconds(20)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "give-up-relies-on-clocks: cut-off hosts whose clocks stood still go on saving",
+      withExceptions = AssertionError.class)
+  void soDoThoseWhoseClocksStoodStill() {
+    Duration giveUpWaits = Duration.ofSeconds(80);
+    assertCutOffHostsStopSaving(
+        cutOff -> {
+          cutOff.forEach(Machine::pause);
+          world.runFor(giveUpWaits);
+          cutOff.forEach(host -> host.resumeUnaware(giveUpWaits));
+        });
+  }
+
+  private void assertCutOffHostsStopSaving(Consumer<List<Machine<Node>>> meanwhile) {
     found(INVENTORY, "a");
     String id = idIn(victim, "p");
     SimClient server = client("a");
@@ -297,7 +317,7 @@ class LostShardsTest {
     List<Machine<Node>> cutOff = Objects.requireNonNull(sides.get(true));
     world.network().cut(cutOff, Objects.requireNonNull(sides.get(false)));
 
-    world.runFor(Duration.ofSeconds(20));
+    meanwhile.accept(cutOff);
 
     Response answer = world.await(server.raw(cutOff.getFirst(), Stage.write(proof, 1, "unseen")));
     assertThat(answer.getFailure().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
