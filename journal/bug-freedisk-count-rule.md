@@ -14,6 +14,6 @@ room as for any bound. `tenure place` still takes such rules, as its readings do
 new part of the replication protocol.
 
 **Cost.** A form of rule is gone. A stored one can move more replicas, or refuse saves, where the written rule would not; `exactly`
-always refuses. The refusal says why. A backup that has one is restored under other rules, applied first.
+always refuses. The refusal says why. A backup that has one is [restored with another](bug-old-backup-refused-for-its-rule.md).
 
 **Test.** `DiskCountRuleTest`, `DiskCountTest`.

@@ -75,6 +75,19 @@ public final class Rule {
         new Form.Count(min > 0 ? replicas : 0, max < replicas ? 0 : max, condition));
   }
 
+  /**
+   * The text to use in place of a rule that {@link #countsDisks}: that of the rule that it is read
+   * as, or if no layout could meet that one, a preference.
+   */
+  public String keepableText(int replicas) {
+    if (!countsDisks(replicas) || !(form instanceof Form.Count(int min, int max, var _))) {
+      return text;
+    }
+    return min > 0 && max < replicas
+        ? "prefer " + text
+        : text.replaceFirst("[0-9]+", min > 0 ? String.valueOf(replicas) : "0");
+  }
+
   /** False for a {@code prefer} rule. */
   public boolean strict() {
     return strict;

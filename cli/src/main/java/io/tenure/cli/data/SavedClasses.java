@@ -2,8 +2,13 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
+import io.tenure.core.config.change.ClassSpec;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
+import io.tenure.placement.Rule;
+import io.tenure.placement.RuleSyntaxException;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,11 +65,18 @@ final class SavedClasses {
   /** Refused if the configuration has changed since the classes were compared. */
   void apply(boolean force, boolean dryRun) {
     if (!differing.isEmpty()) {
+      differing.replaceAll(this::withKeepableRules);
       var apply = new ClassRoutes.Apply(differing, force, live.version(), "for a restore", dryRun);
       try {
         Pending.await(progress, () -> named.post("/v1/classes", apply, Map.class));
       } catch (CommandFailure refusal) {
         String why = String.valueOf(refusal.getMessage());
+        if (refusal.code() == ErrorCode.INVALID) {
+          throw CommandFailure.of(
+              ErrorCode.INVALID,
+              why
+                  + "\nDefine the class yourself with `tenure class apply`, and restore without --rules");
+        }
         throw why.contains("--force")
             ? CommandFailure.refused(why.replace("--force", "--force-rules"))
             : refusal;
@@ -72,6 +84,30 @@ final class SavedClasses {
       progress.accept(
           "The saved classes %s %s applied"
               .formatted(differing.keySet(), dryRun ? "would be" : "are"));
+    }
+  }
+
+  /** An earlier release may have saved a rule that is no longer accepted. */
+  private ClassEntry withKeepableRules(String name, ClassEntry saved) {
+    ClassSpec spec = saved.named(name);
+    var rules = new ArrayList<String>();
+    for (String text : spec.rules()) {
+      rules.add(keepable(text, spec.replicas()));
+      if (!rules.getLast().equals(text)) {
+        progress.accept(
+            "Class %s has the rule '%s', which no host can keep. '%s' takes its place"
+                .formatted(name, text, rules.getLast()));
+      }
+    }
+    return new ClassEntry(saved.replicas(), saved.survive(), rules, saved.standbys());
+  }
+
+  private static String keepable(String text, int replicas) {
+    try {
+      Rule rule = Rule.parse(text);
+      return rule.countsDisks(replicas) ? rule.keepableText(replicas) : text;
+    } catch (RuleSyntaxException bad) {
+      return text; // The host says what is wrong with it.
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -52,7 +53,7 @@ class OlderReservationsTest {
   void doesNotComeToExistOnceTheClusterIsUpgraded() {
     older.install(Release.CURRENT);
     older.restart();
-    world.runFor(ofSeconds(120));
+    world.runFor(ofMinutes(2));
 
     assertNoObjectAfterAnOutage();
   }
