@@ -264,7 +264,11 @@ final class Link implements Connection.Listener {
 
   /** A request with no call. */
   void ping() {
-    send(Request.newBuilder(), PING_TIMEOUT_NANOS, any -> {});
+    ping(any -> {});
+  }
+
+  void ping(Consumer<Response> answer) {
+    send(Request.newBuilder(), PING_TIMEOUT_NANOS, answer);
   }
 
   private void keepTicking() {

@@ -6,20 +6,26 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * The states on their way to one host. Past a window they wait here and not in the socket, where
- * their time would run out with the outcome unknown.
+ * their time would run out with the outcome unknown. One that has arrived and then waits there, as
+ * for a dark standby, gives its place up.
  */
 final class Uploads {
   private static final int WINDOW_BYTES = 4 << 20;
 
   /** Smaller states go ahead of one this large, until as many bytes have as it has. */
   private static final int LARGE_BYTES = 64 << 10;
+
+  /** A save that takes longer than this is waiting for something other than the host's disk. */
+  private static final long STALLED_NANOS = 250_000_000L;
 
   /** A call that has not been sent. */
   record Held(Request.Builder call, long expiry, long timeoutNanos, Consumer<Response> answer) {}
@@ -28,7 +34,9 @@ final class Uploads {
   private final Link link;
   private final Queue<Held> small = new ArrayDeque<>();
   private final Queue<Held> large = new ArrayDeque<>();
+  private final Set<Upload> inWindow = new HashSet<>();
   private int sentBytes;
+  private boolean probing;
   private long bytesLetAhead;
 
   Uploads(ClientPorts ports, Link link) {
@@ -46,6 +54,7 @@ final class Uploads {
       send(held);
     } else {
       (Requests.stateBytes(call) < LARGE_BYTES ? small : large).add(held);
+      probeSoon();
     }
   }
 
@@ -55,6 +64,30 @@ final class Uploads {
     small.removeIf(each -> which.test(each.answer()) && removed.add(each));
     large.removeIf(each -> which.test(each.answer()) && removed.add(each));
     return removed;
+  }
+
+  private void probeSoon() {
+    if (!probing && !isEmpty()) {
+      probing = true;
+      ports.after(STALLED_NANOS, this::probe);
+    }
+  }
+
+  /** A host that answers a ping has read all that was sent before it. */
+  private void probe() {
+    if (isEmpty()) {
+      probing = false;
+      return;
+    }
+    List<Upload> ahead = List.copyOf(inWindow);
+    link.ping(
+        answer -> {
+          probing = false;
+          if (!answer.hasFailure()) {
+            ahead.forEach(Upload::leaveWindow);
+          }
+          probeSoon();
+        });
   }
 
   private void sendMore() {
@@ -83,25 +116,39 @@ final class Uploads {
 
   /** Its time starts afresh, so that waiting here does not turn into an unknown outcome. */
   private void send(Held held) {
-    int bytes = Requests.stateBytes(held.call());
-    sentBytes += bytes;
-    link.transmit(
-        held.call(),
-        held.timeoutNanos(),
-        new Link.Routed() {
-          @Override
-          public boolean overtaken() {
-            return Link.isOvertaken(held.answer());
-          }
+    link.transmit(held.call(), held.timeoutNanos(), new Upload(held));
+  }
 
-          @Override
-          public void accept(Response response) {
-            sentBytes -= bytes;
-            if (!isEmpty()) {
-              ports.after(0, Uploads.this::sendMore);
-            }
-            held.answer().accept(response);
-          }
-        });
+  /** A call that has been sent. */
+  private final class Upload implements Link.Routed {
+    private final Consumer<Response> answer;
+    private final int bytes;
+
+    Upload(Held held) {
+      answer = held.answer();
+      bytes = Requests.stateBytes(held.call());
+      sentBytes += bytes;
+      inWindow.add(this);
+    }
+
+    @Override
+    public boolean overtaken() {
+      return Link.isOvertaken(answer);
+    }
+
+    @Override
+    public void accept(Response response) {
+      leaveWindow();
+      answer.accept(response);
+    }
+
+    void leaveWindow() {
+      if (inWindow.remove(this)) {
+        sentBytes -= bytes;
+        if (!isEmpty()) {
+          ports.after(0, Uploads.this::sendMore);
+        }
+      }
+    }
   }
 }

@@ -47,6 +47,26 @@ class BurstTest {
     assertThat(rig.unanswered).anyMatch(each -> Requests.stateBytes(each.request()) == 70_000);
   }
 
+  @Test
+  void savesThatWaitAtTheirHostDoNotHoldUpOthers() {
+    List<Holding> held = hold(401);
+    held.subList(0, 400).forEach(holding -> rig.write(holding, "x".repeat(48_000)));
+    rig.write(held.get(400), "local");
+    rig.pass(1_000);
+    assertThat(rig.unanswered).anyMatch(each -> Requests.stateBytes(each.request()) == 5);
+  }
+
+  @Test
+  void thoseThatAreStillOnTheirWayKeepTheirPlaces() {
+    List<Holding> held = hold(400);
+    rig.congested = true;
+    held.forEach(holding -> rig.write(holding, "x".repeat(48_000)));
+    rig.pass(700);
+    rig.congested = false;
+    rig.pass(1);
+    assertThat(rig.unanswered).filteredOn(each -> each.request().hasWrite()).hasSize(2);
+  }
+
   private List<Holding> hold(int count) {
     return IntStream.range(0, count).mapToObj(n -> rig.hold("p" + n, 1)).toList();
   }

@@ -8,20 +8,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
  * Looks {@link Names} up without blocking the caller. A silent resolver holds a thread for many
- * seconds, so all who ask for a name meanwhile share that one.
+ * seconds, so all who ask for a name meanwhile share that one. While the resolver is silent or
+ * fails, a name keeps its last addresses; whoever answers there must still show who it is.
  */
 public final class LookUps {
   public static final LookUps SHARED =
       new LookUps(Names::lookUp, Executors.newCachedThreadPool(LookUps::daemon));
 
+  private static final long PATIENCE_MS = 200;
+
   private final Function<String, List<InetAddress>> resolver;
   private final Executor threads;
   private final Map<String, CompletableFuture<List<InetAddress>>> open = new ConcurrentHashMap<>();
+  private final Map<String, List<InetAddress>> last = new ConcurrentHashMap<>();
 
   LookUps(Function<String, List<InetAddress>> resolver, Executor threads) {
     this.resolver = resolver;
@@ -37,13 +42,18 @@ public final class LookUps {
     }
     var fresh = new CompletableFuture<List<InetAddress>>();
     var earlier = open.putIfAbsent(host, fresh);
-    (earlier == null ? fresh : earlier).thenAccept(then);
-    if (earlier == null) {
-      try {
+    var answer = (earlier == null ? fresh : earlier).copy();
+    answer.thenAccept(then);
+    try {
+      if (earlier == null) {
         threads.execute(() -> resolve(host));
-      } catch (OutOfMemoryError noThread) {
-        answer(host, List.of());
       }
+    } catch (OutOfMemoryError noThread) {
+      answer(host, List.of());
+    }
+    List<InetAddress> known = last.get(host);
+    if (known != null) {
+      answer.completeOnTimeout(known, PATIENCE_MS, TimeUnit.MILLISECONDS);
     }
   }
 
@@ -57,7 +67,13 @@ public final class LookUps {
   }
 
   private void answer(String host, List<InetAddress> found) {
-    Objects.requireNonNull(open.remove(host)).complete(found);
+    if (last.size() > Names.MAX_NAMES) {
+      last.clear();
+    }
+    if (!found.isEmpty()) {
+      last.put(host, found);
+    }
+    Objects.requireNonNull(open.remove(host)).complete(last.getOrDefault(host, found));
   }
 
   private static Thread daemon(Runnable task) {

@@ -31,7 +31,7 @@ public final class Names {
   private static final long CACHED_NANOS = 31_000_000_000L;
 
   private static final Pattern NUMERIC = Pattern.compile("[0-9.]+|.*:.*");
-  private static final int MAX_NAMES = 16_384;
+  static final int MAX_NAMES = 16_384;
 
   /** One for the process, like the cache that it has to get past. */
   private static final Map<String, Name> known = new ConcurrentHashMap<>();
