@@ -13,6 +13,7 @@ from link import PING_SECONDS, Link
 
 Name = tuple[str, str]  # An object's class and id.
 QUIET_SECONDS = 0.75 * PING_SECONDS  # Longer than between the pings beside a waiting claim.
+DIAL_SECONDS = 0.25
 
 
 class Hosts:
@@ -57,6 +58,11 @@ class Hosts:
             for seed in self._seeds:  # Their answers decide which cluster is meant.
                 self._link(self._links, seed).probe()
         link, self._last_good = self._last_good or self._any(self._session_links), None
+        # Many faults stop new connections and spare old ones, even if those carry states.
+        busy = [each for each in self._links.values() if each.connected() and self._answers(each)]
+        if busy and not await link.connects_within(DIAL_SECONDS):
+            spare = [e for e in self._session_links.values() if e.connected() and not e.silence()]
+            return await random.choice(spare or busy).call(request, seconds)
         response = await link.call(request, seconds)
         if not response.HasField("failure"):
             self._last_good = link

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+import socket
 import ssl
 import time
 from collections.abc import Callable
@@ -51,6 +52,13 @@ class Link:
     def silence(self) -> float:
         """For how long the host has owed a sign of life; for ever, if the connection failed."""
         return 0 if self._unheard_since is None else time.monotonic() - self._unheard_since
+
+    def connected(self) -> bool:
+        return self._writer is not None
+
+    async def connects_within(self, seconds: float) -> bool:
+        """If not, it goes on trying."""
+        return bool(self._writer or await self._dial(seconds))
 
     def probe(self) -> None:
         """Finds out in the background whether the host answers, once a second at most."""
@@ -116,11 +124,7 @@ class Link:
         """The connection's whole life."""
         origin = writer = None
         try:
-            host, _, port = self._address.rpartition(":")
-            async with asyncio.timeout(CONNECT_SECONDS):
-                reader, writer = await asyncio.open_connection(
-                    host.strip("[]"), port, ssl=self._tls
-                )
+            reader, writer = await self._connect()
             writer.write(b"TNC1" + frame(wire.Request(id=next(self._ids))))
             async with asyncio.timeout(PING_SECONDS):
                 greeting = await self._receive(reader)
@@ -146,6 +150,22 @@ class Link:
             for answer in self._waiting.values():
                 if not answer.done():
                     answer.set_result(failure(wire.UNKNOWN, f"{self._address}: {self._trouble}"))
+
+    async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        """A slow resolver gets all the time that it needs, and then each address a second."""
+        host, _, port = self._address.rpartition(":")
+        host = host.strip("[]")
+        found = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        trouble = OSError(f"{host} has no address")
+        for *_, (ip, *_) in found:
+            try:
+                async with asyncio.timeout(CONNECT_SECONDS):
+                    return await asyncio.open_connection(
+                        str(ip), port, ssl=self._tls, server_hostname=host if self._tls else None
+                    )
+            except OSError as error:
+                trouble = error
+        raise trouble
 
     async def _receive(self, reader: asyncio.StreamReader) -> wire.Response:
         length = int.from_bytes(await reader.readexactly(4), "big")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import sys
 import time
 import unittest
@@ -106,6 +107,29 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 await tenure._hosts.call(renew, None, 0.2)
             silent.silent = False
         self.assertLessEqual(silent.count("renew"), 1)
+
+    async def test_with_no_new_connection_to_be_had_a_renewal_takes_an_old_one(self) -> None:
+        self.route_to(self.hosts[0])
+        async with Tenure(*self.seeds) as tenure:
+            owned = await tenure.activate("c", "p")
+            await owned.write(b"sword")
+            with mock.patch("asyncio.open_connection", side_effect=OSError("no route")):
+                for link in tenure._hosts._session_links.values():
+                    link.close()
+                await owned.write(b"shield")
+                renew = wire.Request(renew=wire.SessionRef(session=1))
+                self.assertTrue((await tenure._hosts.call(renew, None, 30)).HasField("lease"))
+
+    async def test_a_slow_resolver_is_waited_for(self) -> None:
+        resolve = socket.getaddrinfo
+
+        def slowly(host: str, port: str, *rest: int) -> object:
+            time.sleep(1.2 if host == "eu.example" else 0)
+            return resolve("127.0.0.1", port, *rest)
+
+        with mock.patch("socket.getaddrinfo", slowly):
+            async with Tenure(self.seeds[0].replace("127.0.0.1", "eu.example")):
+                self.assertEqual(self.hosts[0].count("open_session"), 1)
 
     async def test_a_call_goes_round_a_primary_that_is_silent(self) -> None:
         self.route_to(self.hosts[0])

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -123,12 +124,29 @@ final class Link implements Connection.Listener {
    * on this one, either way.
    */
   void sendAhead(Request.Builder call, long timeoutNanos, Consumer<Response> answer) {
-    if (bulkyUnanswered > 0 && bypass == null) {
+    if (bulkyUnanswered == 0) {
+      send(call, timeoutNanos, answer);
+      return;
+    }
+    if (bypass == null) {
       bypass = new Link(ports, home, address, notices, onQuiet);
       ports.after(BYPASS_KEPT_NANOS, this::dropBypassIfUnused);
     }
-    Link way = bulkyUnanswered > 0 && bypass != null && bypass.healthy() ? bypass : this;
-    way.send(call, timeoutNanos, answer);
+    Link second = bypass;
+    if (second.connection != null && second.connection.isAdmitted()) {
+      second.send(call, timeoutNanos, answer);
+      return;
+    }
+    // Many faults stop new connections and spare old ones, so it waits only briefly for this one.
+    var sent = new AtomicBoolean();
+    Consumer<Link> sendOnce =
+        way -> {
+          if (!sent.getAndSet(true)) {
+            way.send(call, timeoutNanos, answer);
+          }
+        };
+    ports.after(TICK_NANOS, () -> sendOnce.accept(this));
+    second.ping(pong -> sendOnce.accept(pong.hasFailure() ? this : second));
   }
 
   private void dropBypassIfUnused() {

@@ -34,6 +34,10 @@ final class VettedConnection implements Connection, Connection.Listener {
     socket.send(Request.newBuilder().setId(GREETING).build());
   }
 
+  boolean isAdmitted() {
+    return admitted;
+  }
+
   @Override
   public boolean send(Request request) {
     if (admitted || request.getCallCase() == Request.CallCase.CALL_NOT_SET) {

@@ -27,6 +27,31 @@ class BurstTest {
   }
 
   @Test
+  void aBusyClientThatCanMakeNoNewConnectionRenewsOnThoseThatItHas() {
+    var wide =
+        new Rig(
+            Options.of(List.of("a:1")),
+            many -> {
+              many.routes.clearHosts().getClassesBuilder(0).clearPrimaries();
+              for (int host = 0; host < 40; host++) {
+                many.routes
+                    .addHosts(host == 0 ? "a:1" : "h" + host + ":1")
+                    .getClassesBuilder(0)
+                    .addPrimaries(host);
+              }
+            });
+    List<Holding> held = IntStream.range(0, 400).mapToObj(n -> wide.hold("p" + n, 1)).toList();
+    wide.noNewConnections = true;
+    for (int step = 0; step < 60; step++) {
+      held.forEach(holding -> wide.write(holding, "x"));
+      wide.pass(500);
+      List.copyOf(wide.unanswered).forEach(Rig.Sent::succeed);
+      wide.unanswered.clear();
+    }
+    assertThat(held).allMatch(Holding::isOwned);
+  }
+
+  @Test
   void smallStatesWaitInTheClientOnceAWindowOfThemIsOnItsWayToEachHost() {
     hold(200).forEach(holding -> rig.write(holding, "x".repeat(60_000)));
     rig.pass(1);

@@ -99,6 +99,9 @@ final class Rig implements ClientPorts {
   /** Whether a connection's requests wait behind the first that a test has yet to answer. */
   boolean congested;
 
+  /** Whether connections that are made from now on get nowhere. */
+  boolean noNewConnections;
+
   long sleptNanos;
 
   private final PriorityQueue<Timer> timers =
@@ -164,6 +167,7 @@ final class Rig implements ClientPorts {
   private final class Socket implements Connection {
     final String host;
     final Connection.Listener listener;
+    final boolean stillborn = noNewConnections;
 
     Socket(String host, Connection.Listener listener) {
       this.host = host;
@@ -172,7 +176,9 @@ final class Rig implements ClientPorts {
 
     @Override
     public boolean send(Request request) {
-      after(0, () -> arrive(new Sent(host, request, listener)));
+      if (!stillborn) {
+        after(0, () -> arrive(new Sent(host, request, listener)));
+      }
       return true;
     }
 

@@ -6,6 +6,7 @@ import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -19,8 +20,13 @@ import org.jspecify.annotations.Nullable;
  * extended past the point at which the revocation will have been outwaited.
  */
 final class WantedNotices {
-  private static final int MAX_PER_SESSION = 1_024;
   private static final int MAX = 100_000;
+
+  /** A doubt can wait until it is raised again, so it must not take the place of a claimant. */
+  private static final int MAX_BESIDE_DOUBTS = MAX / 2;
+
+  /** Any more stay due, behind those that the owner has yet to hear of. */
+  private static final int MAX_PER_RENEWAL = SessionTable.MAX_REVOCATIONS;
 
   private static final class Notice {
     boolean due;
@@ -47,7 +53,7 @@ final class WantedNotices {
     var ofSession = notices.computeIfAbsent(session, (long id) -> new LinkedHashMap<>());
     Notice notice = ofSession.get(wanted);
     if (notice == null) {
-      if (count >= MAX || ofSession.size() >= MAX_PER_SESSION) {
+      if (count >= (wanted.getOnlyIfStray() ? MAX_BESIDE_DOUBTS : MAX)) {
         return;
       }
       notice = new Notice();
@@ -64,16 +70,13 @@ final class WantedNotices {
   /** Puts the session's notices and revocations into its renewal. */
   void handOut(Lease.Builder lease, long now) {
     Map<SessionWanted, Notice> ofSession = notices.getOrDefault(lease.getSession(), Map.of());
-    ofSession.forEach(
-        (wanted, notice) -> {
-          if (notice.due && wanted.getOnlyIfStray()) {
-            lease.addDoubted(wanted.getTenancy());
-          } else if (notice.due) {
-            lease.addWanted(wanted.getTenancy());
-            notice.firstToldNanos = notice.firstToldNanos == null ? now : notice.firstToldNanos;
-          }
-          notice.due = false;
-        });
+    ofSession.entrySet().stream()
+        .filter(each -> each.getValue().due)
+        .sorted(
+            Comparator.comparing(
+                each -> each.getKey().getOnlyIfStray() || each.getValue().firstToldNanos != null))
+        .limit(MAX_PER_RENEWAL)
+        .forEach(each -> tell(lease, each.getKey(), each.getValue(), now));
     for (Tenancy revoked : table.revoked(lease.getSession())) {
       Notice notice = ofSession.get(SessionWanted.newBuilder().setTenancy(revoked).build());
       Long unrevoked = notice == null ? null : spareUntilSaved(notice, now);
@@ -83,6 +86,16 @@ final class WantedNotices {
         long leftMs = TimeUnit.NANOSECONDS.toMillis(unrevoked + ttlNanos - now);
         lease.setTtlMs((int) Math.min(lease.getTtlMs(), leftMs));
       }
+    }
+  }
+
+  private static void tell(Lease.Builder lease, SessionWanted wanted, Notice notice, long now) {
+    notice.due = false;
+    if (wanted.getOnlyIfStray()) {
+      lease.addDoubted(wanted.getTenancy());
+    } else {
+      lease.addWanted(wanted.getTenancy());
+      notice.firstToldNanos = notice.firstToldNanos == null ? now : notice.firstToldNanos;
     }
   }
 

@@ -37,6 +37,7 @@ public final class Listener {
   private final RequestLimiter.Pool gathered = new RequestLimiter.Pool();
   private final Probe probe;
   private final Channel socket;
+  private final Address bound;
   private Consumer<Channel> setUp = Channel::close;
   private final AtomicInteger connections = new AtomicInteger();
 
@@ -56,7 +57,7 @@ public final class Listener {
     this.probe = probe;
     // Those of one turn are all open before the first is looked at.
     int acceptsPerTurn = Math.clamp(maxCallers / 16, 1, ACCEPTS_PER_TURN);
-    ChannelFuture bound =
+    ChannelFuture binding =
         loop.server()
             .option(ChannelOption.AUTO_READ, false)
             .option(
@@ -72,16 +73,19 @@ public final class Listener {
                 })
             .bind(Endpoints.resolve(address))
             .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
+    if (!binding.isSuccess()) {
       throw new IOException(
-          "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
     }
-    socket = bound.channel();
+    socket = binding.channel();
+    String host = Endpoints.parse(address).getHostString();
+    int port = ((InetSocketAddress) socket.localAddress()).getPort();
+    bound = Endpoints.of(InetSocketAddress.createUnresolved(host, port));
   }
 
-  /** With the port that the system chose, if port 0 was asked for. */
+  /** As it was given, even if by name, but with the port that the system chose in place of 0. */
   public Address address() {
-    return Endpoints.of((InetSocketAddress) socket.localAddress());
+    return bound;
   }
 
   /** Gives each new connection to {@code setUp}, which adds its handlers. */
