@@ -84,7 +84,10 @@ public final class Waiters {
     if (claim.getIfOwned() == IfOwned.FAIL) {
       return lastTry(attempt, false);
     }
-    return Async.attempt(() -> attempt.run(claim.getIfOwned(), false))
+    // One that will be turned away may have a free object, but must not press an owner.
+    IfOwned first =
+        Announcements.isPrefetch(claim) || hasRoom(name, claim) ? claim.getIfOwned() : IfOwned.FAIL;
+    return Async.attempt(() -> attempt.run(first, false))
         .handle(
             value -> {
               vacate(name, claim);
@@ -196,12 +199,19 @@ public final class Waiters {
     }
   }
 
+  private boolean hasRoom(Name name, Activate claim) {
+    Line line = lines.isEmpty() ? null : lines.get(name);
+    int room = Announcements.isPrefetch(claim) ? MAX_WAITERS_FOR_PREFETCH : MAX_WAITERS;
+    return line == null
+        ? waiting < room
+        : line.placeOf(claim) != null || (waiting < room && line.claimants() < Limits.WAITERS);
+  }
+
   private <T> Async<T> join(Name name, Activate claim, Attempt<T> attempt, @Nullable T askAgain) {
     Line line = lines.computeIfAbsent(name, Line::new);
     // A repeat takes the place of the call that it repeats.
     Waiter<?> earlier = line.placeOf(claim);
-    int room = Announcements.isPrefetch(claim) ? MAX_WAITERS_FOR_PREFETCH : MAX_WAITERS;
-    if (earlier == null && (line.claimants() >= Limits.WAITERS || waiting >= room)) {
+    if (!hasRoom(name, claim)) {
       line.advance();
       throw new Refusal(ErrorCode.OVERLOADED, "too many claimants are waiting already", 1_000);
     }

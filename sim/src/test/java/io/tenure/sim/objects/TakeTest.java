@@ -9,6 +9,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Settings;
 import io.tenure.core.rpc.Async;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -171,6 +172,24 @@ class TakeTest {
         .hasSize(50)
         .containsOnly(ErrorCode.OVERLOADED);
     assertThat(stage.world.probe("grant_revoked")).isLessThanOrEqualTo(takes.size());
+  }
+
+  @Test
+  void aTakeThatFindsTheLineFullEvictsNobody() {
+    Stage stage = Stage.of("use");
+    stage.holdDeaf("use", "inventory", "p");
+    long session = stage.await(stage.client("use").session());
+    for (int waiter = 0; waiter < Limits.WAITERS; waiter++) {
+      var wait = claim(session, 2_000 + waiter).setIfOwned(IfOwned.WAIT);
+      stage.client("use").raw(stage.group.host("use/h1"), Request.newBuilder().setActivate(wait));
+    }
+    var take = Request.newBuilder().setActivate(claim(session, 3_000).setIfOwned(IfOwned.TAKE));
+    for (int tries = 0; tries < 4; tries++) {
+      stage.run(1);
+      assertThat(stage.raw("use", take).getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    assertThat(stage.world.probe("grant_revoked")).isZero();
   }
 
   private static Duration timeToTake(Stage stage) {
