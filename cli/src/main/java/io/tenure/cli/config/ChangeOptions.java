@@ -33,6 +33,7 @@ final class ChangeOptions {
 
   /** Prints the answer at once, so that it is not lost if the wait is cut short. */
   void carryOut(HostClient client, Output out, boolean mayStrand, Supplier<Made> change) {
+    OldHost.refuse(client);
     Watch watch = await && !dryRun ? new Watch(client, out) : null;
     Made made = change.get();
     out.print(made.answer(), () -> describe(made.document()) + made.details());

@@ -50,7 +50,6 @@ public final class ClassCommand implements Subcommand {
       var body =
           new ClassRoutes.Apply(
               ClassFile.read(file), force, only.after, change.comment, change.dryRun);
-      OldHost.refuse(host.client());
       change.carryOut(
           host.client(),
           out,

@@ -150,7 +150,6 @@ public final class ConfigCommand implements Subcommand {
               null,
               force.given,
               change.dryRun);
-      OldHost.refuse(host.client());
       send("/v1/config", body, removal.strand);
     }
   }
@@ -166,7 +165,6 @@ public final class ConfigCommand implements Subcommand {
     public void run() {
       var body =
           new ChangeBodies.Add(clusters, only.after, change.comment, force.given, change.dryRun);
-      OldHost.refuse(host.client());
       send("/v1/config/add", body);
     }
   }

@@ -5,18 +5,19 @@ import io.tenure.cli.HostClient;
 import io.tenure.core.controller.ClusterController;
 
 /**
- * A change is checked by the host that is asked for it. One of release 0.2 would lower replicas
- * without force, and join a cluster that is older than the group.
+ * A change is checked by the host that is asked for it. One before 0.3.1 would stop saves without
+ * force, write off what is only out of sight, and end a wait on no evidence.
  */
 final class OldHost {
   private OldHost() {}
 
   static void refuse(HostClient host) {
-    // The host answers this by itself, and every later one names a release for each member.
+    // The host answers this by itself.
     var cluster = host.get("/v1/cluster", ClusterController.Status.class);
-    if (cluster.hosts().stream().anyMatch(member -> member.release() == null)) {
+    if (cluster.release() == null) {
       throw CommandFailure.refused(
-          "that host runs release 0.2.0, which cannot check this change; name an upgraded one with --host, or if there is none, use the tenure command of 0.2.0");
+          "that host runs release %1$s, which cannot check this change; name an upgraded one with --host, or if there is none, use the tenure command of %1$s"
+              .formatted(cluster.releaseOfItsHost()));
     }
   }
 }

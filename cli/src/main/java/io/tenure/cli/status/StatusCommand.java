@@ -46,7 +46,11 @@ public final class StatusCommand implements Subcommand, Runnable {
       output.print(sizes, () -> ClassSize.table(sizes));
       return;
     }
-    Status status = host.client().get("/v1/status", Status.class);
+    Status status = host.client().get("/v1/status", Status.class).proven();
+    if (status.release() == null) {
+      output.progress(
+          "that host is older than 0.3.1; ask an upgraded one what is protected or safe to switch off");
+    }
     List<ClassSize> sizes = counted();
     output.print(new Shown(status, sizes), () -> StatusText.of(status, all) + describe(sizes));
   }

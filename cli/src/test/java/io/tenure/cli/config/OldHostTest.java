@@ -14,45 +14,82 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OldHostTest {
-  private static final byte[] CLUSTER_OF_0_2 =
+  private static final String CLUSTER =
       """
       {"formed": true, "leader": "h1", "voters": ["h1"], "votersWanted": 1,
-       "hosts": [{"name": "h1", "address": "h1:7400", "up": true, "tags": {}, "voter": true}]}
+       "hosts": [{"name": "h1", "address": "h1:7400", "up": true, "tags": {}, "voter": true MORE}]}
+      """;
+
+  private static final String STATUS =
       """
-          .getBytes(UTF_8);
+      {"host": "use/h1", "version": 2, "settled": true, "clusters": [], "lagging": [],
+       "unfinished": [], "stranded": [], "unprotected": [], "protectedClasses": ["mail"],
+       "safeToSwitchOff": ["deu"]}
+      """;
+
+  private final List<String> methods = new CopyOnWriteArrayList<>();
+  private final StringWriter said = new StringWriter();
 
   @ParameterizedTest
-  @ValueSource(strings = {"class apply FILE", "config add deu", "config inject use,deu --after 1"})
+  @ValueSource(
+      strings = {
+        "class apply FILE",
+        "config add deu",
+        "config inject use,deu --after 1",
+        "config retire deu",
+        "config abandon deu",
+        "config give-up use"
+      })
   void isAskedForNoChangeThatItCannotCheck(String command, @TempDir Path folder)
       throws IOException {
     Path file =
         Files.writeString(folder.resolve("classes.yaml"), "mail: {replicas: 1, survive: rack}");
-    List<String> methods = new CopyOnWriteArrayList<>();
+    String[] args = command.split(" ", -1);
+    args[2] = args[2].replace("FILE", file.toString());
+
+    assertThat(run(CLUSTER.replace("MORE", ""), args)).isEqualTo(1);
+    assertThat(run(CLUSTER.replace("MORE", ", \"release\": \"0.3.0\""), args)).isEqualTo(1);
+
+    assertThat(methods).containsOnly("GET");
+    assertThat(said.toString()).contains("runs release 0.2.0", "runs release 0.3.0", "--host");
+  }
+
+  @Test
+  void itsWordOnWhatIsSafeIsNotPassedOn() throws IOException {
+    assertThat(run(STATUS, "status")).isZero();
+
+    assertThat(said.toString())
+        .contains("older than 0.3.1", "Would not yet survive")
+        .doesNotContain("Would survive", "Safe to switch off");
+  }
+
+  private int run(String answer, String... command) throws IOException {
+    byte[] body = answer.getBytes(UTF_8);
     var host = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     host.createContext(
         "/",
         exchange -> {
           try (exchange) {
             methods.add(exchange.getRequestMethod());
-            exchange.sendResponseHeaders(200, CLUSTER_OF_0_2.length);
-            exchange.getResponseBody().write(CLUSTER_OF_0_2);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
           }
         });
     host.start();
-    String[] args = (command + " --host 127.0.0.1:" + host.getAddress().getPort()).split(" ", -1);
-    args[2] = args[2].replace("FILE", file.toString());
-    var said = new StringWriter();
-
-    int status = Main.commandLine(args).setErr(new PrintWriter(said, true)).execute(args);
+    String[] args =
+        Stream.concat(
+                Stream.of(command), Stream.of("--host", "127.0.0.1:" + host.getAddress().getPort()))
+            .toArray(String[]::new);
+    var out = new PrintWriter(said, true);
+    int status = Main.commandLine(args).setOut(out).setErr(out).execute(args);
     host.stop(0);
-
-    assertThat(methods).containsOnly("GET");
-    assertThat(status).isEqualTo(1);
-    assertThat(said.toString()).contains("runs release 0.2.0", "--host");
+    return status;
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.core.config;
 
+import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.config.change.Surroundings;
 import io.tenure.core.gossip.Knowledge;
@@ -15,6 +16,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The group as one host found it just now.
@@ -64,27 +66,49 @@ record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caugh
         || replies.values().stream().anyMatch(reply -> reply.getHeardList().contains(cluster));
   }
 
-  /** A leader before release 0.3.1 does not say, and is taken at its answering. */
   @Override
   public boolean saves(long cluster, int table) {
     SurveyReply reply = replies.get(cluster);
     return reply != null
-        && (!reply.hasEvidence() || reply.getEvidence().getSavingTablesList().contains(table));
+        && !isTooOldToVouch(cluster)
+        && reply.getEvidence().getSavingTablesList().contains(table);
+  }
+
+  /** Whether it answered, but has hosts of a release that gives no evidence. */
+  boolean isTooOldToVouch(long cluster) {
+    return answers(cluster) && !release(cluster).atLeast(Release.V0_3_1);
   }
 
   /**
-   * Whether half of the joined clusters have it on disk that nothing needs this one. Were that
-   * forgotten in a power cut, its lists would wait for it to sweep again.
+   * Whether it is on disk that nothing needs this cluster, in half of the joined clusters that can
+   * say so and in one at least. Were that forgotten in a power cut, its lists would wait for it to
+   * sweep again.
+   *
+   * @param own the cluster of this host, whose disk speaks for it if its leader cannot
    */
-  boolean isReleasedForGood(long cluster) {
-    List<Seat> joined = Seats.joined(knowledge.held().get());
+  boolean isReleasedForGood(long cluster, long own) {
+    Configuration configuration = knowledge.held().get();
+    List<Long> able =
+        Seats.joined(configuration).stream()
+            .map(Seat::getClusterId)
+            .filter(id -> id == own || !isTooOldToVouch(id))
+            .toList();
     long sure =
-        joined.stream()
-            .map(seat -> replies.get(seat.getClusterId()))
-            .filter(reply -> reply != null && reply.getVersion() == knowledge.held().version())
-            .filter(reply -> !reply.getEvidence().getNeededList().contains(cluster))
+        able.stream()
+            .filter(
+                id ->
+                    isTooOldToVouch(id)
+                        ? !Handovers.needed(configuration, knowledge.syncedFacts()::finished)
+                            .contains(cluster)
+                        : hasReleased(replies.get(id), cluster))
             .count();
-    return 2 * sure >= joined.size();
+    return sure > 0 && 2 * sure >= able.size();
+  }
+
+  private boolean hasReleased(@Nullable SurveyReply reply, long cluster) {
+    return reply != null
+        && reply.getVersion() == knowledge.held().version()
+        && !reply.getEvidence().getNeededList().contains(cluster);
   }
 
   @Override

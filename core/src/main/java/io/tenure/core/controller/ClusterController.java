@@ -50,14 +50,28 @@ public final class ClusterController implements Controller {
   public record RecoveryPlan(
       String cluster, List<String> survivors, List<String> lost, boolean rebuild, String source) {}
 
-  /** The cluster as this host sees it. See {@link #problem}. */
+  /**
+   * The cluster as this host sees it. See {@link #problem}.
+   *
+   * @param release this host's own; one before 0.3.1 gives none
+   */
   public record Status(
       boolean formed,
       @Nullable String leader,
       List<String> voters,
       int votersWanted,
       List<Member> hosts,
-      @Nullable String problem) {}
+      @Nullable String problem,
+      @Nullable String release) {
+    /** The release of the host that gave this, which an older one shows by what it leaves out. */
+    public String releaseOfItsHost() {
+      if (release != null) {
+        return release;
+      }
+      boolean namesReleases = hosts.stream().allMatch(host -> host.release() != null);
+      return (namesReleases ? Release.V0_3 : Release.V0_2).toString();
+    }
+  }
 
   /** A host on the roster. A cluster whose leader runs 0.2.0 gives no {@code release}. */
   public record Member(
@@ -242,7 +256,8 @@ public final class ClusterController implements Controller {
         roster.voters(),
         VoterPlan.wanted(roster.hosts(), roster.domains()),
         roster.hosts().stream().map(this::describe).toList(),
-        problem());
+        problem(),
+        ports.release().toString());
   }
 
   private Member describe(Roster.Host host) {

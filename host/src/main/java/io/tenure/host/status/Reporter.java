@@ -75,6 +75,7 @@ public final class Reporter {
     Refusal problem = problem();
     return new Status(
         node.ports().self().toString(),
+        node.ports().release().toString(),
         problem == null ? unfinishedRestore() : problem.reason(),
         group.version(),
         group.settled(),

@@ -5,16 +5,19 @@ import io.tenure.core.controller.ClusterController;
 import io.tenure.core.handover.HandoverTally.Progress;
 import io.tenure.core.layout.LayoutStatus;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to {@code GET /v1/status}. The parts about the group are those of {@link GroupStatus}.
  *
  * @param host the host that was asked
+ * @param release that host's; one before 0.3.1 gives none
  * @param problem why that host grants nothing; null if it does
  */
 public record Status(
     String host,
+    @Nullable String release,
     @Nullable String problem,
     long version,
     boolean settled,
@@ -25,6 +28,29 @@ public record Status(
     List<String> unprotected,
     List<String> protectedClasses,
     List<String> safeToSwitchOff) {
+
+  /**
+   * Without what an older host calls protected or safe to switch off, which rests on no evidence.
+   */
+  public Status proven() {
+    if (release != null || (protectedClasses.isEmpty() && safeToSwitchOff.isEmpty())) {
+      return this;
+    }
+    List<String> unproven = Stream.concat(unprotected.stream(), protectedClasses.stream()).toList();
+    return new Status(
+        host,
+        null,
+        problem,
+        version,
+        settled,
+        clusters,
+        lagging,
+        unfinished,
+        stranded,
+        unproven,
+        List.of(),
+        List.of());
+  }
 
   /** A cluster that is dark, or was never joined, lists no hosts unless it is the one asked. */
   public record Cluster(
