@@ -104,6 +104,11 @@ class ApiTest(JudgeTest):
         rival = grant(1, "b", 0, outcome="UNKNOWN")
         self.passes([grant(0, "a", 1), rival, grant(2, "a", 3, request=1)])
 
+    def test_but_not_after_a_refused_one_or_with_no_epoch_between(self) -> None:
+        for outcome, epoch in (("OWNED", 3), ("UNKNOWN", 2)):
+            calls = [grant(0, "a", 1), grant(1, "b", 0, outcome=outcome)]
+            self.breaks([*calls, grant(2, "a", epoch, request=1)], "REPEAT_IS_THE_SAME_GRANT")
+
     def test_a_refused_claimant_turns_out_to_own(self) -> None:
         refused = grant(0, "a", 0, outcome="UNAVAILABLE")
         owned = grant(1, "b", 0, outcome="OWNED", owner="a")

@@ -137,10 +137,12 @@ def _judge_real_time(calls: list[Call], grants: list[Call], tally: Tally) -> Non
 
 
 def _contested(grant: Call, repeat: Call, calls: list[Call]) -> bool:
-    """Whether another claimant may have had a turn, after which a repeat is a new grant."""
+    """Whether a rival may have been granted in between. A new primary may then grant a late repeat."""
     rivals = (c for c in calls if c.op == "activate" and c.session != grant.session)
-    return repeat.epoch != grant.epoch and any(
-        rival.start < repeat.end and (rival.end > grant.start or rival.outcome == UNKNOWN)
+    return repeat.epoch > grant.epoch + 1 and any(
+        grant.epoch < rival.epoch < repeat.epoch
+        if rival.ok
+        else rival.outcome == UNKNOWN and rival.start < repeat.end
         for rival in rivals
     )
 
