@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The last stage starts with no shared rule, and adds those that its answers break. Rules that
  * clash are thus weighed over a few kinds of host, without the thousands of kinds that some
- * innocent rule about machines tells apart.
+ * innocent rule about machines tells apart. If that stage runs out of work with no layout, a {@link
+ * Wander} looks for one.
  */
 final class Solver {
   private static final int BRIEF_STEPS = 60;
@@ -29,9 +30,12 @@ final class Solver {
   /** Steps times hosts. Rules can pose puzzles that take years, and the caller leads a cluster. */
   private static final long MOST_WORK = 2_000_000;
 
+  private static final long WANDERING_WORK = MOST_WORK / 8;
+
   private final List<SharedCap> shared;
   private long effort;
-  private boolean gaveUp;
+  private boolean outOfWork;
+  private boolean wanderedInVain;
   private boolean tangled;
 
   Solver(List<SharedCap> shared) {
@@ -40,7 +44,7 @@ final class Solver {
 
   /** Whether a search has ended with neither a layout nor a proof that there is none. */
   boolean gaveUp() {
-    return gaveUp;
+    return wanderedInVain;
   }
 
   long effort() {
@@ -71,8 +75,11 @@ final class Solver {
     if (search.open(cheapestFirst)) {
       tangled = true;
       var pool = new ArrayList<>(cheapestFirst);
-      if (!run(search, pool, BRIEF_STEPS) && search.open(pool) && !gaveUp) {
+      if (!run(search, pool, BRIEF_STEPS) && search.open(pool) && !outOfWork) {
         addRulesAsNeeded(search, pool, size);
+      }
+      if (search.best() == null && outOfWork && !wanderedInVain) {
+        wander(search, pool, size);
       }
     }
     return search.best();
@@ -102,7 +109,7 @@ final class Solver {
       }
       Found found = part.best();
       if (found == null) {
-        gaveUp = !finished;
+        outOfWork = !finished;
         return;
       }
       List<Candidate> layout = found.hosts().stream().map(h -> byName.get(h.site.name())).toList();
@@ -113,6 +120,16 @@ final class Solver {
         return;
       }
       heeded.add(broken);
+    }
+  }
+
+  private void wander(Search search, List<Candidate> pool, int size) {
+    var wander = new Wander(shared, pool);
+    List<Candidate> layout = wander.find(size, WANDERING_WORK / pool.size());
+    effort += wander.steps();
+    wanderedInVain = layout == null;
+    if (layout != null) {
+      search.consider(layout);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -103,9 +104,6 @@ class PlacerTest {
 
   /** A ninth host completes the puzzle, but not beside the host that has a copy now. */
   @Test
-  @ExpectedToFail(
-      value = "tangled-rules: the search gives up before it undoes its first choice",
-      withExceptions = AssertionError.class)
   void aPuzzleThatHasALayoutIsSolved() {
     var sites = new ArrayList<>(eightRooms());
     var tags = new HashMap<String, String>();
@@ -118,7 +116,36 @@ class PlacerTest {
       throw new IllegalStateException("the puzzle is meant to have this layout");
     }
 
-    assertThat(Placer.over(noTwoOnALine(), sites).place(Copy.complete(List.of("h0")))).isNotNull();
+    Placer placer = Placer.over(noTwoOnALine(), sites);
+    for (int shard = 0; shard < 20; shard++) {
+      List<String> found = placer.place(Copy.complete(List.of("h0")));
+      assertThat(found).hasSize(9);
+      assertThat(
+              noTwoOnALine().broken(sites.stream().filter(s -> found.contains(s.name())).toList()))
+          .isNull();
+      placer.move(List.of(), found);
+    }
+  }
+
+  /** Each of 32 tags has 24 values at random, and nine hosts are made to share none. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "tangled-rules: both searches give up on one layout that is hidden among thousands of hosts",
+      withExceptions = AssertionError.class)
+  void soIsOneThatIsHiddenAmongRandomTags() {
+    var random = new Random(1);
+    var sites = new ArrayList<Site>();
+    for (int host = 0; host < 3_000; host++) {
+      var tags = new HashMap<String, String>();
+      for (int tag = 0; tag < 32; tag++) {
+        tags.put("t" + tag, "v" + (host < 9 ? host : random.nextInt(24)));
+      }
+      sites.add(Site.of("h" + host, tags));
+    }
+    var rules = IntStream.range(0, 32).mapToObj(tag -> "at most 1 per t" + tag).toList();
+
+    assertThat(Placer.over(Policy.parse(9, rules), sites).place(List.of())).isNotNull();
   }
 
   private static List<Site> eightRooms() {
