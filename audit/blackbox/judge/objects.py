@@ -137,7 +137,7 @@ def _judge_real_time(calls: list[Call], grants: list[Call], tally: Tally) -> Non
 
 
 def _contested(grant: Call, repeat: Call, calls: list[Call]) -> bool:
-    """Whether a rival may have been granted in between. A new primary may then grant a late repeat."""
+    """Whether a rival may have been granted between. A new primary may grant a late repeat."""
     rivals = (c for c in calls if c.op == "activate" and c.session != grant.session)
     return repeat.epoch > grant.epoch + 1 and any(
         grant.epoch < rival.epoch < repeat.epoch
