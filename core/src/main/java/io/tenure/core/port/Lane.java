@@ -1,5 +1,6 @@
 package io.tenure.core.port;
 
+import com.google.protobuf.Internal;
 import com.google.protobuf.Message;
 import io.tenure.core.wire.ContactProbe;
 import io.tenure.core.wire.ControlPush;
@@ -13,8 +14,10 @@ import io.tenure.core.wire.HostLeaseReply;
 import io.tenure.core.wire.HostLeaseRequest;
 import io.tenure.core.wire.HostQuery;
 import io.tenure.core.wire.HostReport;
+import io.tenure.core.wire.LargeAnswer;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.RaftEnvelope;
+import io.tenure.core.wire.RelayedPacket;
 import io.tenure.core.wire.SessionPoll;
 import io.tenure.core.wire.SessionRenewal;
 import io.tenure.core.wire.SessionTestimony;
@@ -22,6 +25,7 @@ import io.tenure.core.wire.StandingReply;
 import io.tenure.core.wire.StandingRequest;
 import io.tenure.protocol.wire.Lease;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Which of two queues to a peer a packet takes. */
 public enum Lane {
@@ -30,7 +34,7 @@ public enum Lane {
   /** Between hosts short of CPU, a packet here may queue behind states for many turns. */
   DATA(4);
 
-  private static final Set<Class<?>> CONTROL_TYPES =
+  private static final Set<Class<? extends Message>> CONTROL_TYPES =
       Set.of(
           RaftEnvelope.class,
           ControlPush.class,
@@ -48,10 +52,16 @@ public enum Lane {
           SessionTestimony.class,
           StandingRequest.class,
           StandingReply.class,
+          LargeAnswer.class,
           PeerComplaint.class,
           ContactProbe.class,
           HealthProbe.class,
           HealthProbeReply.class);
+
+  private static final Set<Integer> CONTROL_TYPE_IDS =
+      CONTROL_TYPES.stream()
+          .map(type -> Network.typeId(Internal.getDefaultInstance(type)))
+          .collect(Collectors.toUnmodifiableSet());
 
   private final int graces;
 
@@ -64,7 +74,12 @@ public enum Lane {
     return graces;
   }
 
+  /** A packet that goes through a third host keeps its lane on both hops. */
   public static Lane of(Message body) {
-    return CONTROL_TYPES.contains(body.getClass()) ? CONTROL : DATA;
+    boolean control =
+        body instanceof RelayedPacket relayed
+            ? CONTROL_TYPE_IDS.contains(relayed.getTypeId())
+            : CONTROL_TYPES.contains(body.getClass());
+    return control ? CONTROL : DATA;
   }
 }

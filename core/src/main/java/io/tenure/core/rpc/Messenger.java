@@ -10,6 +10,7 @@ import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.wire.LargeAnswer;
 import io.tenure.core.wire.RelayedPacket;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -38,6 +39,12 @@ public final class Messenger {
   private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
   private static final int MAX_OPEN_CALLS = 200_000;
 
+  /** A larger message is given time to travel, on top of its call's own. */
+  private static final int LARGE_BYTES = 512 << 10;
+
+  /** That is a link of 8 Mbit/s. */
+  private static final long NANOS_PER_BYTE = 1_000;
+
   /** Who may send a message. */
   public enum Scope {
     CLUSTER,
@@ -59,13 +66,27 @@ public final class Messenger {
 
   private record Handler(Scope scope, BiConsumer<Origin, Packet> action) {}
 
-  /** {@code firstHop} is where its packet went, and so whose broken connection ends it. */
-  private record Call(
-      Address to,
-      Address firstHop,
-      Class<? extends Message> type,
-      Async<Message> reply,
-      Scheduler.Timer deadline) {}
+  private static final class Call {
+    final Address to;
+
+    /** Where its packet went, and so whose broken connection ends it. */
+    final Address firstHop;
+
+    final Class<? extends Message> type;
+    final Async<Message> reply = new Async<>();
+    Scheduler.Timer deadline;
+
+    /** What is added once the deadline has come. */
+    long moreNanos;
+
+    Call(Address to, Address firstHop, Message request, Scheduler.Timer deadline) {
+      this.to = to;
+      this.firstHop = firstHop;
+      this.deadline = deadline;
+      type = request.getClass();
+      moreNanos = travelNanos(request.getSerializedSize());
+    }
+  }
 
   private final Ports ports;
   private final Set<Class<?>> known = new HashSet<>();
@@ -89,6 +110,7 @@ public final class Messenger {
     lastCall = ports.random().nextLong(1L << 62);
     expect(Failure.class);
     on(RelayedPacket.class, Scope.GROUP, this::relayed);
+    on(LargeAnswer.class, Scope.GROUP, this::announced);
     ports.network().listen(new Inbox());
   }
 
@@ -168,12 +190,12 @@ public final class Messenger {
     }
     expect(replyType);
     long id = ++lastCall;
-    var reply = new Async<Message>();
     Lane lane = Lane.of(request);
     Scheduler.Timer deadline = ports.scheduler().after(timeoutNanos, () -> due(id, lane));
-    calls.put(id, new Call(to, via == null ? to : via, request.getClass(), reply, deadline));
+    var call = new Call(to, via == null ? to : via, request, deadline);
+    calls.put(id, call);
     transmit(to, via, id, request);
-    return reply.map(
+    return call.reply.map(
         body -> {
           if (replyType.isInstance(body)) {
             return replyType.cast(body);
@@ -186,6 +208,11 @@ public final class Messenger {
 
   private void reply(Origin to, long call, Message body) {
     if (call > 0) {
+      int bytes = body.getSerializedSize();
+      if (bytes > LARGE_BYTES) {
+        var notice = LargeAnswer.newBuilder().setCall(call).setBytes(bytes).build();
+        transmit(to.peer().address(), to.via(), 0, notice);
+      }
       transmit(to.peer().address(), to.via(), -call, fits(body) ? body : tooLarge(body).failure());
     }
   }
@@ -213,24 +240,43 @@ public final class Messenger {
                 Network.MAX_BODY_BYTES));
   }
 
+  private static long travelNanos(int bytes) {
+    return bytes > LARGE_BYTES ? bytes * NANOS_PER_BYTE : 0;
+  }
+
+  private void announced(Peer from, LargeAnswer answer) {
+    Call call = calls.get(answer.getCall());
+    if (call != null) {
+      call.moreNanos += travelNanos(answer.getBytes());
+    }
+  }
+
   private void due(long id, Lane lane) {
     Call call = calls.get(id);
     long grace = graceNanos.getAsLong() * lane.graces();
-    if (call == null || grace == 0) {
+    if (call != null && grace > 0) {
+      ports.probe().count("call_given_grace");
+      call.moreNanos += grace;
+    }
+    waitOrGiveUp(id);
+  }
+
+  private void waitOrGiveUp(long id) {
+    Call call = calls.get(id);
+    if (call == null || call.moreNanos == 0) {
       giveUp(id);
     } else {
-      ports.probe().count("call_given_grace");
-      Scheduler.Timer deadline = ports.scheduler().after(grace, () -> giveUp(id));
-      calls.put(id, new Call(call.to(), call.firstHop(), call.type(), call.reply(), deadline));
+      call.deadline = ports.scheduler().after(call.moreNanos, () -> waitOrGiveUp(id));
+      call.moreNanos = 0;
     }
   }
 
   private void giveUp(long id) {
     Call call = calls.remove(id);
     if (call != null) {
-      call.deadline().cancel();
-      paths.unanswered(call.to(), call.type());
-      call.reply().refuse(new Refusal(ErrorCode.UNKNOWN, call.to() + " did not answer"));
+      call.deadline.cancel();
+      paths.unanswered(call.to, call.type);
+      call.reply.refuse(new Refusal(ErrorCode.UNKNOWN, call.to + " did not answer"));
     }
   }
 
@@ -284,8 +330,8 @@ public final class Messenger {
     if (packet.call() < 0) {
       Call call = calls.remove(-packet.call());
       if (call != null) {
-        call.deadline().cancel();
-        call.reply().complete(packet.body());
+        call.deadline.cancel();
+        call.reply.complete(packet.body());
       }
       return;
     }
@@ -326,7 +372,7 @@ public final class Messenger {
     @Override
     public void disconnected(Address address) {
       calls.entrySet().stream()
-          .filter(open -> open.getValue().firstHop().equals(address))
+          .filter(open -> open.getValue().firstHop.equals(address))
           .map(Map.Entry::getKey)
           .toList()
           .forEach(Messenger.this::giveUp);

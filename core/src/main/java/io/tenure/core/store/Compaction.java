@@ -136,7 +136,7 @@ final class Compaction {
     if (owedBytes() > 0) {
       long began = scheduler.nowNanos();
       step();
-      work.charge(Work.URGENT, scheduler.nowNanos() - began);
+      work.tax(scheduler.nowNanos() - began);
     } else {
       work.run(
           Work.REPAIR,

@@ -146,16 +146,26 @@ final class Background {
   void charge(Work kind, long nanos) {
     long now = scheduler.nowNanos();
     Lane lane = laneOf(kind);
+    boolean pressed = clients.isPressed(now);
+    double floor = kind.floor * (isGentle(lane, now) && !pressed ? lane.growth() : 1);
+    lane.owedAtNanos = later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, nanos / floor);
+    rest(lane, nanos, now);
+  }
+
+  /** It comes out of the time to spare, and out of no class's floor. */
+  void tax(long nanos) {
+    rest(laneOf(Work.URGENT), nanos, scheduler.nowNanos());
+  }
+
+  private void rest(Lane lane, long nanos, long now) {
     // While clients are turned away there is nothing to spare, and only the floors are left.
     boolean pressed = clients.isPressed(now);
     double turns = pressed ? Double.MAX_VALUE : (double) lag.nanos() / SLICE_NANOS;
     double rest =
         isUnwatched(lane, now) && !pressed
             ? LEAST_REST
-            : Math.clamp(turns, LEAST_REST, 1 / kind.floor);
+            : Math.clamp(turns, LEAST_REST, 1 / lane.kind.floor);
     restedAtNanos = later(restedAtNanos, now, now, nanos * rest);
-    double floor = kind.floor * (isGentle(lane, now) && !pressed ? lane.growth() : 1);
-    lane.owedAtNanos = later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, nanos / floor);
   }
 
   private boolean isGentle(Lane lane, long now) {

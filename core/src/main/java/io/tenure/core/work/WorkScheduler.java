@@ -58,6 +58,14 @@ public final class WorkScheduler {
     background.charge(kind, nanos);
   }
 
+  /**
+   * Notes thread time that went to work which could not wait. Background work makes way for it, but
+   * keeps its floors however long that lasts.
+   */
+  public void tax(long nanos) {
+    background.tax(nanos);
+  }
+
   /** A game server claims an object here, so there is someone to feel background work. */
   public void noteClaim() {
     background.noteClaim();

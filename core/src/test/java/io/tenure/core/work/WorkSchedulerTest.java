@@ -63,6 +63,17 @@ class WorkSchedulerTest {
   }
 
   @Test
+  void theyDoSoWhileCompactionTakesHalfOfTheThread() {
+    keepBusy(Work.URGENT);
+    keepBusy(Work.REPAIR);
+    thread.every(SECOND / 10, () -> work.shed(Work.CLAIM));
+    thread.every(2 * MILLI, () -> work.tax(MILLI));
+
+    assertThat(shareAfter(5, Work.URGENT)).isCloseTo(0.2, within(0.05));
+    assertThat(share(Work.REPAIR)).isCloseTo(0.033, within(0.01));
+  }
+
+  @Test
   void aGentleClassStillGetsItsWholeFloor() {
     keepBusy(Work.HANDOVER);
     work.noteClaim();

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
+import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Owners save more than a disk can take. Of three hosts, none can stand in for another. */
@@ -84,6 +87,37 @@ class SlowReplicasTest {
     }
     world.runUntil(Duration.ofSeconds(1), () -> saves == OWNERS);
     assertThat(world.probe("call_shed")).isZero();
+  }
+
+  @Test
+  void norDoHostsThatKeepStandingStillUnderALoadThatTheyCanCarry() {
+    start(3);
+    group.hosts().forEach(this::keepStalling);
+    IntStream.range(0, 200).forEach(_ -> keepMinting());
+    world.runFor(Duration.ofSeconds(15));
+
+    assertThat(saves).isGreaterThan(1_000);
+    assertThat(world.probe("call_shed")).isZero();
+  }
+
+  private void keepStalling(Machine<Node> host) {
+    host.pause();
+    world.after(
+        Duration.ofMillis(world.random().nextLong(220)),
+        () -> {
+          host.resume();
+          world.after(Duration.ofMillis(5), () -> keepStalling(host));
+        });
+  }
+
+  private void keepMinting() {
+    game.mint("inventory")
+        .then(holding -> game.write(holding, "small").then(_ -> game.delete(holding)))
+        .always(
+            () -> {
+              saves++;
+              world.after(Duration.ofMillis(20), this::keepMinting);
+            });
   }
 
   private void start(int hosts) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.Message;
+import io.tenure.core.port.Lane;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.HealthProbe;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** Nothing orders one lane's packets against the other's. */
@@ -23,6 +25,21 @@ class LanesTest {
   void aRequestIsServedHoweverManyOvertakeItInTheOtherLane() {
     assertIsServedAfter(CONTROL, DATA);
     assertIsServedAfter(DATA, CONTROL);
+  }
+
+  @Test
+  void aControlCallThroughAThirdHostDoesNotWaitBehindStates() {
+    Machine<Messenger> third = world.machine("a", "h3", LanesTest::echo).start();
+    world.network().hold(flight -> Lane.of(flight.body()) == Lane.DATA);
+
+    Async<HealthProbe> relayed =
+        caller
+            .get()
+            .call(server.address(), third.address(), CONTROL, HealthProbe.class, 1_000_000_000L);
+    world.runFor(Duration.ofMillis(100));
+
+    assertThat(relayed.isDone()).isTrue();
+    assertThat(relayed.now()).isEqualTo(CONTROL);
   }
 
   private void assertIsServedAfter(Message slow, Message fast) {

@@ -15,6 +15,9 @@ final class Arrears {
   /** So much is always allowed, or a host that is slow to sync anything would be sent nothing. */
   private static final long TRIFLE = 32 * ENTRY_BYTES;
 
+  /** So much goes in one batch and one sync, however long the host was kept from running. */
+  private static final long ONE_SYNC = 1 << 20;
+
   /** A host is slow once its answers have been this late for this long. A lone pause is not. */
   private static final long LATE_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -30,7 +33,13 @@ final class Arrears {
   private long clearedAtNanos;
   private double nanosPerWork;
 
-  /** How much work that pace was taken from. */
+  /** The best pace since {@link #periodNanos}, and in the period before. */
+  private double best = Double.MAX_VALUE;
+
+  private double bestBefore = Double.MAX_VALUE;
+  private long periodNanos;
+
+  /** How much work the last pace was taken from. */
   private long sampleWork;
 
   /** The most work in one change since nothing was owed. */
@@ -43,6 +52,7 @@ final class Arrears {
   Arrears(Scheduler scheduler) {
     this.scheduler = scheduler;
     slowUntilNanos = scheduler.nowNanos();
+    periodNanos = slowUntilNanos;
   }
 
   static long workOf(int changeBytes) {
@@ -78,6 +88,12 @@ final class Arrears {
     sampleWork = cleared - lot.cleared();
     // Less than a trifle takes as long as a trifle does: its time is all latency.
     nanosPerWork = (double) (now - lot.clearedAtNanos()) / Math.max(TRIFLE, sampleWork);
+    if (now - periodNanos >= MEMORY_NANOS) {
+      bestBefore = best;
+      best = Double.MAX_VALUE;
+      periodNanos = now;
+    }
+    best = Math.min(best, nanosPerWork);
     if (!late) {
       lateSinceNanos = now;
     }
@@ -98,7 +114,11 @@ final class Arrears {
   long waitNanos() {
     // The pace of small changes says nothing about one large state, which is no queue either.
     long queued = largest > sampleWork ? owed - largest : owed;
-    return queued > TRIFLE && slow() ? (long) (queued * nanosPerWork) : 0;
+    if (queued <= TRIFLE || !slow()) {
+      return 0;
+    }
+    // A host that only stands still now and then has quick answers too. Refusing spares it nothing.
+    return (long) (queued * (queued <= ONE_SYNC ? Math.min(best, bestBefore) : nanosPerWork));
   }
 
   private boolean staysLate(long now) {
