@@ -50,9 +50,7 @@ def compete(client: JavaClient, dice: random.Random, stopping: threading.Event) 
 
 
 @contextmanager
-def keeping(
-    stage: Stage, client: JavaClient, keys: list[str], overloaded: bool = False
-) -> Iterator[None]:
+def keeping(stage: Stage, client: JavaClient, keys: list[str]) -> Iterator[None]:
     """Holds the objects and saves them in turn. Within the block it must lose none."""
     grants = [client.activate(key) for key in keys]
     for grant in grants:
@@ -72,6 +70,6 @@ def keeping(
         yield
     for grant in versions:
         client.do("read", grant)
-    stage.record.tenancies.append(Tenancy(tuple(keys), start, now(), overloaded))
+    stage.record.tenancies.append(Tenancy(tuple(keys), start, now()))
     for grant in versions:
         client.do("release", grant)

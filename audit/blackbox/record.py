@@ -178,7 +178,6 @@ class Tenancy:
     keys: tuple[str, ...]
     start: float
     end: float
-    overloaded: bool = False  # Whether its calls could be refused for that.
 
     def covers(self, seen: Call | Glance) -> bool:
         return self.start <= seen.start < self.end and seen.key in self.keys

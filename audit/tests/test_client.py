@@ -48,8 +48,6 @@ class JavaClientTest(JudgeTest):
         self.passes(seen([], glance(2, True), glance(10, False), kept=GRANT.key))
         self.passes(seen([unknown], glance(3, False), kept="inventory/other"))
 
-    def test_only_overload_excuses_a_refusal(self) -> None:
-        for outcome, overloaded in (("OVERLOADED", False), ("UNKNOWN", True)):
-            record = Record(calls=[GRANT, write(2, "a", 1, 1, "x", outcome=outcome)])
-            record.tenancies.append(Tenancy((GRANT.key,), 1, 9, overloaded))
-            self.breaks(record, "OWNERS_KEEP_THEIR_OBJECTS")
+    def test_a_keeper_is_refused(self) -> None:
+        shed = write(2, "a", 1, 1, "x", outcome="OVERLOADED")
+        self.breaks(seen([shed], kept=GRANT.key), "OWNERS_KEEP_THEIR_OBJECTS")

@@ -8,9 +8,9 @@ from ..java_servers import keeping
 from ..record import now
 from ..stage import Stage
 
-HOME = "use"
-RUSH = [{"from": "10s", "rate": 30_000}, {"from": "40s", "rate": 1000}]
-WORKLOAD = {"objects": 100_000, "rate": 1000, "steps": RUSH, "warmup": "5s", "duration": "45s"}
+HOME, CALM = "use", 1000
+RUSH = [{"from": "10s", "rate": 30_000}, {"from": "40s", "rate": CALM}]
+WORKLOAD = {"objects": 100_000, "rate": CALM, "steps": RUSH, "warmup": "5s", "duration": "45s"}
 
 
 class Overload(Stage):
@@ -18,6 +18,7 @@ class Overload(Stage):
     promises: ClassVar = {
         "An overloaded cluster refuses activations and keeps its owners": [
             "CALLS_ARE_SHED",
+            "LOAD_IS_SERVED",
             "OWNERS_KEEP_THEIR_OBJECTS",
             "LOAD_FINDS_NO_WRONG_ANSWER",
             "FULL_SERVICE",
@@ -28,9 +29,10 @@ class Overload(Stage):
         crowd.preload(self, WORKLOAD)
         with (
             JavaClient(self.lab, self.record, HOME, "java-owner") as owner,
-            keeping(self, owner, stock.names("kept", 100), overloaded=True),
+            keeping(self, owner, stock.names("kept", 100)),
         ):
             # The crowd is as short of CPU as the hosts, so its own losses prove nothing.
-            crowd.play(self, WORKLOAD, threads=2)
+            rate = crowd.play(self, WORKLOAD, threads=2)["grantedPerSecond"]
+        self.expect("LOAD_IS_SERVED", rate >= CALM, rate, "a second, and", CALM, "in calm")
         self.expect("CALLS_ARE_SHED", self.lab.count("call_shed"))
         self.service.full_service(now())

@@ -40,6 +40,7 @@ class Repair(Stage):
             "OWNERS_KEEP_THEIR_OBJECTS",
             "LOAD_LOSES_NO_OBJECT",
         ],
+        "Repair under load refuses nobody": ["LOAD_IS_NOT_REFUSED"],
         "Repair passes no disk threshold": ["A_DISK_IS_PRESSED", "NO_HOST_PASSES_ITS_THRESHOLD"],
         "Repair loses nothing": [
             "REPAIR_FINISHES",
@@ -90,5 +91,7 @@ class Repair(Stage):
     def _judge_load(self, total: Json) -> None:
         rate, incidents = total["grantedPerSecond"], total["incidents"]
         self.expect("LOAD_IS_SERVED", rate >= RATE / 2, rate, "of", RATE, "a second")
+        shed = [name for name in incidents if name.endswith("OVERLOADED")]
+        self.expect("LOAD_IS_NOT_REFUSED", not shed, incidents)
         losses = [name for name in incidents if name.startswith("lost")]
         self.expect("LOAD_LOSES_NO_OBJECT", not losses, incidents)

@@ -21,8 +21,7 @@ def judge(record: Record, tally: Tally) -> None:
         tally.check("LOSS_IS_TOLD_ONCE", not twice, *twice[:1])
     for tenancy in record.tenancies:
         for call in filter(tenancy.covers, record.calls):
-            shed = tenancy.overloaded and call.outcome == "OVERLOADED"
-            tally.check("OWNERS_KEEP_THEIR_OBJECTS", call.ok or shed, call)
+            tally.check("OWNERS_KEEP_THEIR_OBJECTS", call.ok, call)
         for glance in filter(tenancy.covers, record.glances):
             tally.check("OWNERS_KEEP_THEIR_OBJECTS", glance.owned, glance)
     clients = {glance.session for glance in record.glances}

@@ -17,6 +17,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Healthy hosts, as uneven as rented machines were measured to be, keep their shards. {@code
@@ -40,6 +41,21 @@ class NoisyHostsTest {
     assertThat(world.probe("shard_lateness_shared")).isPositive();
     assertThat(world.probe("shard_host_set_aside")).isZero();
     assertThat(terms()).isEqualTo(terms);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "busy-spell-sets-aside: half a second of late answers is taken for sickness",
+      withExceptions = AssertionError.class)
+  void norForAHostThatIsBusyForHalfASecond() {
+    start(12);
+    for (Machine<Node> host : group.hosts()) {
+      host.sendLate(ofMillis(40));
+      play(ofMillis(500));
+      host.sendLate(Duration.ZERO);
+      play(ofSeconds(1));
+    }
+    assertThat(world.probe("shard_host_set_aside")).isZero();
   }
 
   @Test

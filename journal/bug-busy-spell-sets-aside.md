@@ -1,0 +1,15 @@
+# A healthy host is set aside for a busy spell
+
+**Open.** Known as K23, and found by the audit's `repair`, which then also refuses about 0.1% of its activations.
+
+**How it shows.** In one run on a shared machine five hosts were set aside, each as `slow` at 24 to 56 ms against 3 to 10. The four whose probation was seen passed it in the least time allowed.
+
+**Two causes are gone.** Answers that need no sync were [compared with those that do](bug-unknown-write-shown-short.md), and [a stall was taken for a queue](bug-K22-refused-for-a-stall.md).
+
+**What is left.** A verdict needs about 75 ms of late answers, and a host that is collecting, compacting or sharing its core gives those. Until such a spell ends,
+its peers see just what they see of a host that has fallen sick. `SickHostsTest` demands that a host which sends 20 ms late be out in 350 ms, so no judge can pass that and also sit out a
+spell of half a second. Waiting for some seconds would keep the promise of 10 s, at the price of that much longer a bad p99 beside a sick host. Asking the accused what it is busy with was not tried.
+
+A wrong verdict loses nothing and refuses no write. But moving the shards is work, and under heavy load it can begin a rush.
+
+**Test.** `NoisyHostsTest.norForAHostThatIsBusyForHalfASecond`, which is expected to fail. The audit's `repair` now demands that no activation is refused.
