@@ -24,6 +24,7 @@ import io.tenure.core.handover.Housekeeper;
 import io.tenure.core.handover.LooseEnds;
 import io.tenure.core.handover.Notices;
 import io.tenure.core.handover.Predecessor;
+import io.tenure.core.handover.Recopier;
 import io.tenure.core.layout.Layout;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Arrivals;
@@ -130,11 +131,13 @@ public final class ObjectService {
 
     new Predecessor(configView, records, owners).serve(rpc);
     var looseEnds = new LooseEnds(ports, configView, rpc, sessions, records, arrivals);
+    var recopier = new Recopier(ports, configView, rpc, records);
     var carrier = new Carrier(configView, rpc, directory);
     var shipper = new Shipper(ports.probe(), configView, rpc, directory);
     var bequests = new Bequests(settings, configView, rpc, records, owners, heir);
     var chores =
-        new Chores(configView, rpc, bequests, sessions, records, carrier, shipper, looseEnds);
+        new Chores(
+            configView, rpc, bequests, sessions, records, carrier, shipper, recopier, looseEnds);
     var notices = new Notices(new Pace(ports.scheduler(), work, Work.URGENT), records, owners);
     tally = new HandoverTally(ports.scheduler(), messenger, controller, configView);
     bulkHandover =

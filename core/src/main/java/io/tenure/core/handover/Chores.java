@@ -34,6 +34,7 @@ public final class Chores {
   private final Carrier carrier;
   private final Shipper shipper;
   private final LooseEnds looseEnds;
+  private final Recopier recopier;
 
   public Chores(
       ConfigView configView,
@@ -43,6 +44,7 @@ public final class Chores {
       SeatRecords records,
       Carrier carrier,
       Shipper shipper,
+      Recopier recopier,
       LooseEnds looseEnds) {
     this.configView = configView;
     this.rpc = rpc;
@@ -52,6 +54,7 @@ public final class Chores {
     this.carrier = carrier;
     this.shipper = shipper;
     this.looseEnds = looseEnds;
+    this.recopier = recopier;
   }
 
   /**
@@ -119,8 +122,9 @@ public final class Chores {
           return true;
         }
         if (key.kind() == Key.Kind.HOME) {
-          looseEnds.noteStored(
-              served, key.subject(), key.id(), record.head(Head.getDefaultInstance()));
+          Head head = record.head(Head.getDefaultInstance());
+          looseEnds.noteStored(served, key.subject(), key.id(), head);
+          recopier.note(served, key, head);
         }
         return false;
       }

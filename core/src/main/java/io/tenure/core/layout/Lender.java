@@ -102,9 +102,11 @@ final class Lender {
     recalled.retainAll(loans.keySet());
     Int2LongMap byTable = new Int2LongOpenHashMap();
     loans.forEach((borrower, lent) -> byTable.mergeLong(borrower.table(), lent.bytes(), Long::sum));
-    long room = disk.roomBytes(table, 0);
+    long tooMuch = disk.roomBytes(table, 0) + 1;
     return byTable.int2LongEntrySet().stream()
-        .filter(each -> each.getIntKey() == table || disk.roomBytes(each.getIntKey(), 0) <= room)
+        .filter(
+            each ->
+                each.getIntKey() == table || disk.excluding(each.getIntKey(), tooMuch, 0) != null)
         .mapToLong(Int2LongMap.Entry::getLongValue)
         .sum();
   }

@@ -102,12 +102,15 @@ public final class RecordBatch {
             atHome -> {
               for (Change change : changes) {
                 change.record().committed(change.next());
-                changeListener.accept(change.record());
               }
               // All were numbered at one time, and so for one list.
-              return changes.isEmpty() || !changes.getFirst().next().getUnconfirmed()
-                  ? Async.DONE
-                  : copyToStandbys(changes.getFirst()).then(this::noteConfirmed);
+              Async<Done> confirmed =
+                  changes.isEmpty() || !changes.getFirst().next().getUnconfirmed()
+                      ? Async.DONE
+                      : Async.attempt(() -> copyToStandbys(changes.getFirst()))
+                          .then(this::noteConfirmed);
+              changes.forEach(change -> changeListener.accept(change.record()));
+              return confirmed;
             })
         .map(done -> left);
   }
@@ -135,6 +138,18 @@ public final class RecordBatch {
             .setParcel(parcel);
     List<Async<Set<String>>> copies =
         ConfigView.standbys(list).stream().map(seat -> rpc.sendParcel(seat, request)).toList();
+    Async<List<Set<String>>> answers = Async.all(copies);
+    for (Change change : changes) {
+      String id = change.record().id();
+      change
+          .record()
+          .willBeOnEveryStandby(
+              answers.then(
+                  all ->
+                      all.stream().anyMatch(notCopied -> notCopied.contains(id))
+                          ? Async.refused(Refusals.unavailable("a standby left the copy"))
+                          : Async.DONE));
+    }
     return Async.first(1, copies).map(List::getFirst);
   }
 

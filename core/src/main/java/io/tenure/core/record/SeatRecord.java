@@ -48,6 +48,7 @@ public final class SeatRecord {
   private Async<Done> lastChange = Async.DONE;
   private @Nullable Permit permit;
   private @Nullable ByteString heldBody;
+  private Async<?> onEveryStandby = Async.DONE;
   private boolean carried;
   private boolean changed;
   private boolean confirmationUnsaved;
@@ -98,6 +99,10 @@ public final class SeatRecord {
       heldBody = served.primary().body(keyBytes, permit(use));
     }
     return heldBody;
+  }
+
+  public Key key() {
+    return key;
   }
 
   public int bodyBytes() {
@@ -198,6 +203,23 @@ public final class SeatRecord {
     return lastChange;
   }
 
+  /** Refused if some standby may have missed the last change of this turn. */
+  public Async<?> onEveryStandby() {
+    return onEveryStandby;
+  }
+
+  void willBeOnEveryStandby(Async<?> copied) {
+    onEveryStandby = copied;
+  }
+
+  /** Sends the last change to every standby as it is, and completes once all have it. */
+  public Async<?> copyAgain() {
+    return Async.all(
+        askStandbys(
+            copy(head.toBuilder().clearMissed().build(), body(Memory.Use.LEAVING)),
+            head.getList()));
+  }
+
   /** Completes if no other primary, and no heir, can have changed the record by now. */
   public Async<Done> confirm() {
     List<Async<ClusterAnswer>> standbys =
@@ -279,6 +301,7 @@ public final class SeatRecord {
         .setSequence(head.getSequence() + 1)
         .setUnconfirmed(list.getMembersCount() > 1)
         .clearReadBy()
+        .clearMissed()
         .build();
   }
 
@@ -317,7 +340,13 @@ public final class SeatRecord {
     return atHome.then(
         done -> {
           committed(next);
-          return Async.attempt(() -> Async.first(1, askStandbys(copy(next, body), next.getList())))
+          return Async.attempt(
+                  () -> {
+                    List<Async<ClusterAnswer>> copies =
+                        askStandbys(copy(next, body), next.getList());
+                    onEveryStandby = Async.all(copies);
+                    return Async.first(1, copies);
+                  })
               .handle(
                   first -> {
                     head = next.toBuilder().clearUnconfirmed().build();

@@ -80,7 +80,7 @@ public final class SeatRecords {
 
   /** Told of each record after a turn that changed more than its owner. */
   public void onChange(Consumer<SeatRecord> listener) {
-    changeListener = listener;
+    changeListener = changeListener.andThen(listener);
   }
 
   /**

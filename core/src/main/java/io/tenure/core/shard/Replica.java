@@ -315,7 +315,8 @@ public final class Replica {
     // A former member may never have heard that the end of its tail was committed.
     disk.commit(agreed);
     Ranges withheld = gaps.plus(agreed, Long.MAX_VALUE);
-    if (!cleanThrough(request.getHorizon())) {
+    // A ruin below the horizon was given up, and this disk may still have the record before it.
+    if (!cleanThrough(request.getHorizon()) || ruins.anyThrough(request.getHorizon())) {
       withheld = withheld.plus(0, request.getHorizon());
     }
     Ranges sound = new Ranges(request.getMissingList()).minus(withheld).minus(missing());

@@ -29,6 +29,10 @@ final class Ruins {
     return ruins.isEmpty();
   }
 
+  boolean anyThrough(long position) {
+    return ruins.stream().anyMatch(ruin -> ruin.getPosition() <= position);
+  }
+
   boolean add(Ruin ruin) {
     return ruins.size() < MOST && ruins.add(ruin);
   }

@@ -12,6 +12,7 @@ import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that its own records have filled. */
 class FullDiskTest {
@@ -62,6 +63,23 @@ class FullDiskTest {
 
     assertThat(rig.store().hasRoom()).isTrue();
     assertThat(disk.usedBytes()).isLessThan(BYTES / 2);
+  }
+
+  /** Release 0.3.0 let them in past today's reserve, and a deleted name keeps such a record. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "upgraded-full-disk-stays-full: deleted names that fill half a small quota leave no room",
+      withExceptions = AssertionError.class)
+  void recordsWithNoBodyLeaveRoomInAQuotaThatTheyHalfFill() {
+    disk.quota(BYTES);
+    rig.restart();
+    for (int n = 0; disk.usedBytes() < BYTES / 2; n++) {
+      change(Kind.PUT, n, 0);
+    }
+    rig.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(rig.store().hasRoom()).isTrue();
   }
 
   private void deleteAll(int records) {
