@@ -72,7 +72,7 @@ final class Standing {
     long end = parts.nowNanos() + LeaseSettings.standing(configuration).toNanos();
     List<Async<StandingReply>> grants =
         Seats.joined(configuration).stream().map(seat -> ask(seat, askedVersion)).toList();
-    Async.first((grants.size() + 1) / 2, grants)
+    Async.first(parts.needsBoth(grants.size()) ? 2 : (grants.size() + 1) / 2, grants)
         .whenDone(
             enough -> lease.extend(own.getId(), end),
             tooFew -> {

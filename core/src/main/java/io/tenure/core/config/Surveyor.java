@@ -8,6 +8,7 @@ import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.gossip.Contacts;
 import io.tenure.core.gossip.DrainedFacts;
+import io.tenure.core.gossip.FolderOrigin;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -23,9 +24,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Asks the clusters how they stand, for an operator, and answers the same for this one. */
 final class Surveyor {
+  private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
+  private static final String COPIED =
+      "In a group of two it waits for the other cluster's word that no later version was made. If the folder was only moved and that cluster is dark, stop the host and delete files/"
+          + FolderOrigin.FILE;
   private static final int NAMED_HOSTS = 20;
 
   /** In an outage the operator should not wait long for a cluster that is known to be silent. */
@@ -59,6 +66,16 @@ final class Surveyor {
     parts
         .calls()
         .serveAtLeader(SurveyRequest.class, SurveyReply.class, SurveyRequest::getTo, this::answer);
+    if (parts.knowledge().origin().isUnconfirmedCopy()) {
+      LOG.warn("{} runs from a copy of its data folder. {}", parts.ports().self(), COPIED);
+      confirmCopy();
+    }
+  }
+
+  private void confirmCopy() {
+    parts
+        .scheduler()
+        .after(parts.renewalNanos(), () -> current().whenDone(_ -> {}, _ -> confirmCopy()));
   }
 
   /**
@@ -92,8 +109,13 @@ final class Surveyor {
                 throw new Refusal(
                     ErrorCode.UNAVAILABLE,
                     ("%s has version %d on its disk, and too few clusters have answered since it"
-                            + " started to tell whether that is the latest; see 'tenure status'")
-                        .formatted(parts.ports().self(), parts.held().version()),
+                            + " started to tell whether that is the latest; %s")
+                        .formatted(
+                            parts.ports().self(),
+                            parts.held().version(),
+                            parts.knowledge().origin().isUnconfirmedCopy()
+                                ? "its data folder is a copy. " + COPIED
+                                : "see 'tenure status'"),
                     1_000);
               }
               return parts.held().get();
@@ -118,6 +140,9 @@ final class Surveyor {
         .map(
             done -> {
               caughtUp |= showNothingLater(replies);
+              if (caughtUp && parts.knowledge().origin().isUnconfirmedCopy()) {
+                parts.knowledge().origin().confirm();
+              }
               return new Survey(parts.knowledge(), new TreeMap<>(replies), caughtUp);
             });
   }
@@ -135,7 +160,7 @@ final class Surveyor {
             .filter(reply -> reply != null && !reply.getAbstains())
             .filter(reply -> reply.getVersion() + (reply.getHoldsVote() ? 1 : 0) <= version)
             .count();
-    return 2 * sure >= voters.size()
+    return (parts.needsBoth(voters.size()) ? sure == 2 : 2 * sure >= voters.size())
         && (version == 0 || replies.values().stream().allMatch(r -> r.getVersion() <= version));
   }
 

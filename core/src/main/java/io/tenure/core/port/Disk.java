@@ -35,6 +35,9 @@ public interface Disk {
 
   long capacityBytes();
 
+  /** Differs in a copy that was made file by file, though not in an image of the device. */
+  long origin();
+
   /** Whether reads have lately had to wait for the device, so that they are worth fetching. */
   boolean readsAreCold();
 

@@ -15,9 +15,11 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A data folder that this process alone uses, in a format that it knows. */
@@ -64,6 +66,13 @@ final class Folder implements AutoCloseable {
   /** For {@link BadPages}. */
   Path failedRead(String name) {
     return root.resolve("UNREADABLE-" + name);
+  }
+
+  /** When the marker was created. It is never written again, and a copy of it is a new file. */
+  long origin() throws IOException {
+    return Files.readAttributes(root.resolve("FORMAT"), BasicFileAttributes.class)
+        .creationTime()
+        .to(TimeUnit.MILLISECONDS);
   }
 
   Path reserve() {

@@ -35,6 +35,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   private final Folder folder;
   private final FileStore fileSystem;
+  private final long origin;
   private final long quotaBytes;
   private final Lanes lanes;
   private final ColdReads coldReads;
@@ -46,6 +47,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   private FolderDisk(Folder folder, OptionalLong quotaBytes, Executor core) throws IOException {
     this.folder = folder;
+    this.origin = folder.origin();
     this.fileSystem = Files.getFileStore(folder.files());
     this.quotaBytes = quotaBytes.orElse(Long.MAX_VALUE);
     this.lanes = new Lanes(core);
@@ -124,6 +126,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     }
     Path path = path(name);
     lanes.run(name, () -> Files.deleteIfExists(path));
+  }
+
+  @Override
+  public long origin() {
+    return origin;
   }
 
   @Override

@@ -34,6 +34,11 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   }
 
   @Override
+  public long origin() {
+    return real.origin();
+  }
+
+  @Override
   public long freeBytes() {
     return real.freeBytes();
   }

@@ -3,6 +3,7 @@ package io.tenure.sim.run;
 import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.Outage;
 import io.tenure.core.wire.Configuration;
 import io.tenure.sim.group.BrokenInvariant;
 import io.tenure.sim.group.ConfigurationWatch;
@@ -31,10 +32,14 @@ final class Disaster {
   /**
    * Runs the world until the cluster is open again.
    *
-   * @param heal ends the other faults, which go on up to the moment of the disaster. An operator
-   *     would not declare a host lost for one that passes
+   * @param heal ends the other faults, which in half of the runs go on up to the moment of the
+   *     disaster. An operator would not declare a host lost for one that passes
    */
   void strike(String cluster, Runnable heal) {
+    boolean calm = dice.oneIn(2);
+    if (calm) {
+      heal.run();
+    }
     Machine<Node> survivor = dice.pick(group.hosts(cluster));
     List<Machine<Node>> lost =
         group.hosts(cluster).stream()
@@ -73,6 +78,22 @@ final class Disaster {
     world.runFor(dice.millis(100, 10_000));
     lost.forEach(Machine::start);
     vouchIfNobodyElseCan(survivor);
+    if (!calm) {
+      giveUpWhatIsLost(survivor);
+    }
+  }
+
+  /**
+   * Amid faults the surviving rack may have been replacing a member, or have missed the news of a
+   * term that it was in. Either is a loss that is told, and that an operator can give up.
+   */
+  private void giveUpWhatIsLost(Machine<Node> survivor) {
+    world.runFor(Duration.ofSeconds(10));
+    if (survivor.get().shards().unavailable().stream().anyMatch(Outage::lost)) {
+      world.count("operator_give_up_after_disaster");
+      world.await(group.persist(() -> survivor.get().giveUps().giveUp(null, "", "test", false)));
+      world.runFor(ShardLosses.OWNERS_STOP);
+    }
   }
 
   /** With no other cluster joined, only the operator knows that the lost racks saved nothing. */

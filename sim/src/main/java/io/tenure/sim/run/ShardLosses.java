@@ -22,7 +22,7 @@ final class ShardLosses {
       EnumSet.of(Trouble.ROLL_BACK, Trouble.CLONE, Trouble.CORRUPTION, Trouble.DISASTER);
 
   /** For the old sessions to end, and be outwaited, at a host that has only just started. */
-  private static final Duration OWNERS_STOP = Duration.ofSeconds(60);
+  static final Duration OWNERS_STOP = Duration.ofSeconds(60);
 
   private final SimGroup group;
   private final World world;

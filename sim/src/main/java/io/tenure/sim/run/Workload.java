@@ -153,6 +153,8 @@ final class Workload {
   boolean acceptsLoss() {
     // A rebuild begins an era too, and must lose nothing.
     var latest = group.configurations().latest();
-    return latest.getEra() > latest.getRebuildsCount();
+    return latest.getEra() > latest.getRebuildsCount()
+        // Kept copies go on in a later era, which a history could not tell from a loss.
+        && latest.getRebuildsList().stream().allMatch(rebuild -> rebuild.getTrustedIn() == 0);
   }
 }

@@ -69,6 +69,7 @@ public final class SimDisk {
   private long capacityBytes = 1L << 40;
   private long quotaBytes = Long.MAX_VALUE;
   private long foreignBytes;
+  private long origin;
   private final ArrayDeque<Runnable> writeListeners = new ArrayDeque<>();
   private boolean tampered;
   private boolean garbles;
@@ -162,6 +163,12 @@ public final class SimDisk {
   public void restore(Snapshot snapshot) {
     tampered = true;
     files = snapshot.copy();
+  }
+
+  /** The same, file by file and not as an image of the device. */
+  public void copyBack(Snapshot snapshot) {
+    restore(snapshot);
+    origin++;
   }
 
   /** The machine must be down. */
@@ -450,6 +457,11 @@ public final class SimDisk {
     @Override
     public long freeBytesPastQuota() {
       return SimDisk.this.freeBytes();
+    }
+
+    @Override
+    public long origin() {
+      return origin;
     }
 
     @Override

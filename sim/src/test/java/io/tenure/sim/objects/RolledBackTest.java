@@ -1,6 +1,7 @@
 package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
@@ -16,6 +17,7 @@ import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -55,7 +57,7 @@ class RolledBackTest {
 
   @Test
   @ExpectedToFail(
-      value = "rolled-back-disks: a shard whose every disk was put back grants the older state",
+      value = "rolled-back-disks: a shard put back with all of its voters grants the older state",
       withExceptions = AssertionError.class)
   void anOlderStateIsNotGranted() {
     save("b", "new");
@@ -66,7 +68,7 @@ class RolledBackTest {
 
   @Test
   @ExpectedToFail(
-      value = "restored-disk-reverts: cut off from the other cluster, it forgets its retirement",
+      value = "restored-disk-reverts: put back as an image and cut off, it forgets its retirement",
       withExceptions = AssertionError.class)
   void norIsAnOlderConfigurationActedOn() {
     group.change("a", new Change.Retire(List.of("b"), false, null));
@@ -75,6 +77,50 @@ class RolledBackTest {
     putBack();
 
     assertThat(granted("b")).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void aFolderThatWasCopiedBackWaitsForTheOtherCluster() {
+    group.change("a", new Change.Retire(List.of("b"), false, null));
+    save("a", "new");
+    world.network().cut(group.site("a"), group.site("b"));
+    restartFrom(copy);
+
+    assertThat(granted("b")).isEqualTo(REFUSED);
+    assertThatThrownBy(() -> world.await(host.get().group().operator().current()))
+        .hasMessageContainingAll("is a copy", "files/origin");
+  }
+
+  @Test
+  void oneThatWasOnlyMovedWaitsOnce() {
+    restartFrom(null);
+    world.network().cut(group.site("a"), group.site("b"));
+    host.kill();
+    host.start();
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(granted("b")).isEqualTo("old");
+  }
+
+  @Test
+  void orNotAtAllIfAnOperatorSaysSo() {
+    world.network().cut(group.site("a"), group.site("b"));
+    restartFrom(null);
+    assertThat(host.get().group().active()).isFalse();
+    host.kill();
+    host.disk().wipe("origin"::equals);
+    host.start();
+    world.runFor(Duration.ofSeconds(15));
+
+    assertThat(granted("b")).isEqualTo("old");
+  }
+
+  /** From a copy of that moment, or of the present one. */
+  private void restartFrom(SimDisk.@Nullable Snapshot moment) {
+    host.kill();
+    host.disk().copyBack(moment == null ? host.disk().snapshot() : moment);
+    host.start();
+    world.runFor(Duration.ofSeconds(15));
   }
 
   private void putBack() {

@@ -27,6 +27,11 @@ import org.slf4j.LoggerFactory;
 
 /** The shards that this host leads: follows the map, and tells the controller how terms go. */
 public final class Primaries {
+  /** Told how far a shard that this host leads has committed. */
+  public interface CommitListener {
+    void committed(ShardId shard, long term, long position);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Primaries.class);
   private static final long UNREADABLE_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -42,6 +47,7 @@ public final class Primaries {
   private final Declines declines;
   private final Loans loans;
   private final List<Consumer<PrimaryHandle>> listeners = new ArrayList<>();
+  private CommitListener commitListener = (_, _, _) -> {};
 
   public Primaries(
       Ports ports,
@@ -81,6 +87,10 @@ public final class Primaries {
 
   public void onServe(Consumer<PrimaryHandle> listener) {
     listeners.add(listener);
+  }
+
+  public void onCommit(CommitListener listener) {
+    commitListener = listener;
   }
 
   /** Starts, carries on or stops leading a shard, as the map now says. */
@@ -185,6 +195,10 @@ public final class Primaries {
   boolean isKnownAsFilling(ShardId shard) {
     ShardState state = map.state(shard);
     return state != null && state.getPrimaryFilling();
+  }
+
+  void committed(ShardId shard, long term, long position) {
+    commitListener.committed(shard, term, position);
   }
 
   void announce(PrimaryHandle handle) {

@@ -388,8 +388,12 @@ final class Primary {
     for (BackupProgress backup : backups) {
       answered = Math.min(answered, backup.answered());
     }
+    long before = tail.committed();
     while (open && tail.committed() < everywhere) {
       commitFirst();
+    }
+    if (open && tail.committed() > before) {
+      host.committed(replica.id, term.getNumber(), tail.committed());
     }
     while (open && questions - reads.size() < answered) {
       reads.remove().complete(Done.DONE);

@@ -31,6 +31,7 @@ import io.tenure.core.shard.replication.Declines;
 import io.tenure.core.shard.replication.Loans;
 import io.tenure.core.shard.replication.Outbox;
 import io.tenure.core.shard.replication.Primaries;
+import io.tenure.core.shard.terms.Receipts;
 import io.tenure.core.shard.terms.TermIssuer;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardState;
@@ -76,7 +77,8 @@ public final class ShardService implements Shards {
     this.roster = roster;
     map = new ShardMapMachine(controller);
     health = new Judge(ports, messenger, controller, roster, map).health();
-    new TermIssuer(ports, messenger, controller, roster, map, health).listen();
+    var receipts = new Receipts(ports, messenger, controller, roster);
+    new TermIssuer(ports, messenger, controller, roster, map, health, receipts).listen();
 
     placementCheck = new PlacementCheck(ports.scheduler(), store, work.memory());
     work.memory().keep(() -> map.states().size() * Memory.MAPPED_SHARD_BYTES);
@@ -93,6 +95,7 @@ public final class ShardService implements Shards {
             placementCheck,
             new Declines(ports, controller, map),
             new Loans(ports.scheduler(), messenger, controller, roster, placementCheck));
+    primaries.onCommit(receipts::committed);
     failoverWaits = new FailoverWaits(ports.scheduler());
     primaries.onServe(handle -> failoverWaits.end(handle.shard()));
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,9 +57,11 @@ public final class TermIssuer implements Succession.Hosts {
   private final Roster roster;
   private final ShardMapMachine map;
   private final HostHealth health;
+  private final Receipts receipts;
   private final Canvass canvass;
   private final Backlog<ShardId> backlog;
   private final Backlog<String> changedHosts;
+  private final Set<ShardId> awaitingReceipts = new TreeSet<>();
   private final Set<ShardId> committing = new HashSet<>();
   private final Map<String, Async<Done>> substituteWaits = new HashMap<>();
   private Map<String, Standing> reviewed = Map.of();
@@ -69,7 +72,9 @@ public final class TermIssuer implements Succession.Hosts {
       Controller controller,
       Roster roster,
       ShardMapMachine map,
-      HostHealth health) {
+      HostHealth health,
+      Receipts receipts) {
+    this.receipts = receipts;
     this.ports = ports;
     this.controller = controller;
     this.roster = roster;
@@ -88,9 +93,20 @@ public final class TermIssuer implements Succession.Hosts {
           }
         });
     health.onChange(this::hostsChanged);
-    controller.onLeadership(this::reviewAll);
+    controller.onLeadership(
+        () -> {
+          if (controller.leading()) {
+            receipts.gather().always(this::reviewWaiting);
+          }
+          reviewAll();
+        });
     controller.onUpgrade(this::reviewAll);
     controller.rebuild().onChange(this::reviewAll);
+  }
+
+  private void reviewWaiting() {
+    backlog.addAll(List.copyOf(awaitingReceipts));
+    awaitingReceipts.clear();
   }
 
   private void reviewAll() {
@@ -158,7 +174,10 @@ public final class TermIssuer implements Succession.Hosts {
     }
     TermIssue.Builder issue = Succession.issueAfter(state, controller.position());
     String primary = Succession.survivor(state, hosts);
-    if (primary == null) {
+    if (primary == null && !receipts.gathered()) {
+      awaitingReceipts.add(shard);
+      return null;
+    } else if (primary == null) {
       primary = chooseByDisk(shard, state, issue);
     } else if (!Terms.lacksCompleteMember(state)) {
       canvass.forget(shard);
@@ -223,7 +242,7 @@ public final class TermIssuer implements Succession.Hosts {
             issue.addHolders(host);
           }
         });
-    String chosen = Succession.latestDisk(state, asked, answers, this);
+    String chosen = Succession.latestDisk(state, asked, receipts.discount(state, answers), this);
     if (chosen != null) {
       ports.probe().count("shard_primary_chosen_by_disk");
     }

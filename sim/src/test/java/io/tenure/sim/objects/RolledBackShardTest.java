@@ -1,0 +1,81 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Terms;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every member of a shard is put back to one moment, in a cluster that has other hosts too. */
+class RolledBackShardTest {
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+
+  @ParameterizedTest
+  @CsvSource({"3,1", "3,2", "5,3"})
+  void itIsLostUntilTheLatestDisksAreBack(int hosts, int replicas) {
+    group.addCluster("a", hosts, hosts);
+    group.init(1);
+    group.found(List.of("a"), List.of(new ClassSpec("inventory", replicas, false, List.of())));
+    save("old");
+    world.runFor(Duration.ofSeconds(3));
+    var state = Objects.requireNonNull(group.node("a").shards().map().state(new ShardId(1, 0)));
+    List<Machine<Node>> members =
+        Terms.hosts(state.getOpen()).stream().map(name -> group.host("a/" + name)).toList();
+    List<SimDisk.Snapshot> earlier = disks(members);
+    save("new");
+    members.forEach(Machine::kill);
+    List<SimDisk.Snapshot> latest = disks(members);
+
+    restart(members, earlier);
+    assertThatThrownBy(this::granted).hasMessageContainingAll("LOST", "give-up");
+
+    // The receipt has gone into the controller's log, and outlives everyone's memory.
+    group.hosts().forEach(Machine::kill);
+    group.hosts().forEach(Machine::start);
+    world.runFor(Duration.ofSeconds(20));
+    assertThatThrownBy(this::granted).hasMessageContaining("LOST");
+
+    restart(members.subList(0, 1), latest);
+    assertThat(granted()).isEqualTo("new");
+  }
+
+  private static List<SimDisk.Snapshot> disks(List<Machine<Node>> hosts) {
+    return hosts.stream().map(host -> host.disk().snapshot()).toList();
+  }
+
+  private void restart(List<Machine<Node>> hosts, List<SimDisk.Snapshot> disks) {
+    for (int at = 0; at < hosts.size(); at++) {
+      hosts.get(at).kill();
+      hosts.get(at).disk().restore(disks.get(at));
+    }
+    hosts.forEach(Machine::start);
+    world.runFor(Duration.ofSeconds(20));
+  }
+
+  private void save(String state) {
+    SimClient client = group.client("a");
+    Holding holding = world.await(client.activate("inventory", "p", Claim.FAIL.orCreate()));
+    world.await(client.write(holding, state));
+    world.await(client.close());
+  }
+
+  private String granted() {
+    return Stage.text(world.await(group.client("a").activate("inventory", "p", Claim.FAIL)));
+  }
+}
