@@ -8,12 +8,16 @@
 
 **Fix.** In part. A primary was chosen as soon as two disks had answered; every member that is up is waited for, so two rolled-back disks of three lose nothing while the third is there.
 
-**Why not the rest.** In one run a shard is idle, and its members restart. In another it takes a write, and they restart from copies made
-just before. Every disk and the controller are then the same in both, and the first must serve. Only a record of each commit outside the
-shard could tell them apart, and that is one more replica.
+Each primary's host also tells the voters how far it has committed (`shard.terms.Receipts`): at once after a rest, and waiting for no answer. A disk that is
+behind such a receipt counts as one without the shard, which is then lost. A receipt goes into the controller's log only once it has shown a disk up.
 
-**Not done.** For `survive: cluster`, a standby has the later copy and could raise an alarm.
+**Why not the rest.** In one run a cluster is idle, loses power and restarts, and must serve. In another it takes a write, and every host restarts from a copy made
+just before. All disks are the same in both, and no memory is left. The same holds for the last 250 ms of commits. Only a record of each commit outside the cluster,
+made before the answer, could tell them apart.
 
-**Cost.** Such a choice waits for the slowest member that is up.
+**Not done.** For `survive: cluster` a standby is such a record, but each first grant after a restart would have to ask it. Receipts in the controller's log would outlast
+a restart, but would send every shard's progress to every host.
 
-**Test.** `SuccessionTest.aThirdDiskThatIsUp…`. `RolledBackTest.anOlderStateIsNotGranted` is expected to fail.
+**Cost.** A choice by disk waits for the slowest member that is up. A busy host sends each voter four messages a second, and fewer from 25 hosts on.
+
+**Tests.** `RolledBackShardTest`, and `SuccessionTest.aThirdDiskThatIsUp…`. `RolledBackTest.anOlderStateIsNotGranted`, whose cluster has one host, is expected to fail.

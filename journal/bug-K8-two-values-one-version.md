@@ -8,9 +8,12 @@
 
 **Fix.** In that case, and in a group of one, every spare and retired cluster that is known must say that it has no later version. `cluster recover --ignore-silent` is the way past one that is off for good. This matters more since a rebuild makes a change of its own.
 
+A fork that follows a wrong word ends at first contact. No host adopts a configuration whose history contradicts its own (`gossip.Lineage`), and the side that
+lacks the other's rebuild stops. Before, the higher number won on every host, and equal numbers were never compared.
+
 **Why not the rest.** In one run nobody voted, and a spare is off. In another the voters forgot, and the spare that heard is only cut off.
-All who can be reached hold the same in both. So it comes down to the operator's word. A fork that follows a wrong word raises no alarm.
+All who can be reached hold the same in both. So it comes down to the operator's word.
 
 **Cost.** One more command for a lone cluster that has retired clusters behind it.
 
-**Test.** `ForgottenVotesTest`, whose `notEvenAfterAnOperatorSaysSoWrongly` is expected to fail.
+**Tests.** `SecondClusterTest.aClusterWithVersionsThatWereDecidedAnew…`, and `ForgottenVotesTest`, whose `notEvenAfterAnOperatorSaysSoWrongly` is expected to fail.

@@ -10,9 +10,15 @@
 controller and serves nothing. Classes that the lost hosts can save to alone are [lost](bug-recover-serves-older.md) on the rebuilt side, so both sides
 save only after a further command.
 
-**Why not the rest.** To the lost hosts, a minority that is cut off looks the same whether it is rebuilt or not, and they must serve if it
-is not. To the survivors, hosts that are off look like hosts that are cut off. From three clusters on the lost side's standing ends; with fewer, only contact shows it.
+The other clusters also note which era asks them for standing (`config.OtherEras`). A rebuilt controller neither votes nor has its rebuild recorded until none has heard
+from another era for a wait of `standing`. That covers lost hosts that are heard but hear nothing, those of an earlier release, and two controllers voting as one cluster.
 
-**Cost.** None beyond a rebuild's.
+**Wrong guess.** Holding back only the vote. In a group of three the other two recorded the rebuild without it.
 
-**Test.** `RebuildTest.hostsThatWereOnlyCutOffStop…`. `soDoThoseThatCannotHearOfIt` is expected to fail.
+**Why not the rest.** What is left is hosts that reach nobody. To them, a minority and a network that are cut off look the same whether there is a rebuild or not, and their
+owners are promised `isolation-limit` if there is none. To everyone else they look like hosts that are off. From three clusters on, waiting that hour before
+`--keep-older` or `give-up` would end the double saves, at the price of an hour's outage after every true loss; in a smaller group no wait would.
+
+**Cost.** A rebuilt cluster opens no sooner than 22 s after its lost hosts were last heard.
+
+**Tests.** `SecondClusterTest`, and `RebuildTest.hostsThatWereOnlyCutOffStop…`. `soDoThoseThatCannotHearOfIt` is expected to fail.

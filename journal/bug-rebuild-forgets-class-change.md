@@ -1,9 +1,16 @@
-# A lone cluster's rebuild serves older states after a class was relaxed
+# A lone cluster's rebuild served older states after a class was relaxed
 
-**Open.** Found by the tester of the rebuild's fixes, a model. With the survivor down, the class went to two replicas and saves went on. After the rebuild every object was older, and one version had two values.
+**Found by** the tester of the rebuild's fixes, a model.
 
-**Cause.** The present rules come from the other clusters, and a group of one has none. The seeded runs stop their operators in just this case, so they cannot see it.
+**How it showed.** With the survivor down, the class went to two replicas and saves went on. After the rebuild every object was older.
 
-No fix has been tried.
+**Cause.** The present rules come from the other clusters, and a group of one has none. The seeded runs stopped their operators in just this case.
 
-**Test.** `UnknownToTheSurvivorTest.aClassThatWasGivenFewerReplicas`, which is expected to fail.
+**Fix.** If no other cluster has kept track, and every survivor has restarted since it last had a leader, every class may be older. The operator
+chooses `--keep-older` or `give-up`. The survivor's disk is the same whether or not anything changed, so nothing finer is possible.
+[Survivors that were only cut off](bug-rebuild-without-witness.md) stay open. The seeded runs keep their operators at work.
+
+**Cost.** One more command for a lone cluster whose survivors restarted, even after a plain loss of power. After it, deleted minted ids are `LOST` and not `NOT_FOUND`.
+The number of a version that only the lost hosts had is still given out again.
+
+**Test.** `UnknownToTheSurvivorTest.aClassThatWasGivenFewerReplicas`.

@@ -1,7 +1,16 @@
-# A second rebuild believes a disk that the first declared lost
+# A second rebuild believed a disk that the first had declared lost
 
-**Open.** Found by the tester of the rebuild's fixes, a model. All 12 objects were then `NOT_FOUND`, and `status` showed nothing amiss.
+**Found by** the tester of the rebuild's fixes, a model.
 
-**Cause**, from reading. The group has a rebuild on record that this survivor never knew, and nothing compares the two. So it can be detected. No fix has been tried.
+**How it showed.** All 12 objects were `NOT_FOUND`, and `status` showed nothing amiss.
 
-**Test.** `UnknownToTheSurvivorTest.anEarlierRebuild`, which is expected to fail. The simulator stops it sooner than the claim, as the second rebuild forks the controller's log.
+**Cause.** The group had a rebuild on record that this survivor never knew, and nothing compared the two. The objects had been handed to a seat of which the
+disk had nothing. Both rebuilds also skipped to the same log positions.
+
+**Fix.** If the configuration has a rebuild or give-up of the cluster that is later than the survivors' own, they count as rolled back, and every shard is lost.
+`config give-up` then reads the standbys or says `LOST`. Positions now rise with the era, and of two rebuilds from one state the one with the lower era
+stops and asks to be run again.
+
+**Cost.** A rebuild skips 2²⁹ positions on average, in place of 2²⁸.
+
+**Test.** `UnknownToTheSurvivorTest.anEarlierRebuild`.
