@@ -73,7 +73,8 @@ public final class Terms {
 
   /** Whether its members may acknowledge a whole record. */
   public static boolean canSave(ShardTerm term) {
-    return term.getUnmet().isEmpty() && !isShortHanded(term);
+    long staying = term.getMembersList().stream().filter(member -> !member.getLeaving()).count();
+    return term.getUnmet().isEmpty() && staying >= term.getReplicas();
   }
 
   /** A term since which no whole record has been acknowledged but in that term itself. */

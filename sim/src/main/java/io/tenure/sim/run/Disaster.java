@@ -77,8 +77,8 @@ final class Disaster {
         });
     world.runFor(dice.millis(100, 10_000));
     lost.forEach(Machine::start);
-    vouchIfNobodyElseCan(survivor);
-    if (!calm) {
+    // Keeping the older copies leaves the classes that have standbys to be given up.
+    if (vouchIfNobodyElseCan(survivor) || !calm) {
       giveUpWhatIsLost(survivor);
     }
   }
@@ -97,7 +97,7 @@ final class Disaster {
   }
 
   /** With no other cluster joined, only the operator knows that the lost racks saved nothing. */
-  private void vouchIfNobodyElseCan(Machine<Node> survivor) {
+  private boolean vouchIfNobodyElseCan(Machine<Node> survivor) {
     world.pollWithin(Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null);
     Configuration latest = group.configurations().latest();
     boolean wasAlone =
@@ -109,7 +109,9 @@ final class Disaster {
       group.change(
           survivor.cluster(),
           new Change.KeepOlder(survivor.cluster(), survivor.get().controller().clusterId()));
+      return true;
     }
+    return false;
   }
 
   private static boolean isWhole(Node host) {

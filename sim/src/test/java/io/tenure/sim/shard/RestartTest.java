@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.wire.CommitReceipts;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.ShardBatch;
@@ -75,9 +76,10 @@ class RestartTest extends OnSpareHosts {
     assertThat(cluster.onDisk(a, "k")).isEqualTo("one");
   }
 
-  /** Two old disks are past what a shard survives, but its copies must still come to agree. */
+  /** Two old disks that no voter can notice are past what a shard survives, but it must agree. */
   @Test
   void aDiskThatTheShardWentOnWithoutIsReplacedAndNotMixedIn() {
+    cluster.world.network().drop(flight -> flight.body() instanceof CommitReceipts);
     cluster.save("k", "one");
     var backups =
         List.of(cluster.machine(a).disk().snapshot(), cluster.machine(b).disk().snapshot());
