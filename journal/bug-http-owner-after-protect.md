@@ -8,6 +8,6 @@
 
 **Tried.** Revoking the earlier grants was ruled out on paper: the leader, which renews, does not know them.
 
-**Cost.** Such a session, and an HTTP session from before the upgrade, loses its `survive: rack` objects too when cut off. A class that is added as protected counts as well, though it need not. New optional fields in the session table and the lease.
+**Cost.** Such a session, and an HTTP session from before the upgrade, loses its `survive: rack` objects too when cut off. That is [open](bug-older-http-session-evicted.md). New optional fields in the session table and the lease.
 
 **Tests.** `ProtectedWhileHeldTest.anOwnerOnHttpStopsBeforeTheHeirGrants` and `noClassIsProtectedWhileAHostWouldNotTellItsOwners`. Half of the seeded simulator's game servers now know only HTTP's rule.

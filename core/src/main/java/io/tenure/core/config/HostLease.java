@@ -35,6 +35,10 @@ final class HostLease {
   private final Contacts contacts;
   private final long leaseNanos;
   private final SeatLease standing = new SeatLease();
+
+  /** The same, or as another host knows it. That is enough for owners, but not for granting. */
+  private final SeatLease ownersStanding = new SeatLease();
+
   private final PastStanding pastStanding;
   private Scheduler.@Nullable Timer next;
   private @Nullable Seat seat;
@@ -47,7 +51,7 @@ final class HostLease {
     this.parts = parts;
     this.acceptor = acceptor;
     this.contacts = contacts;
-    pastStanding = new PastStanding(parts, roster, standing);
+    pastStanding = new PastStanding(parts, roster, ownersStanding);
     leaseNanos = parts.settings().hostLease().toNanos();
     endNanos = parts.nowNanos();
     parts.held().onChange(this::start);
@@ -80,15 +84,15 @@ final class HostLease {
 
   long owningLeftNanos(int seat) {
     Configuration held = parts.held().get();
-    if (seat == 0 || seat != standing.seat() || seat > held.getSeatsCount()) {
+    if (seat == 0 || seat != ownersStanding.seat() || seat > held.getSeatsCount()) {
       return 0;
     }
     Duration extra = Parting.extraTime(Seats.byId(held, seat), parts.settings());
-    return standing.leftWithGraceNanos(extra.toNanos(), parts.nowNanos());
+    return ownersStanding.leftWithGraceNanos(extra.toNanos(), parts.nowNanos());
   }
 
   long savingLeftNanos() {
-    return standing.leftWithGraceNanos(
+    return ownersStanding.leftWithGraceNanos(
         parts.settings().isolationLimit().toNanos(), parts.nowNanos());
   }
 
@@ -147,7 +151,9 @@ final class HostLease {
       return;
     }
     if (reply.getStandingLeftNanos() > 0) {
-      standing.extend(reply.getSeat(), sentNanos + reply.getStandingLeftNanos());
+      long end = sentNanos + reply.getStandingLeftNanos();
+      standing.extend(reply.getSeat(), end);
+      ownersStanding.extend(reply.getSeat(), end);
     }
     pastStanding.learn();
     if (sentNanos + leaseNanos - endNanos > 0) {

@@ -9,7 +9,7 @@ import io.tenure.core.wire.PastStandingRequest;
 import java.util.List;
 
 /**
- * Tells a process that started while its cluster was cut off, or retired, when the last standing
+ * Tells a process that has had no standing since it started when its cluster's last one ends, or
  * ended. Owners may save until the isolation limit after that, which no disk can say, as no clock
  * counts across a restart.
  *

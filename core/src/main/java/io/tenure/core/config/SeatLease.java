@@ -21,9 +21,9 @@ final class SeatLease {
     return seat != 0 && seat == this.seat ? Math.max(0, endNanos - nowNanos) : 0;
   }
 
-  /** 0 while it lasts. */
+  /** Negative while it lasts. */
   long overForNanos(long nowNanos) {
-    return Math.max(0, nowNanos - endNanos);
+    return nowNanos - endNanos;
   }
 
   /** How long until the standing will have been over for that long. */

@@ -24,7 +24,7 @@ public interface Sessions {
 
     /** Whether every grant to this session in the class says that it needs standing. */
     public boolean alwaysNeedsStanding(ObjectClass type) {
-      return (standingTables & bit(type)) != 0;
+      return type.getAlwaysSurvivedCluster() || (standingTables & bit(type)) != 0;
     }
   }
 

@@ -6,6 +6,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.protocol.Ids;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -107,6 +108,28 @@ class OneHostsFaultTest {
             host ->
                 assertThat(host.get().group().savingLeftNanos())
                     .isBetween(left - slack, left + slack));
+  }
+
+  @Test
+  void oneThatRestartsJustAfterTheCutKnowsHowMuchStandingItsOwnersHaveLeft() {
+    world.network().cut(group.site("a"), group.site("b", "c"));
+    Machine<Node> old = leader();
+    int seat = Ids.seatOf(world.await(game.session()));
+    long end = world.nowNanos() + old.get().group().owningLeftNanos(seat);
+    List<Machine<Node>> voters =
+        group.hosts("a").stream()
+            .filter(host -> old.get().roster().voters().contains(host.name()))
+            .toList();
+    voters.forEach(Machine::kill);
+    voters.forEach(Machine::start);
+    world.runUntil(() -> voters.stream().anyMatch(host -> host.get().group().maySave()));
+
+    Machine<Node> next =
+        voters.stream().filter(host -> host.get().group().maySave()).findAny().orElseThrow();
+    assertThat(next.get().group().active()).isFalse();
+    assertThat(next.get().group().owningLeftNanos(seat))
+        .isPositive()
+        .isLessThanOrEqualTo(end - world.nowNanos());
   }
 
   private void saveAll(SimClient client, String className) {

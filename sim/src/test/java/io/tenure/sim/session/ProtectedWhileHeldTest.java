@@ -53,6 +53,13 @@ class ProtectedWhileHeldTest {
   }
 
   @Test
+  void soDoesOneThatIsOlderThanAClassWhichWasAlwaysProtected() {
+    start(ofSeconds(10), Release.CURRENT);
+    group.change("b", apply("guild", false));
+    assertKeptWhenCutOffAfter(apply("mail", true));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "older-http-session-evicted: its whole lease is cut to the standing",
       withExceptions = AssertionError.class)

@@ -29,7 +29,14 @@ final class Classes {
     var changes = new ArrayList<String>();
     for (ClassSpec spec : specs.stream().sorted(Comparator.comparing(ClassSpec::name)).toList()) {
       int at = present.indexOf(spec.name());
-      ObjectClass type = build(spec, at < 0 ? next.getClassesCount() + 1 : at + 1, next);
+      boolean always =
+          at < 0
+              ? spec.survivesCluster() && Gate.isOpen(next)
+              : next.getClasses(at).getAlwaysSurvivedCluster();
+      ObjectClass type =
+          build(spec, at < 0 ? next.getClassesCount() + 1 : at + 1, next)
+              .setAlwaysSurvivedCluster(always)
+              .build();
       if (at < 0) {
         next.addClasses(type);
         changes.add("add class " + spec.name());
@@ -78,7 +85,7 @@ final class Classes {
     }
   }
 
-  private static ObjectClass build(ClassSpec spec, int table, Configuration.Builder next) {
+  private static ObjectClass.Builder build(ClassSpec spec, int table, Configuration.Builder next) {
     try {
       spec.check();
     } catch (IllegalArgumentException bad) {
@@ -105,6 +112,6 @@ final class Classes {
               type.addStandbys(
                   NamedStandbys.newBuilder().setHolder(holder).addAllStandbys(standbys));
             });
-    return type.build();
+    return type;
   }
 }
