@@ -7,8 +7,12 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.config.ChangeOutcome;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.record.Key;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -99,6 +103,59 @@ class RuinedRecordTest {
     stage.awaitHandover("a");
 
     assertThat(stage.get("b", "inventory", ID)).startsWith("the latest state");
+    assertTheOthersAreKept("inventory");
+  }
+
+  @Test
+  void aStandbyThatGaveUpItsCopyIsFilledAgain() {
+    OTHERS.forEach(id -> stage.put("b", "escrow", id, "kept"));
+    stage.put("b", "escrow", ID, "the latest state");
+    ruin(key(Key.Kind.COPY));
+
+    giveUp();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("a");
+    stage.darken("b");
+    stage.retire("a", "b", "a");
+    stage.run(30);
+
+    assertThat(stage.get("c", "escrow", ID)).isEqualTo("the latest state");
+  }
+
+  @Test
+  void aClassThatWasBeingProtectedKeepsItsOtherObjects() {
+    save("inventory");
+    ruin(key(Key.Kind.HOME));
+    stage.group.change(
+        "a",
+        new Change.ApplyClasses(
+            List.of(new ClassSpec("inventory", 3, true, SimGroup.INVENTORY.rules()))));
+    stage.run(30);
+
+    giveUp();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("a");
+
+    assertThat(claim("inventory")).isEqualTo(ErrorCode.LOST);
+    assertTheOthersAreKept("inventory");
+  }
+
+  @Test
+  void aSecondGiveUpKeepsWhatTheFirstHasYetToHandOver() {
+    save("inventory");
+    stage.put("a", "inventory", "second", "a state that rots later");
+    ruin(key(Key.Kind.HOME));
+    SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
+    stage.holdDeaf("a", "inventory", "second");
+    giveUp();
+    ruin(ByteString.copyFromUtf8("rots later"));
+
+    giveUp();
+    stalled.heal();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("a");
+
+    assertThat(claim("inventory")).isEqualTo(ErrorCode.LOST);
     assertTheOthersAreKept("inventory");
   }
 
