@@ -131,6 +131,10 @@ final class Departure {
     if (keptForASecondRack(table, shards)) {
       return "without drained hosts, " + TwoRacks.REFUSAL;
     }
+    if (shards.stream().allMatch(shard -> shard.getRuinedCount() > 0)) {
+      return shards.size()
+          + " shards have a record that is damaged on every replica; see 'tenure config give-up --dry-run'";
+    }
     if (shards.stream().allMatch(shard -> terrain.completeInReach(shard).isEmpty())) {
       return "no complete copy of " + shards.size() + " shards is in reach; bring their hosts back";
     }
