@@ -19,4 +19,4 @@ back by one entry for each refused append. A refusal now says where the log ends
 
 **Cost.** A renewal sends each voter one more message, shared among all that come within 5 ms. A session expires about 0.1 s later.
 
-**Tests.** `StarvedHostsTest.soItDoesWhateverTheTiming`, and in `SessionsTest` the two that name the voters.
+**Tests.** `StarvedHostsTest.soItDoesWhateverTheTiming`, and in `SessionsTest` those that name the voters.

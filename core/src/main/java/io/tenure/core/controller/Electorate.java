@@ -57,6 +57,11 @@ public final class Electorate {
     return sinceNanos;
   }
 
+  /** Whether this voter leads, or has just heard from a leader that has taken office. */
+  public boolean hearsLeader() {
+    return consensus.hearsLeader();
+  }
+
   /** What this voter's log has beyond the state machines. It may have been committed. */
   public List<ControlCommand> unapplied() {
     return consensus.unapplied();

@@ -7,7 +7,6 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
-import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
@@ -36,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sessions as every host serves them: a table that all apply, and leases that the voters keep. */
@@ -113,18 +113,27 @@ public final class ClusterSessions implements Sessions {
   }
 
   private Async<SessionResult> dismissHere(SessionDismissal dismissal) {
+    long session = dismissal.getSession();
     return confirmedLeases()
+        .then(term -> stopRenewing(term, session))
         .map(
-            term -> {
-              long session = dismissal.getSession();
-              if (live(session) != null) {
-                term.stopRenewing(session);
-              }
+            stopped -> {
               // One that a recovery made the cluster forget may still have its lease.
               boolean lasts =
                   live(session) != null || Ids.positionOf(session) < table.recoveredAt();
               return SessionResult.newBuilder().setSession(lasts ? session : 0).build();
             });
+  }
+
+  /** Where voters renew too, they must know of it. */
+  private Async<Done> stopRenewing(Leases term, long session) {
+    if (live(session) == null || table.isDismissed(session)) {
+      return Async.DONE;
+    }
+    term.stopRenewing(session);
+    return witnesses.inForce()
+        ? commit.apply(SessionCommand.newBuilder().setDismiss(session).build()).map(_ -> Done.DONE)
+        : Async.DONE;
   }
 
   @Override
@@ -173,30 +182,10 @@ public final class ClusterSessions implements Sessions {
       return Async.refused(expired(session));
     }
     var renewal = SessionRenewal.newBuilder().setSession(session).setPrincipal(principal).build();
-    Async<Lease> byLeader = askLeader(renewal, Lease.class, this::renewHere);
-    return witnesses.inForce() ? orByVoters(byLeader, renewal) : byLeader;
-  }
-
-  /** An election among hosts that are short of CPU can outlast a lease, so none waits for one. */
-  private Async<Lease> orByVoters(Async<Lease> byLeader, SessionRenewal renewal) {
-    var result = new Async<Lease>();
-    var overdue = new Async<Done>();
-    Scheduler.Timer patience =
-        ports.scheduler().after(Timings.RENEWAL_PATIENCE_NANOS, () -> overdue.complete(Done.DONE));
-    byLeader.always(patience::cancel);
-    byLeader.whenDone(
-        result::complete,
-        refusal -> {
-          if (refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.UNKNOWN) {
-            overdue.complete(Done.DONE);
-          } else {
-            result.refuse(refusal);
-          }
-        });
-    overdue
-        .then(_ -> witnesses.renew(renewal))
-        .whenDone(result::complete, _ -> byLeader.forwardTo(result));
-    return result;
+    Supplier<Async<Lease>> byLeader = () -> askLeader(renewal, Lease.class, this::renewHere);
+    return witnesses.inForce()
+        ? new Renewal(ports.scheduler(), controller, byLeader, () -> witnesses.renew(renewal)).run()
+        : byLeader.get();
   }
 
   @Override
@@ -368,7 +357,9 @@ public final class ClusterSessions implements Sessions {
 
   private void requireRenewable(SessionRenewal renewal) {
     long session = renewal.getSession();
-    if (live(session) == null || (leases != null && leases.isEnding(session))) {
+    if (live(session) == null
+        || table.isDismissed(session)
+        || (leases != null && leases.isEnding(session))) {
       throw expired(session);
     }
     requirePrincipal(session, renewal.getPrincipal());

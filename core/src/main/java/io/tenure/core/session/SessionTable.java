@@ -9,6 +9,7 @@ import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Tenancy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   private final Long2ObjectMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Map<Tenancy, Long>> revocations =
       new Long2ObjectLinkedOpenHashMap<>();
+  private final LongSet dismissed = new LongLinkedOpenHashSet();
   private final List<Runnable> deathListeners = new ArrayList<>();
   private final LastHeard lastHeard;
   private long recoveredAt;
@@ -56,6 +58,10 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     return revocations.getOrDefault(session, Map.of()).keySet();
   }
 
+  boolean isDismissed(long session) {
+    return dismissed.contains(session);
+  }
+
   boolean hasRevocations() {
     return !revocations.isEmpty();
   }
@@ -75,6 +81,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
       case OPEN -> open(position, command.getOpen());
       case END -> end(command.getEnd());
       case REVOKE -> revoke(position, command.getRevoke());
+      case DISMISS -> dismiss(command.getDismiss());
       case FORGET_REVOCATIONS -> forget(command.getForgetRevocations());
       case RECOVERY_OUTWAITED -> outwaited(command.getRecoveryOutwaited());
       case CHANGE_NOT_SET -> DONE;
@@ -83,7 +90,8 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
 
   @Override
   public SessionSnapshot snapshot() {
-    var snapshot = SessionSnapshot.newBuilder().setRecoveredAt(recoveredAt);
+    var snapshot =
+        SessionSnapshot.newBuilder().setRecoveredAt(recoveredAt).addAllDismissed(dismissed);
     for (Session session : sessions.values()) {
       snapshot.addSessions(
           SessionSnapshot.Entry.newBuilder()
@@ -108,6 +116,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     LongSet before = new LongOpenHashSet(ids());
     sessions.clear();
     revocations.clear();
+    dismissed.clear();
     for (SessionSnapshot.Entry entry : snapshot.getSessionsList()) {
       sessions.put(
           entry.getId(),
@@ -118,6 +127,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     before.removeAll(ids());
     before.forEach(lastHeard::ended);
     snapshot.getRevocationsList().forEach(entry -> revoke(entry.getPosition(), entry.getTenancy()));
+    dismissed.addAll(snapshot.getDismissedList());
     recoveredAt = snapshot.getRecoveredAt();
     announceDeaths();
   }
@@ -131,6 +141,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     ids().forEach(lastHeard::ended);
     sessions.clear();
     revocations.clear();
+    dismissed.clear();
     recoveredAt = position;
   }
 
@@ -149,9 +160,17 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     for (long id : end.getSessionsList()) {
       sessions.remove(id);
       revocations.remove(id);
+      dismissed.remove(id);
       lastHeard.ended(id);
     }
     announceDeaths();
+    return DONE;
+  }
+
+  private SessionResult dismiss(long session) {
+    if (sessions.containsKey(session)) {
+      dismissed.add(session);
+    }
     return DONE;
   }
 

@@ -184,6 +184,10 @@ final class Witnesses {
     }
     var testimony = SessionTestimony.newBuilder().setView(view).setPosition(controller.position());
     if (poll.hasRenewal()) {
+      if (electorate.hearsLeader()) {
+        // Only the leader knows of claimants, so the game server had better try another host.
+        throw unavailable("the controller has a leader, which the host that asks does not reach");
+      }
       long session = poll.getRenewal().getSession();
       if (electorate.unapplied().stream().anyMatch(command -> bearsOn(command, session))) {
         throw unavailable("a change that concerns the session is under way");
@@ -207,6 +211,7 @@ final class Witnesses {
     }
     SessionCommand change = Formats.parse(SessionCommand.parser(), command.getBody());
     return change.getEnd().getSessionsList().contains(session)
+        || change.getDismiss() == session
         || change.getRevoke().getSession() == session;
   }
 

@@ -15,15 +15,16 @@ import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.ControlPush;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.core.wire.SessionPoll;
-import io.tenure.core.wire.SessionRenewal;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -103,21 +104,52 @@ class SessionsTest {
   }
 
   @Test
-  void aSessionThatOnlyTheOtherVotersRenewLastsAndHearsOfRevocations() {
-    Machine<Node> leader = host(true);
-    world
-        .network()
-        .drop(
-            flight ->
-                flight.to().equals(leader)
-                    && (flight.body() instanceof SessionRenewal
-                        || flight.body() instanceof SessionPoll));
-    keepRenewing(30);
-    assertThat(world.probe("session_expired")).isZero();
-
+  void aSessionThatOnlyTheOtherVotersRenewedOutlastsALeaderThatMissedIt() {
+    Machine<Node> next =
+        group.hosts("use").stream()
+            .filter(host -> !host.equals(follower) && !host.equals(host(true)))
+            .findAny()
+            .orElseThrow();
     sessions.revoke(tenancy());
     world.runFor(ofMillis(100));
+    var network = world.network();
+    network.drop(flight -> flight.to().equals(next) && flight.body() instanceof SessionPoll);
+    network.drop(
+        flight ->
+            !flight.from().equals(next) && isRaft(flight, RaftEnvelope.BodyCase.PRE_VOTE_REQUEST));
+    var leaderless =
+        network.drop(
+            flight -> flight.to().cluster().equals("use") && flight.body() instanceof RaftEnvelope);
+    keepRenewing(11);
     assertThat(renew().getRevokedList()).containsExactly(tenancy());
+
+    leaderless.heal();
+    world.runUntil(() -> next.get().controller().leading());
+    world.runFor(ofSeconds(5));
+    assertThat(sessions.live(session)).isNotNull();
+  }
+
+  /** Its game server then goes to another host, and hears of claimants there. */
+  @Test
+  void votersThatHearTheLeaderRenewNothingForAHostThatIsCutFromIt() {
+    group.addHost("use", Map.of("rack", "r1")).start();
+    group.addHost("use", Map.of("rack", "r2")).start();
+    keepRenewing(10);
+    assertThat(follower.get().roster().voters()).hasSize(5);
+    world.network().cut(List.of(host(true)), List.of(follower));
+
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> world.await(sessions.renew(session, "alice")));
+  }
+
+  @Test
+  void aDismissalOutlastsItsLeader() {
+    renew();
+    world.await(follower.get().sessions().dismiss(session));
+    host(true).powerOff();
+
+    assertRefused(
+        () -> group.persist(() -> sessions.renew(session, "alice")), ErrorCode.SESSION_EXPIRED);
   }
 
   @Test
@@ -134,6 +166,9 @@ class SessionsTest {
     leader.get().sessions().revoke(tenancy());
     world.runUntil(() -> world.probe("session_revocation") > 0);
     leader.powerOff();
+    var leaderless =
+        world.network().drop(flight -> isRaft(flight, RaftEnvelope.BodyCase.PRE_VOTE_REQUEST));
+    world.after(ofSeconds(4), leaderless::heal);
 
     assertThat(renew().getRevokedList()).containsExactly(tenancy());
   }
@@ -200,6 +235,12 @@ class SessionsTest {
     assertRefused(() -> sessions.renew(session, "alice"), ErrorCode.SESSION_EXPIRED);
     world.runFor(ofSeconds(5));
     assertThat(sessions.catchUp(session).now()).isEqualTo(Done.DONE);
+  }
+
+  private static boolean isRaft(SimNetwork.Flight flight, RaftEnvelope.BodyCase kind) {
+    return flight.to().cluster().equals("use")
+        && flight.body() instanceof RaftEnvelope raft
+        && raft.getBodyCase() == kind;
   }
 
   private Machine<Node> host(boolean leading) {

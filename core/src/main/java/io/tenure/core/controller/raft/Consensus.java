@@ -145,6 +145,13 @@ public final class Consensus {
         : null;
   }
 
+  /** Whether a leader of this voter's term has committed, and is not overdue with a heartbeat. */
+  public boolean hearsLeader() {
+    return member != null
+        && member.hearsLeader()
+        && machine.applied().getTerm() == log.ballot().getTerm();
+  }
+
   /** How often this process has begun to vote. A clone may have had its place in between. */
   public int starts() {
     return starts;

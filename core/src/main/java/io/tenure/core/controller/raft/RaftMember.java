@@ -50,6 +50,9 @@ final class RaftMember {
   /** Time for the other voters to miss the leader too, or they would refuse the first to stand. */
   private static final long FIRST_TURN_NANOS = Duration.ofMillis(15).toNanos();
 
+  /** Two heartbeats, and a little more. */
+  private static final long OVERDUE_NANOS = Duration.ofMillis(600).toNanos();
+
   private static final long HANDOVER_NANOS = Duration.ofMillis(200).toNanos();
   private static final long AFTER_VOTING_NANOS = Duration.ofMillis(300).toNanos();
 
@@ -79,6 +82,7 @@ final class RaftMember {
   private int appliedTerm;
   private int leadingTerm;
   private long quietUntilNanos;
+  private long appendAskedNanos;
   private boolean stopped;
 
   /**
@@ -141,6 +145,11 @@ final class RaftMember {
     return (Voter) node.getLeaderEndpoint();
   }
 
+  boolean hearsLeader() {
+    return leadingTerm != 0
+        || (leader() != null && ports.scheduler().nowNanos() - appendAskedNanos < OVERDUE_NANOS);
+  }
+
   List<Voter> voters() {
     return Voter.unpadded(node.getEffectiveMembers().getMembers());
   }
@@ -181,6 +190,9 @@ final class RaftMember {
         || envelope.hasAppendFailedAt()
         || envelope.hasChunkRequest()) {
       answeredNanos.put(Voter.of(envelope.getFrom()), ports.scheduler().nowNanos());
+    }
+    if (envelope.hasAppend()) {
+      appendAskedNanos = ports.scheduler().nowNanos();
     }
     if (envelope.hasPreVoteGranted()) {
       // The library ignores a later term here, and so a voter with the longer log and one with the
