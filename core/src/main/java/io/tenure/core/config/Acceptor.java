@@ -149,7 +149,7 @@ final class Acceptor {
       parts
           .controller()
           .halt(
-              "has forgotten a vote, so its disk was put back. If its cluster has no leader, see `tenure cluster recover`");
+              "has forgotten a vote or other commits, so its disk was put back. If its cluster has no leader, see `tenure cluster recover`");
     }
     if (parts.settings().forwardOnReceipt() || parts.held().version() == 0) {
       parts.held().adopt(configuration());

@@ -23,6 +23,7 @@ final class Standing {
   private final Parts parts;
   private final Acceptor acceptor;
   private final Finisher finisher;
+  private final Rollbacks rollbacks;
   private final SeatLease lease = new SeatLease();
   private long askedVersion;
 
@@ -30,6 +31,7 @@ final class Standing {
     this.parts = parts;
     this.acceptor = acceptor;
     this.finisher = finisher;
+    rollbacks = new Rollbacks(parts, acceptor);
     parts
         .calls()
         .serveAtLeader(
@@ -42,7 +44,8 @@ final class Standing {
                     : request,
             request -> {
               otherEras.heard(request.getCluster(), request.getEra());
-              return answer(request);
+              long furthest = rollbacks.note(request);
+              return answer(request).map(reply -> reply.toBuilder().setFurthest(furthest).build());
             });
     parts.controller().onLeadership(() -> ask(QUICK_RETRIES));
     acceptor.onChange(
@@ -88,12 +91,16 @@ final class Standing {
         StandingRequest.newBuilder()
             .setTo(seat.getClusterId())
             .setVersion(version)
-            .setEra(parts.controller().era());
+            .setEra(parts.controller().era())
+            .setPosition(parts.controller().position());
     return parts
         .calls()
         .call(seat.getClusterId(), request.build(), StandingReply.class)
         .map(
             reply -> {
+              if (rollbacks.isBehind(request.getEra(), reply.getFurthest())) {
+                throw Round.objection(seat, "has heard of later commits");
+              }
               if (reply.getGranted()) {
                 return reply;
               }

@@ -44,6 +44,7 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
           case RELEARN -> relearn(command.getRelearn());
           case WITHDRAW -> withdraw(command.getWithdraw());
           case IGNORE -> ignore(command.getIgnore().getIdsList());
+          case ROLLED_BACK -> noteRolledBack();
           case STEP_NOT_SET -> Outcome.ABSTAINS;
         };
     if (!state.equals(before)) {
@@ -167,6 +168,11 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
 
   private Outcome ignore(List<Long> clusters) {
     state = state.toBuilder().clearIgnored().addAllIgnored(clusters).build();
+    return Outcome.AGREED;
+  }
+
+  private Outcome noteRolledBack() {
+    state = state.toBuilder().setRolledBack(true).build();
     return Outcome.AGREED;
   }
 

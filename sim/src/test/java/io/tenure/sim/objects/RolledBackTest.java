@@ -10,6 +10,7 @@ import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.Outage;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -56,8 +57,24 @@ class RolledBackTest {
   }
 
   @Test
+  void soDoCommitsThatTheOtherClusterHasHeardOf() {
+    for (int session = 0; session < 20; session++) {
+      save("b", "new");
+    }
+    world.runFor(Duration.ofSeconds(3));
+    putBack();
+
+    assertThat(host.get().controller().problem()).contains("rolled back", "cluster recover");
+    assertThat(granted("b")).isEqualTo(REFUSED);
+    world.await(host.get().controller().recover(List.of(), true));
+    world.runFor(Duration.ofSeconds(40));
+    assertThat(host.get().shards().unavailable()).isNotEmpty().allMatch(Outage::lost);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "rolled-back-disks: a shard put back with all of its voters grants the older state",
+      value =
+          "rolled-back-disks: a cluster put back before any other heard of its commits is believed",
       withExceptions = AssertionError.class)
   void anOlderStateIsNotGranted() {
     save("b", "new");

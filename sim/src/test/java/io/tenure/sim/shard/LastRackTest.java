@@ -1,6 +1,7 @@
 package io.tenure.sim.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
@@ -13,14 +14,28 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whole hosts, planner and ownership included, when two racks of three are lost for good. */
 class LastRackTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 6, 9})
   void everyAcknowledgedWriteIsRecovered(int hosts) {
+    recoverAndRead(hosts, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rebuild-needs-replacements: nothing is granted until the class's rules can be met",
+      withExceptions = AssertionError.class)
+  void andCanBeReadBeforeAnyHostIsReplaced() {
+    assertThatCode(() -> recoverAndRead(3, false)).doesNotThrowAnyException();
+  }
+
+  private static void recoverAndRead(int hosts, boolean replace) {
     var world = new World(hosts);
     var group = new SimGroup(world, Settings.DEFAULTS);
     group.addCluster("use", hosts, 3);
@@ -40,8 +55,10 @@ class LastRackTest {
     var controller = group.host("use/h3").get().controller();
     var plan = world.await(controller.planRecovery());
     world.await(controller.recover(plan.lost(), plan.rebuild()));
-    lost.forEach(host -> host.disk().wipe());
-    lost.forEach(Machine::start);
+    if (replace) {
+      lost.forEach(host -> host.disk().wipe());
+      lost.forEach(Machine::start);
+    }
     world.runFor(Duration.ofSeconds(30));
 
     assertThat(group.host("use/h3").get().shards().unavailable()).isEmpty();
