@@ -6,6 +6,6 @@
 
 **Fix.** Each leader reports the tables in which no shard is unmet, lost or on a full disk (`SavingTables`). Protection needs that from every member, and standbys and heirs are chosen among such clusters first. For a class that is new nobody has reported yet, so it may still get an unfit standby; `status` then calls it unprotected, and `standbys` names another.
 
-**Cost.** One optional field in the survey. A leader before 0.3.1 does not send it, and is believed if it answers.
+**Cost.** One optional field in the survey. A leader before 0.3.1 does not send it, and is [not believed](bug-old-release-believed.md).
 
 **Test.** `GroupVerdictsTest.aClassIsUnprotectedWhileAStandbyCannotHoldIt`, `SaveReviewTest.theHeirIsOneThatCanSaveUnlessAnotherIsNamed`.

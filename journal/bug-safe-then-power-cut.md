@@ -8,6 +8,6 @@
 
 That a name is not safe while an earlier cluster of that name is needed was already so; `aNameIsNotSafeWhileAnEarlierClusterOfThatNameHasTheOnlyCopies` holds it to that.
 
-**Cost.** The verdict comes about 300 ms later. Leaders before 0.3.1 cannot say, and count as agreeing.
+**Cost.** The verdict comes about 300 ms later. Leaders before 0.3.1 cannot say, and are [left out](bug-old-release-believed.md).
 
 **Test.** `GroupVerdictsTest.aPowerCutDoesNotTakeBackSafeToSwitchOff`.

@@ -4,8 +4,8 @@
 
 **Cause.** The host answered from its own configuration, however old.
 
-**Fix.** The same as for [a blank host](bug-blank-host-says-not-joined.md). A cluster that is only a moment behind the others can still deny a class whose `class apply` has not settled.
+**Fix.** The same as for [a blank host](bug-blank-host-says-not-joined.md). That asked only the host's own leader, so a cluster that was a moment behind the others still denied a class whose `class apply` had not settled. A joined cluster now also needs half of the joined clusters to know of no later version or vote.
 
-**Cost.** As there.
+**Cost.** As there, and a round trip to other clusters before such an `INVALID`. One optional field.
 
-**Test.** `DenialsTest.aHostThatMissedAClassDoesNotDenyItWhileItsLeaseLasts`, `norDoesAClusterThatWasCutOff`.
+**Test.** `DenialsTest.aHostThatMissedAClassDoesNotDenyItWhileItsLeaseLasts`, `norDoesAClusterThatWasCutOff`, `norOneThatIsOnlyAMomentBehind`.

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks answers such as "not joined" and "no such class", which no client repeats. A host that is
  * blank, restarted or cut off would give them out of ignorance. The lease in hand proves nothing,
- * since it may be seconds old, so the leader is asked for one after the question came.
+ * since it may be seconds old, so the leader is asked for one after the question came. A joined
+ * cluster may be behind as a whole, so there the other clusters are asked too.
  */
 final class Denials {
   private static final long ASK_NANOS = SECONDS.toNanos(1);
@@ -23,12 +24,14 @@ final class Denials {
   private final Parts parts;
   private final Contacts contacts;
   private final HostLease lease;
+  private final Surveyor surveyor;
   private boolean asking;
 
   /** Shared by the questions that came while the leader was being asked about earlier ones. */
   private @Nullable Async<Long> next;
 
-  Denials(Parts parts, Contacts contacts, HostLease lease) {
+  Denials(Parts parts, Contacts contacts, HostLease lease, Surveyor surveyor) {
+    this.surveyor = surveyor;
     this.parts = parts;
     this.contacts = contacts;
     this.lease = lease;
@@ -74,12 +77,27 @@ final class Denials {
     }
     next = null;
     asking = true;
-    ask().forwardTo(waiting);
+    ask().then(this::confirmWithGroup).forwardTo(waiting);
     waiting.always(
         () -> {
           asking = false;
           askIfDue();
         });
+  }
+
+  private Async<Long> confirmWithGroup(long version) {
+    if (lease.seat() == null) {
+      return Async.of(version);
+    }
+    return surveyor
+        .holdsLatest()
+        .map(
+            latest -> {
+              if (!latest) {
+                throw new Refusal(ErrorCode.UNAVAILABLE, "there may be a later version");
+              }
+              return Math.max(version, parts.held().version());
+            });
   }
 
   private Async<Long> ask() {

@@ -85,8 +85,8 @@ public final class GroupMember implements Group {
     grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), envoy);
     lease = new HostLease(parts, roster, acceptor, contacts);
     settlement = new Settlement(parts, acceptor, grantor);
-    denials = new Denials(parts, contacts, lease);
     surveyor = new Surveyor(parts, roster, contacts, acceptor, grantor, standing.lease());
+    denials = new Denials(parts, contacts, lease, surveyor);
     var poll = new SeedPoll(messenger, controller, roster, knowledge, gossip, seedAddresses);
     operator =
         new Operator(parts, surveyor, settlement, proposer, new Belonging(parts, acceptor, poll));

@@ -18,6 +18,7 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.SurveyReply;
 import io.tenure.core.wire.SurveyRequest;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -122,6 +123,26 @@ final class Surveyor {
             });
   }
 
+  /** Whether the joined clusters show that no later version had been made when this was called. */
+  Async<Boolean> holdsLatest() {
+    var verdict = new Async<Boolean>();
+    Map<Long, SurveyReply> replies = new TreeMap<>();
+    var asked = new ArrayList<Async<Done>>();
+    for (Seat seat : Seats.joined(parts.held().get())) {
+      var request = SurveyRequest.newBuilder().setTo(seat.getClusterId()).setWithoutEvidence(true);
+      Async<Done> over = ask(request.build(), replies);
+      over.always(
+          () -> {
+            if (showNothingLater(replies)) {
+              verdict.complete(true);
+            }
+          });
+      asked.add(over);
+    }
+    Async.all(asked).always(() -> verdict.complete(showNothingLater(replies)));
+    return verdict;
+  }
+
   void reportSavingTables(Supplier<List<Integer>> tables) {
     savingTables = tables;
   }
@@ -135,7 +156,10 @@ final class Surveyor {
 
   private Async<Survey> survey(Set<Long> asked) {
     Map<Long, SurveyReply> replies = new TreeMap<>();
-    return Async.all(asked.stream().map(cluster -> ask(cluster, replies)).toList())
+    return Async.all(
+            asked.stream()
+                .map(cluster -> ask(SurveyRequest.newBuilder().setTo(cluster).build(), replies))
+                .toList())
         .then(all -> catchUp(replies))
         .map(
             done -> {
@@ -164,7 +188,8 @@ final class Surveyor {
         && (version == 0 || replies.values().stream().allMatch(r -> r.getVersion() <= version));
   }
 
-  private Async<Done> ask(long cluster, Map<Long, SurveyReply> replies) {
+  private Async<Done> ask(SurveyRequest request, Map<Long, SurveyReply> replies) {
+    long cluster = request.getTo();
     var over = new Async<Done>();
     if (contacts.seemsDark(cluster)) {
       long micros = parts.knowledge().cards().roundTripMicros(parts.clusterId(), cluster);
@@ -174,7 +199,7 @@ final class Surveyor {
     }
     parts
         .calls()
-        .call(cluster, SurveyRequest.newBuilder().setTo(cluster).build(), SurveyReply.class)
+        .call(cluster, request, SurveyReply.class)
         .whenDone(
             reply -> {
               replies.put(cluster, reply);
@@ -216,7 +241,10 @@ final class Surveyor {
                     .map(ClusterCard::getId)
                     .filter(id -> !contacts.seemsDark(id))
                     .toList())
-            .setEvidence(evidence(configuration))
+            .setEvidence(
+                request.getWithoutEvidence()
+                    ? SurveyReply.Evidence.newBuilder()
+                    : evidence(configuration))
             .setHoldsVote(acceptor.state().hasVote())
             .setAbstains(acceptor.abstains())
             .setHasStanding(seat != null && standing.leftNanos(seat.getId(), parts.nowNanos()) > 0)

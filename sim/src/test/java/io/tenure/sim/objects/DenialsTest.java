@@ -59,6 +59,15 @@ class DenialsTest {
   }
 
   @Test
+  void norOneThatIsOnlyAMomentBehind() {
+    stage.world.network().cut(stage.group.hosts("a"), stage.group.site("b", "c", "spare"));
+    stage.group.change("b", ADD_MAIL);
+    assertThat(host.get().group().active()).isTrue();
+
+    assertThat(code(host, read("mail"))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
   void aHostThatKnowsSaysSo() {
     stage.retire("a", "c", "a");
     stage.darken("c");
