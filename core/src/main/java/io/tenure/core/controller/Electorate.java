@@ -34,27 +34,53 @@ public final class Electorate {
   private List<VoterId> voters = List.of();
   private long sinceNanos;
 
+  /** Whether this voter's appointment is known to be committed. */
+  private boolean seated;
+
+  /** The most voters that there may have been since {@link #sinceNanos}. */
+  private int most;
+
   Electorate(Scheduler scheduler, Messenger messenger, Consensus consensus, Roster roster) {
     this.scheduler = scheduler;
     this.messenger = messenger;
     this.consensus = consensus;
     this.roster = roster;
+    consensus.onMessage(this::view);
   }
 
   /** What this host's answer must carry; null if it may give none. */
   public @Nullable VoterView view() {
     VoterView view = consensus.view();
-    if (view != null && (consensus.starts() != starts || !view.getVotersList().equals(voters))) {
-      starts = consensus.starts();
-      voters = view.getVotersList();
-      sinceNanos = scheduler.nowNanos();
+    if (view != null) {
+      follow(view.getVotersList());
     }
     return view;
   }
 
-  /** From when this process has been one of the voters of its last {@link #view}. */
+  /**
+   * From when this voter has been in every set of voters, and none was so large that a majority of
+   * it could miss a majority of the last {@link #view}. So replacing a voter does not move it.
+   */
   public long sinceNanos() {
     return sinceNanos;
+  }
+
+  private void follow(List<VoterId> current) {
+    long added = current.stream().filter(voter -> !voters.contains(voter)).count();
+    // If several changes have come at once, the additions may all have been first.
+    most = Math.max(most, voters.size() + (int) added);
+    voters = current;
+    boolean restarted = consensus.starts() != starts;
+    if (restarted || !seated || majorityOf(most) + majorityOf(current.size()) <= most) {
+      starts = consensus.starts();
+      seated = (seated && !restarted) || !consensus.changingVoters();
+      most = current.size();
+      sinceNanos = scheduler.nowNanos();
+    }
+  }
+
+  private static int majorityOf(int count) {
+    return count / 2 + 1;
   }
 
   /** Whether this voter leads, or has just heard from a leader that has taken office. */
@@ -85,7 +111,7 @@ public final class Electorate {
               alike.computeIfAbsent(
                   view.toBuilder().clearSerial().build(), _ -> new LinkedHashMap<>());
           bySerial.put(view.getSerial(), answer);
-          int needed = view.getVotersCount() / 2 + 1;
+          int needed = majorityOf(view.getVotersCount());
           if (bySerial.size() >= needed) {
             onMajority.accept(new Majority<>(List.copyOf(bySerial.values()), needed));
           }

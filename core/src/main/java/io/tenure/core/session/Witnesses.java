@@ -192,6 +192,10 @@ final class Witnesses {
       if (electorate.unapplied().stream().anyMatch(command -> bearsOn(command, session))) {
         throw unavailable("a change that concerns the session is under way");
       }
+      if (lastHeard.silentNanos(session) >= outwaitNanos) {
+        // It may have told the leader so, and the session's end may be on its way.
+        throw unavailable("the session's lease has run out");
+      }
       testimony.setLease(ownLease.apply(poll.getRenewal()));
       lastHeard.renewed(session);
     }

@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionsTest {
   private final SimGroup group = SimGroup.serving(1, List.of("use", "deu", "jpn"), "aus");
@@ -105,11 +107,7 @@ class SessionsTest {
 
   @Test
   void aSessionThatOnlyTheOtherVotersRenewedOutlastsALeaderThatMissedIt() {
-    Machine<Node> next =
-        group.hosts("use").stream()
-            .filter(host -> !host.equals(follower) && !host.equals(host(true)))
-            .findAny()
-            .orElseThrow();
+    Machine<Node> next = anotherVoter();
     sessions.revoke(tenancy());
     world.runFor(ofMillis(100));
     var network = world.network();
@@ -132,11 +130,45 @@ class SessionsTest {
   /** Its game server then goes to another host, and hears of claimants there. */
   @Test
   void votersThatHearTheLeaderRenewNothingForAHostThatIsCutFromIt() {
-    group.addHost("use", Map.of("rack", "r1")).start();
-    group.addHost("use", Map.of("rack", "r2")).start();
-    keepRenewing(10);
-    assertThat(follower.get().roster().voters()).hasSize(5);
+    growTo(5);
     world.network().cut(List.of(host(true)), List.of(follower));
+
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> world.await(sessions.renew(session, "alice")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void replacingAVoterRestartsNoLease(int hosts) {
+    growTo(hosts);
+    List<String> voters = follower.get().roster().voters();
+    Machine<Node> dying = anotherVoter();
+    renew();
+    dying.powerOff();
+
+    world.runFor(ofMillis(10_900));
+    assertThat(follower.get().roster().voters()).hasSameSizeAs(voters).doesNotContain(dying.name());
+    assertThat(sessions.live(session)).isNotNull();
+    world.runFor(ofMillis(500));
+    assertThat(sessions.live(session)).isNull();
+  }
+
+  @Test
+  void theVotersDoNotRenewASessionThatTheyHaveCalledLapsed() {
+    growTo(5);
+    Machine<Node> leader = host(true);
+    renew();
+    world
+        .network()
+        .drop(
+            flight ->
+                flight.from().equals(leader)
+                    && flight.body() instanceof RaftEnvelope
+                    && world.probe("session_expired") > 0);
+    world.runUntil(() -> world.probe("session_expired") > 0);
+    leader.pause();
+    world.network().drop(flight -> isRaft(flight, RaftEnvelope.BodyCase.PRE_VOTE_REQUEST));
+    world.runFor(ofMillis(700));
 
     assertThatExceptionOfType(Refusal.class)
         .isThrownBy(() -> world.await(sessions.renew(session, "alice")));
@@ -235,6 +267,22 @@ class SessionsTest {
     assertRefused(() -> sessions.renew(session, "alice"), ErrorCode.SESSION_EXPIRED);
     world.runFor(ofSeconds(5));
     assertThat(sessions.catchUp(session).now()).isEqualTo(Done.DONE);
+  }
+
+  private Machine<Node> anotherVoter() {
+    return group.hosts("use").stream()
+        .filter(host -> follower.get().roster().voters().contains(host.name()))
+        .filter(host -> !host.equals(follower) && !host.equals(host(true)))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void growTo(int hosts) {
+    for (int count = group.hosts("use").size(); count < hosts; count++) {
+      group.addHost("use", Map.of("rack", "r" + (count % 3 + 1))).start();
+    }
+    keepRenewing(20);
+    assertThat(follower.get().roster().voters()).hasSize(hosts < 5 ? 3 : 5);
   }
 
   private static boolean isRaft(SimNetwork.Flight flight, RaftEnvelope.BodyCase kind) {

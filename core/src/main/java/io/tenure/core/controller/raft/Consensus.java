@@ -51,6 +51,7 @@ public final class Consensus {
   private final VoterLog log;
   private final Runs runs;
   private final List<Runnable> listeners = new ArrayList<>();
+  private Runnable messageListener = () -> {};
   private @Nullable Rejoining rejoining;
   private @Nullable RaftMember member;
   private long fence;
@@ -150,6 +151,16 @@ public final class Consensus {
     return member != null
         && member.hearsLeader()
         && machine.applied().getTerm() == log.ballot().getTerm();
+  }
+
+  /** Told after each message of Raft, which may have changed the {@link #view}. */
+  public void onMessage(Runnable listener) {
+    messageListener = listener;
+  }
+
+  /** Whether the voters in this host's log are not yet known to be committed. */
+  public boolean changingVoters() {
+    return member == null || member.changingVoters();
   }
 
   /** How often this process has begun to vote. A clone may have had its place in between. */
@@ -349,6 +360,7 @@ public final class Consensus {
       tell(from, fence);
     } else if (member != null) {
       member.receive(envelope);
+      messageListener.run();
     }
   }
 
