@@ -21,9 +21,10 @@ A restore writes a tombstone for each line. Another group keeps the rule in its 
 asking. A flag in the head that says "started again": it cannot tell whether that was before the cut.
 
 **Left.** A name whose directory entry and record were both written off has left no trace. A rule for those would make every new name in their range `LOST`
-in the new group too, so there they are new.
+in the new group too ([as it is in the old](bug-new-name-is-lost.md)), so there they are new. In its own group, one that was first claimed and started again after the backup is restored as deleted.
 
 **Cost.** Only in a class that has had a loss: the directory is read, and every seat is asked about each id that may be lost, once for each of its keepers.
+On nine hosts of one machine, 60,000 objects and 60,000 lost names were saved in 4 s; 120,000 objects had taken 2 s. That was one run.
 A backup with losses needs 0.3.1 on every host to be restored. The folder has one more file, which 0.3.0 ignores.
 
-**Tests.** `LossesAcrossARestoreTest`, and `RestoreTest.whatWasLostIsLostInAnotherGroup`.
+**Tests.** `LossesAcrossARestoreTest`, whose `aNameThatLeftNoTrace…` is expected to fail, and `RestoreTest.whatWasLostIsLostInAnotherGroup`.

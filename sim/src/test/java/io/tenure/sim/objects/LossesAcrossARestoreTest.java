@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A trade takes {@code NOT_FOUND} to mean "called off", so a lost escrow must not come to say it.
@@ -163,6 +164,29 @@ class LossesAcrossARestoreTest {
     assertThat(inLostShard.get(false))
         .map(id -> claim(other, id))
         .containsOnly(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "backup-misses-traceless-names: nothing names one whose entry was written off too",
+      withExceptions = AssertionError.class)
+  void aNameThatLeftNoTraceIsLostInAnotherGroup() {
+    var lone = Stage.of("a");
+    var forgetting = new Forgetting(lone);
+    String id = Forgetting.idIn(Forgetting.INVENTORY, 0, "p");
+    lone.put("a", "inventory", id, "sword");
+    forgetting.giveUp("a", Forgetting.DIRECTORY, 0);
+    forgetting.giveUp("a", Forgetting.INVENTORY, 0);
+    lone.run(Forgetting.OWNERS_STOP_SECONDS);
+    Keeper.Backup backup =
+        new Keeper(lone.group, () -> lone.group.hosts("a").getFirst(), Keeper.PATIENCE).backup();
+    Stage other = anotherGroup(2);
+
+    new Keeper(other.group, () -> other.group.hosts("b").getFirst(), Keeper.PATIENCE)
+        .restore(backup);
+    other.run(2);
+
+    assertThat(claim(other, id)).isEqualTo(ErrorCode.LOST);
   }
 
   private static Stage anotherGroup(int seed) {
