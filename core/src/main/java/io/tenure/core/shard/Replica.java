@@ -46,6 +46,7 @@ public final class Replica {
   private boolean slightGaps;
   private ShortRecords shortRecords;
   private long horizon;
+  private long unvouchedFrom;
   private boolean inDoubt;
   private long promised;
   private long joinsAt;
@@ -66,6 +67,7 @@ public final class Replica {
     slightGaps = meta.getSlightGaps();
     shortRecords = new ShortRecords(meta.getShortKeys());
     horizon = meta.getHorizon();
+    unvouchedFrom = meta.getUnvouchedFrom();
     inDoubt = meta.getInDoubt();
     if (horizon > 0) {
       disk.forgetTombstones(horizon);
@@ -104,6 +106,39 @@ public final class Replica {
 
   public long horizon() {
     return horizon;
+  }
+
+  /** No whole record from here on has committed with this member; 0 if that is not known. */
+  public long unvouchedFrom() {
+    return unvouchedFrom;
+  }
+
+  /** Notes that every member has the entries before the position. Says whether that is news. */
+  public boolean vouchBefore(long position) {
+    if (position <= unvouchedFrom) {
+      return false;
+    }
+    unvouchedFrom = position;
+    disk.setMeta(meta());
+    return true;
+  }
+
+  /**
+   * After a rebuild: cuts the tail at the first whole record that the lost members may have lacked.
+   * They may have shown the state before it, and cannot have shown this one.
+   */
+  public void dropUnvouched() {
+    if (unvouchedFrom == 0) {
+      return;
+    }
+    Store.Tail tail = disk.tail();
+    for (long at = Math.max(unvouchedFrom, disk.committed() + 1); at <= disk.last(); at++) {
+      if (tail.front(at).getKind() == ShardEntry.Kind.PUT) {
+        probe.count("shard_unvouched_dropped");
+        disk.reset(meta(), disk.committed(), at - 1);
+        return;
+      }
+    }
   }
 
   /** A change to them is durable from the next {@link #lead}. */
@@ -202,7 +237,12 @@ public final class Replica {
   }
 
   /** Starts a term as its primary, whose own tail is the term's. */
-  public TermStart lead(long newTerm, boolean shortHanded) {
+  public TermStart lead(long newTerm, boolean shortHanded, boolean vouching) {
+    if (!vouching) {
+      unvouchedFrom = 0;
+    } else if (unvouchedFrom == 0 || unvouchedFrom > disk.last()) {
+      unvouchedFrom = disk.last() + 1;
+    }
     promised = newTerm;
     term = newTerm;
     inDoubt = false;
@@ -217,6 +257,7 @@ public final class Replica {
         .setCommitted(disk.committed())
         .setLast(disk.last())
         .setHorizon(horizon)
+        .setUnvouchedFrom(unvouchedFrom)
         .setBytes(disk.bytes())
         .build();
   }
@@ -244,6 +285,7 @@ public final class Replica {
     }
     long committed = Math.max(disk.committed(), start.getCommitted());
     history = theirs;
+    unvouchedFrom = start.getUnvouchedFrom();
     shortRecords = new ShortRecords(start.getShortKeys());
     // It has all that its own last term acknowledged, having been a member.
     slightGaps =
@@ -438,6 +480,7 @@ public final class Replica {
         .addAllRuins(ruins.list())
         .setSlightGaps(slightGaps && hasGaps())
         .setHorizon(horizon)
+        .setUnvouchedFrom(unvouchedFrom)
         .setInDoubt(inDoubt)
         .build()
         .toByteString();

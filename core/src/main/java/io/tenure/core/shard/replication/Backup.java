@@ -72,7 +72,7 @@ public final class Backup {
     for (int index = 0; index < batch.getRunsCount(); index++) {
       Prefetcher.ahead(batch.getRunsList(), index, runs -> lookahead.forFollowing(runs, replicas));
       ShardRun run = batch.getRuns(index);
-      needsSync |= run.hasStart() || run.getEntriesCount() > 0;
+      needsSync |= run.hasStart() || run.getEntriesCount() > 0 || run.getUnvouchedFrom() > 0;
       remarks.add(take(run));
       tables[index] = ShardId.unpack(run.getShard()).table();
     }
@@ -151,6 +151,7 @@ public final class Backup {
       ports.probe().count("shard_tail_in_parts");
     }
     disk.commit(run.getCommitted());
+    replica.vouchBefore(run.getUnvouchedFrom());
     replica.raiseHorizon(run.getHorizon());
     MemoryState memory = placementCheck.memory();
     long has = asksFirst(run) ? disk.last() : 0;

@@ -16,6 +16,7 @@ final class BackupProgress {
    *
    * @param after the position that its entries follow
    * @param through the position synced, or -1 if the run needed no sync
+   * @param unvouchedFrom what it raises that position to; 0 if it does not
    * @param toComplete whether it was written for a complete member
    * @param question the last read whose confirmation was asked for before the run was sent
    * @param work its part of the link's {@link Arrears}
@@ -26,11 +27,12 @@ final class BackupProgress {
       boolean starts,
       long after,
       long through,
+      long unvouchedFrom,
       boolean toComplete,
       long question,
       long work) {
     boolean syncs() {
-      return through >= 0;
+      return through >= 0 || unvouchedFrom > 0;
     }
 
     /** Whether nobody waits for its answer any more. */
@@ -58,6 +60,8 @@ final class BackupProgress {
   private long toldCommitted;
   private long committedAtTick;
   private long toldHorizon;
+  private long toldUnvouched;
+  private long unvouchedFrom;
   private long latestBatch;
   private boolean complete;
   private String objection = "";
@@ -79,6 +83,8 @@ final class BackupProgress {
     shard = primary.replica().id.packed();
     sent = start.getCommitted();
     toldHorizon = start.getHorizon();
+    unvouchedFrom = start.getUnvouchedFrom();
+    toldUnvouched = unvouchedFrom;
     link.retain();
     wake();
   }
@@ -89,6 +95,11 @@ final class BackupProgress {
 
   long synced() {
     return synced;
+  }
+
+  /** As its disk has it, once it has joined. */
+  long unvouchedFrom() {
+    return unvouchedFrom;
   }
 
   long answered() {
@@ -145,6 +156,7 @@ final class BackupProgress {
         || !started
         || sent < primary.tail().last()
         || toldHorizon < primary.replica().horizon()
+        || toldUnvouched < primary.replica().unvouchedFrom()
         || !complete
         || !objection.isEmpty()
         || memory != MemoryState.MEMORY_ROOMY) {
@@ -166,6 +178,10 @@ final class BackupProgress {
       toldHorizon = primary.replica().horizon();
       run.setHorizon(toldHorizon);
     }
+    if (toldUnvouched < primary.replica().unvouchedFrom()) {
+      toldUnvouched = primary.replica().unvouchedFrom();
+      run.setUnvouchedFrom(toldUnvouched);
+    }
     long after = sent;
     long last = asksFirst && synced < 0 ? after : tail.last();
     int bytes = addEntries(run, after, last, complete, room);
@@ -180,7 +196,15 @@ final class BackupProgress {
     unsentWork -= work;
     long through = run.hasStart() || sent > after ? sent : -1;
     return new Sent(
-        this, attempt, run.hasStart(), after, through, complete, primary.questions(), work);
+        this,
+        attempt,
+        run.hasStart(),
+        after,
+        through,
+        run.getUnvouchedFrom(),
+        complete,
+        primary.questions(),
+        work);
   }
 
   /** A link keeps no entries while it waits, or a host's many links could fill its heap. */
@@ -190,6 +214,7 @@ final class BackupProgress {
       return run.build();
     }
     run.setCommitted(primary.tail().committed()).setHorizon(toldHorizon);
+    run.setUnvouchedFrom(earlier.unvouchedFrom());
     if (earlier.starts()) {
       run.setStart(start);
     }
@@ -199,6 +224,7 @@ final class BackupProgress {
       // Later runs would be turned away for good, and block the link for every other shard.
       attempt++;
       started = synced >= 0;
+      toldUnvouched = unvouchedFrom;
       sent = Math.max(synced, start.getCommitted());
     }
     return run.build();
@@ -251,6 +277,7 @@ final class BackupProgress {
     if (!wasHeard && sent < primary.tail().last()) {
       wake();
     }
+    unvouchedFrom = Math.max(unvouchedFrom, run.unvouchedFrom());
     answered = Math.max(answered, run.question());
     if (batch >= latestBatch) {
       latestBatch = batch;

@@ -116,6 +116,7 @@ public final class Outbox {
       store.sync(
           () -> {
             ownArrears.clear(lot);
+            marks.forEach(Primary.SyncMark::logged);
             // On a backup, damage to a write and its mark looks like a power cut's. Not so here.
             store.seal(
                 () -> {

@@ -114,6 +114,11 @@ public final class Primaries {
       if (state.getRecovering() && state.getGivenUpIn() > 0) {
         replica.forgoSlightGaps();
       }
+      if (state.getRecovering()) {
+        // Its tail may be cut, and this host may have led the shard all along.
+        resign(shard.packed());
+        replica.dropUnvouched();
+      }
       enter(replica, term);
     }
     Primary primary = byShard.get(shard.packed());
@@ -183,6 +188,11 @@ public final class Primaries {
 
   /** An older primary acknowledges a record before its backups have heard of the commit. */
   boolean tailsAreUnacknowledged() {
+    return controller.clusterRuns(Release.V0_3_1);
+  }
+
+  /** An older backup would answer without keeping the word. */
+  boolean membersVouch() {
     return controller.clusterRuns(Release.V0_3_1);
   }
 

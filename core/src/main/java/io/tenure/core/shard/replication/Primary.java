@@ -7,6 +7,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Need;
 import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.Replica;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.store.Store;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * This host as one shard's primary, through consecutive terms. An entry commits when the term is
  * open and every member has synced it. Until a new term opens, changes and reads are held.
+ *
+ * <p>A whole record commits only once every member has also synced the word that all have it. So a
+ * rebuild's survivor can tell it from one that the others may have gone on without.
  */
 final class Primary {
   private static final int MAX_READS = 16_384;
@@ -46,9 +50,14 @@ final class Primary {
   private static final int HANDLE_BITS = 20;
 
   /** What this host's own sync, begun now, will prove. */
-  record SyncMark(Primary primary, long term, long last) {
+  record SyncMark(Primary primary, long term, long last, long unvouchedFrom) {
+    /** It is in the log, and has yet to be sealed. */
+    void logged() {
+      primary.logged(this);
+    }
+
     void reached() {
-      primary.synced(term, last);
+      primary.synced(this);
     }
   }
 
@@ -68,6 +77,8 @@ final class Primary {
   private boolean resigned;
   private long syncedTerm;
   private long synced;
+  private long logged;
+  private long syncedUnvouched;
   private boolean syncDue;
   private long questions;
 
@@ -133,7 +144,7 @@ final class Primary {
     if (isShortHanded() && host.tailsAreUnacknowledged()) {
       replica.shortRecords().addTail(next.getNumber(), replica.disk());
     }
-    TermStart start = replica.lead(next.getNumber(), isShortHanded());
+    TermStart start = replica.lead(next.getNumber(), isShortHanded(), mustVouch());
     termStartsAfter = start.getLast();
     retireBackups();
     for (ShardMember member : next.getMembersList().subList(1, next.getMembersCount())) {
@@ -141,6 +152,11 @@ final class Primary {
     }
     followBound();
     syncSoon();
+  }
+
+  /** Only a shard of three can go on without a member, and a rebuild keeps no directory. */
+  private boolean mustVouch() {
+    return term.getReplicas() > 2 && replica.id.table() != ShardId.DIRECTORY && host.membersVouch();
   }
 
   /** Returns its size with every body. Of a large one, only damage that is known is refused. */
@@ -371,7 +387,7 @@ final class Primary {
 
   SyncMark mark() {
     syncDue = false;
-    return new SyncMark(this, term.getNumber(), tail.last());
+    return new SyncMark(this, term.getNumber(), tail.last(), replica.unvouchedFrom());
   }
 
   boolean canCommit() {
@@ -389,11 +405,15 @@ final class Primary {
       answered = Math.min(answered, backup.answered());
     }
     long before = tail.committed();
-    while (open && tail.committed() < everywhere) {
+    while (open && tail.committed() < everywhere && isVouchedFor(tail.committed() + 1)) {
       commitFirst();
     }
     if (open && tail.committed() > before) {
       host.committed(replica.id, term.getNumber(), tail.committed());
+    }
+    long loggedEverywhere = syncedOnBackupsThrough(logged);
+    if (open && tail.committed() < loggedEverywhere && !isVouchedFor(tail.committed() + 1)) {
+      vouchBefore(loggedEverywhere + 1);
     }
     while (open && questions - reads.size() < answered) {
       reads.remove().complete(Done.DONE);
@@ -406,6 +426,26 @@ final class Primary {
       lastHandle = Math.max(lastHandle + 1, term.getNumber() << HANDLE_BITS);
       handle = new LiveHandle(this, lastHandle);
       host.announce(handle);
+    }
+  }
+
+  private boolean isVouchedFor(long position) {
+    if (replica.unvouchedFrom() == 0
+        || (position > termStartsAfter && !tail.at(position).mayBeWhole)) {
+      return true;
+    }
+    for (BackupProgress backup : backups) {
+      if (backup.unvouchedFrom() <= position) {
+        return false;
+      }
+    }
+    return position < syncedUnvouched;
+  }
+
+  private void vouchBefore(long position) {
+    if (replica.vouchBefore(position)) {
+      backups.forEach(BackupProgress::wake);
+      syncSoon();
     }
   }
 
@@ -452,6 +492,10 @@ final class Primary {
     if (nextHorizon > replica.horizon() || tail.committed() > nextHorizon) {
       considerHorizon();
     }
+    if (open && replica.unvouchedFrom() == 0 && mustVouch()) {
+      // The cluster's last host has been upgraded within this term.
+      vouchBefore(tail.last() + 1);
+    }
     backups.forEach(BackupProgress::tick);
     if (!resigned) {
       followBound();
@@ -481,7 +525,11 @@ final class Primary {
   }
 
   long syncedEverywhere() {
-    long everywhere = synced;
+    return syncedOnBackupsThrough(synced);
+  }
+
+  private long syncedOnBackupsThrough(long limit) {
+    long everywhere = limit;
     for (BackupProgress backup : backups) {
       everywhere = Math.min(everywhere, backup.synced());
     }
@@ -522,14 +570,24 @@ final class Primary {
     }
   }
 
-  private void synced(long inTerm, long last) {
-    if (inTerm < syncedTerm) {
+  private void logged(SyncMark mark) {
+    if (mark.term() == term.getNumber()) {
+      logged = mark.last();
+      syncedUnvouched = mark.unvouchedFrom();
+      if (replica.unvouchedFrom() > 0) {
+        advance();
+      }
+    }
+  }
+
+  private void synced(SyncMark mark) {
+    if (mark.term() < syncedTerm) {
       // A term without backups syncs twice, so the next one's sync may overtake it.
       return;
     }
-    synced = last;
-    if (syncedTerm != inTerm) {
-      syncedTerm = inTerm;
+    synced = mark.last();
+    if (syncedTerm != mark.term()) {
+      syncedTerm = mark.term();
       membersChanged();
     }
   }

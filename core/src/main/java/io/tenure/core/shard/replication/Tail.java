@@ -57,6 +57,9 @@ final class Tail {
     /** Whether a member that is incomplete must be sent the whole record, and not just a head. */
     final boolean needsBody;
 
+    /** Whether any member may have it as a whole record. */
+    final boolean mayBeWhole;
+
     private final int size;
     private final Need need;
     private @Nullable Async<Done> result;
@@ -67,6 +70,7 @@ final class Tail {
     private Change(@Nullable ShardEntry entry, boolean needsBody, int size, Need need) {
       this.entry = entry;
       this.needsBody = needsBody;
+      mayBeWhole = entry == null || needsBody || entry.getKind() == ShardEntry.Kind.PUT;
       this.need = need;
       this.size = size;
     }
