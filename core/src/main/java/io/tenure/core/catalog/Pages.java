@@ -2,6 +2,7 @@ package io.tenure.core.catalog;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.port.Ports;
@@ -147,11 +148,14 @@ public final class Pages {
         servedShards.shardCount(),
         List.copyOf(objects.values()),
         directory,
-        needed());
+        needed(chains));
   }
 
-  /** Each joined cluster, and enough of each directory list to meet every majority of it. */
-  private List<Quorum> needed() {
+  /**
+   * Each joined cluster, enough of each directory list to meet every majority of it, and each
+   * holder of names that the directory may have lost.
+   */
+  private List<Quorum> needed(List<ListChain> chains) {
     var needed = new LinkedHashSet<Quorum>();
     configView.joined().forEach(seat -> needed.add(new Quorum(List.of(seat.getId()), 1)));
     Gone gone = configView.losses().gone();
@@ -160,7 +164,28 @@ public final class Pages {
           list.getMembersList().stream().filter(member -> !gone.isAbandoned(member)).toList();
       needed.add(new Quorum(left, Math.min(left.size(), (list.getMembersCount() + 1) / 2)));
     }
+    long lostIn = configView.losses().anyEntryLostIn();
+    for (ListChain chain : chains) {
+      if (!isInDirectory(chain, lostIn)) {
+        configView.unfinished(chain).stream()
+            .filter(list -> !list.getAbandoned())
+            .forEach(list -> needed.add(new Quorum(List.of(ConfigView.holder(list)), 1)));
+      }
+    }
     return List.copyOf(needed);
+  }
+
+  /** The handover that follows a rebuild enters each of the seat's names again. */
+  private boolean isInDirectory(ListChain chain, long lostIn) {
+    int seat = chain.getSubject();
+    return configView.seat(seat).getJoinedVersion() >= lostIn
+        || Rebuilds.alongHeirs(configView.group().configuration(), seat).stream()
+            .filter(rebuild -> rebuild.getVersion() >= lostIn)
+            .anyMatch(
+                rebuild ->
+                    configView.unfinished(chain).stream()
+                        .map(list -> configView.seat(ConfigView.holder(list)))
+                        .allMatch(holder -> holder.getJoinedVersion() >= rebuild.getVersion()));
   }
 
   private Stream<KeeperList> directoryLists() {

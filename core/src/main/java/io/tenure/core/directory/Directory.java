@@ -6,6 +6,7 @@ import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
@@ -78,13 +79,37 @@ public final class Directory {
           }
           return proposer.resolve();
         };
-    return (lostIn == 0 ? Async.of(0) : finder.find(tableOf(name), idOf(name), lostIn))
+    return (lostIn == 0 ? Async.of(0) : find(name, lostIn, way))
         .then(
             seat ->
                 seat == 0
                     ? resolve(name, proposal, way, 1, 0)
                     : Async.of(
                         DirectoryEntry.newBuilder().setFirstHome(seat).setDecided(true).build()));
+  }
+
+  /** A name that has been entered since the loss needs no seat that is silent. */
+  private Async<Integer> find(
+      String name, long lostIn, Function<Proposer, Async<DirectoryEntry>> way) {
+    return finder
+        .find(tableOf(name), idOf(name), lostIn)
+        .recover(
+            refusal ->
+                resolve(name, 0, way, 1, 0)
+                    .handle(
+                        entry ->
+                            entry.getFirstHome() != 0
+                                ? Async.of(entry.getFirstHome())
+                                : Async.refused(refusal),
+                        _ -> Async.refused(refusal)));
+  }
+
+  /** Enters a name that the seat has a record of, if its entry may have been lost. */
+  public Async<Done> restore(int table, String id, int seat) {
+    String name = name(table, id);
+    return configView.minted(id).isPresent() || configView.losses().entryLostIn(name) == 0
+        ? Async.DONE
+        : resolve(name, seat, Proposer::resolve, 1, 0).map(_ -> Done.DONE);
   }
 
   /** As {@link #resolve} without a proposal, by a ballot higher than the one that was promised. */

@@ -105,7 +105,7 @@ public final class ObjectService {
 
     var arrivals = new Arrivals(ports.probe(), configView, rpc, records, directory);
     var survey = new Survey(configView, rpc, records, owners, new Placements(layout));
-    records.settleDoubtsWith(new Verification(ports.probe(), configView, survey));
+    records.settleDoubtsWith(new Verification(ports.probe(), configView, survey, directory));
     directory.findLostEntriesWith(new LostEntries(configView, survey));
     var salvage = new Salvage(ports.probe(), configView, records, directory, survey);
     new Departures(

@@ -264,7 +264,8 @@ public final class Heir implements SeatRecords.Inheritance {
         return Async.DONE;
       }
       probe.count("handover_inherited");
-      boolean hasState = judged.getKind() == Head.Kind.HELD || judged.equals(found);
+      boolean hasState =
+          judged.getKind() == Head.Kind.HELD || judged.getCarrying() == Head.Kind.HELD;
       return record.change(
           terms.onward().apply(inherited(judged).build()).toBuilder(),
           hasState ? answer.getBody() : ByteString.EMPTY);

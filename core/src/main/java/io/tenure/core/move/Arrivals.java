@@ -144,8 +144,8 @@ public final class Arrivals {
   /** Installs an object with no owner, unless the record already has it. */
   Async<Done> install(SeatRecord record, Transfer transfer, EraFence fence) {
     fence.check();
-    if (Salvage.mayBeLost(record)) {
-      throw Refusals.unavailable("an abandoned cluster may have had a later state");
+    if (record.afterLoss() && transfer.isNewerThan(record.head())) {
+      throw Refusals.unavailable("records that were lost may have had a later state");
     }
     Async<Done> installed =
         transfer.isNewerThan(record.head())

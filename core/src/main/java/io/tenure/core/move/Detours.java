@@ -154,11 +154,12 @@ public final class Detours {
     ports.probe().count("search_surveyed_seats");
     var result = new Async<Finding>();
     underWay.put(name, result);
-    survey
-        .askOthers(name.table(), name.id(), block.lead().seat(), block.stranded())
+    Async<Survey.Sightings> asked =
+        survey.askOthers(name.table(), name.id(), block.lead().seat(), block.stranded());
+    asked.always(() -> underWay.remove(name));
+    asked
         .map(
             sightings -> {
-              underWay.remove(name);
               Lead best = block.lead().orLater(sightings.lead());
               return remember(name, new Finding(block, best, sightings.doubt(), nowNanos()));
             })

@@ -1,18 +1,21 @@
 package io.tenure.core.move;
 
 import io.tenure.core.config.change.Rebuilds;
+import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.Seat;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Finds out whether a record from before a rebuild is still the object. If it had left, the seat
@@ -23,43 +26,59 @@ public final class Verification implements Doubt.Judge {
   private final Probe probe;
   private final ConfigView configView;
   private final Survey survey;
+  private final Directory directory;
 
-  public Verification(Probe probe, ConfigView configView, Survey survey) {
+  public Verification(Probe probe, ConfigView configView, Survey survey, Directory directory) {
     this.probe = probe;
     this.configView = configView;
     this.survey = survey;
+    this.directory = directory;
   }
 
   @Override
-  public Async<Doubt.Verdict> hear(int table, int seat, String id) {
-    return survey
-        .ask(table, id, Peek.newBuilder().setCandidates(true).build(), other -> other != seat)
+  public Async<Doubt.Verdict> hear(int table, int seat, String id, Doubt met) {
+    // The rebuild may have lost the name's entry, and nobody else would make it again.
+    Async<Done> entered =
+        met.candidate().getKind() == Head.Kind.NONE
+            ? Async.DONE
+            : directory.restore(table, id, seat);
+    Peek candidates = Peek.newBuilder().setCandidates(true).build();
+    return entered
+        .then(_ -> survey.ask(table, id, candidates, other -> other != seat))
         .map(
             others ->
                 doubt ->
-                    neverCame(seat, doubt, others)
-                        ? doubt.candidate()
+                    mustStayBlank(table, seat, id, doubt, others)
+                        ? Head.getDefaultInstance()
                         : verdict(table, id, doubt, others));
   }
 
-  /** A pointer here would then be on no trail, and so outlast the object's other records. */
-  private static boolean neverCame(int seat, Doubt doubt, Survey.Sightings others) {
-    return doubt.candidate().getKind() == Head.Kind.NONE
+  /**
+   * Where records may have been lost, a pointer must not hide that: {@link Salvage} goes by the
+   * lack of a record. Elsewhere a blank needs one only to turn away a state that is still carried
+   * for it. Any other would be on no trail, and so outlast the object's other records.
+   */
+  private boolean mustStayBlank(
+      int table, int seat, String id, Doubt doubt, Survey.Sightings others) {
+    boolean isBlank = doubt.candidate().getKind() == Head.Kind.NONE;
+    if (configView.losses().mayHaveTaken(table, seat, id)) {
+      return isBlank
+          || later(doubt.candidate(), others)
+              .filter(each -> leadsTo(seat, each.head()))
+              .isPresent();
+    }
+    return isBlank
         && others.all().stream()
-            .allMatch(other -> other.refusal() == null && !pointsTo(seat, other.head()));
+            .allMatch(other -> other.refusal() == null && !leadsTo(seat, other.head()));
   }
 
-  private static boolean pointsTo(int seat, Head head) {
+  private static boolean leadsTo(int seat, Head head) {
     return head.getKind() == Head.Kind.MOVED && head.getMovedTo() == seat;
   }
 
   private Head verdict(int table, String id, Doubt doubt, Survey.Sightings others) {
     Head candidate = doubt.candidate();
-    Survey.Sighting later =
-        others
-            .latest()
-            .filter(each -> each.head().getGeneration() > candidate.getGeneration())
-            .orElse(null);
+    Survey.Sighting later = later(candidate, others).orElse(null);
     // A later pointer may lead back here, and the object may have gone on again.
     if (later == null || later.head().getKind() == Head.Kind.MOVED) {
       requireAllAnswered(doubt, others.all());
@@ -67,21 +86,50 @@ public final class Verification implements Doubt.Judge {
     if (later != null) {
       probe.count("rebuild_record_outdated");
       Head pointer = pointerTo(later);
-      boolean isNews = pointer.getGeneration() > candidate.getGeneration() || holds(candidate);
+      boolean isNews =
+          pointer.getGeneration() > candidate.getGeneration()
+              || holds(candidate)
+              || (mayBeUnmade(candidate, others)
+                  && pointer.getGeneration() == candidate.getGeneration());
       return isNews ? pointer : candidate;
     }
-    if (!holds(candidate)) {
+    if (!holds(candidate) && !mayBeUnmade(candidate, others)) {
       return candidate;
     }
     probe.count("rebuild_record_verified");
-    requireNoneLost(table, id, doubt, others.all());
-    if (!doubt.isTrusted()) {
+    // A receiver that has lost records will say so itself.
+    requireNoneLost(
+        table,
+        id,
+        doubt,
+        others.all().stream().filter(each -> !leadsTo(each.seat(), candidate)).toList());
+    boolean mayHaveArrived =
+        others.all().stream()
+            .anyMatch(each -> leadsTo(each.seat(), candidate) && each.refusal() != null);
+    if (!doubt.isTrusted() || mayHaveArrived) {
       // Inheriting raises it past every forgotten grant.
       return candidate;
     }
     // An older copy may have missed whole moves.
     int era = configView.group().configuration().getEra();
     return candidate.toBuilder().setGeneration(Epochs.generationOfEra(era)).build();
+  }
+
+  /** The record that shows the candidate to be outdated. */
+  private static Optional<Survey.Sighting> later(Head candidate, Survey.Sightings others) {
+    long from = candidate.getGeneration() + (mayBeUnmade(candidate, others) ? 0 : 1);
+    return others.latest().filter(each -> each.head().getGeneration() >= from);
+  }
+
+  /**
+   * Whether it is a departure that its receiver knows nothing of. Only the survivors may have
+   * logged it, and the others may then have sent the object elsewhere at that very generation.
+   */
+  private static boolean mayBeUnmade(Head candidate, Survey.Sightings others) {
+    return candidate.getCarrying() != Head.Kind.NONE
+        && others.all().stream()
+            .filter(each -> leadsTo(each.seat(), candidate))
+            .allMatch(each -> each.head().getGeneration() < candidate.getGeneration());
   }
 
   /** Whether it says that the object, alive or deleted, is here. */

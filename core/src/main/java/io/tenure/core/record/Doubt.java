@@ -20,7 +20,7 @@ public record Doubt(Head candidate, List<Rebuild> rebuilds) {
 
   /** Reaches a verdict by asking other seats, so it runs outside the record's turn. */
   public interface Judge {
-    Async<Verdict> hear(int table, int seat, String id);
+    Async<Verdict> hear(int table, int seat, String id, Doubt met);
   }
 
   /** Whether an operator has said to go on from the survivors' copies. */

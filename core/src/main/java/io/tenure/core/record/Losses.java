@@ -126,6 +126,25 @@ public final class Losses {
     return Math.max(loss == null ? 0 : loss.getVersion(), entrySince(name));
   }
 
+  /** The latest version that may have lost any directory entry; 0 if none did. */
+  public long anyEntryLostIn() {
+    Stream<Long> writtenOff =
+        configuration().getWriteOffsList().stream()
+            .filter(each -> each.getTable() == ShardId.DIRECTORY)
+            .map(WriteOff::getVersion);
+    Stream<Long> onlyCopies =
+        configuration().getLossesList().stream()
+            .filter(
+                loss ->
+                    loss.getTablesList().stream()
+                        .anyMatch(
+                            lost ->
+                                lost.getTable() == ShardId.DIRECTORY
+                                    && lost.getKeptAloneCount() > 0))
+            .map(ShardLoss::getVersion);
+    return Stream.concat(writtenOff, onlyCopies).reduce(0L, Math::max);
+  }
+
   /**
    * The version from which votes on the name count. A write-off voids those that survive it too:
    * too few keepers have them for every ballot to meet one, so they could contradict a later

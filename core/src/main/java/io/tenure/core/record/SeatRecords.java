@@ -65,7 +65,7 @@ public final class SeatRecords {
   private final ClusterRpc rpc;
   private final Inheritance inheritance;
   private Consumer<SeatRecord> changeListener = record -> {};
-  private Doubt.Judge judge = (_, _, _) -> Async.refused(Refusals.superseded());
+  private Doubt.Judge judge = (_, _, _, _) -> Async.refused(Refusals.superseded());
 
   public SeatRecords(ConfigView configView, ClusterRpc rpc, Inheritance inheritance) {
     this.configView = configView;
@@ -214,7 +214,8 @@ public final class SeatRecords {
     }
     Function<Doubt.Verdict, Async<T>> turn =
         verdict -> inherited(served, seat, id, terms.with(verdict), purpose, work);
-    return unlessInDoubt(_ -> true, turn, _ -> judge.hear(served.table(), seat, id).then(turn));
+    return unlessInDoubt(
+        _ -> true, turn, met -> judge.hear(served.table(), seat, id, met).then(turn));
   }
 
   /** Takes a turn that ends, having changed nothing, if it meets a doubt that matters. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
+import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.core.catalog.Pages;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.record.Key;
@@ -16,6 +18,7 @@ import io.tenure.core.wire.Bequest;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.CopyRequest;
+import io.tenure.core.wire.PageRequest;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Empty;
@@ -234,6 +237,133 @@ class RebuildTest {
     var after = new HashMap<String, String>();
     IDS.forEach(id -> after.put(id, stage.get("a", "inventory", id)));
     assertThat(after).containsValue("old").containsAllEntriesOf(shown);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWriteOrDeleteThatAGrantShowedAsNotMadeStaysSo(boolean survivorLeads) {
+    begin(3, "a", "b");
+    Machine<Node> primary = primaryOfFirstShard(INVENTORY);
+    survivor = primary;
+    survivor = survivorLeads ? primary : others().getFirst();
+    List<String> ids = IDS.stream().filter(id -> Ids.shard(Ids.hash(id), 2) == 0).toList();
+    ids.forEach(id -> stage.put("a", "inventory", id, "old"));
+    List<Holding> held = ids.stream().map(id -> stage.hold("a", "inventory", id)).toList();
+    SimNetwork.Fault unsent =
+        stage.world.network().drop(f -> f.body() instanceof ShardBatch && !f.to().equals(survivor));
+    stage.client("a").delete(held.getFirst());
+    held.stream().skip(1).forEach(holding -> stage.client("a").write(holding, "new"));
+    stage.world.runFor(Duration.ofMillis(20));
+    stage.killClient("a");
+    if (!survivorLeads) {
+      // The third host, which lacks the calls, will lead.
+      primary.powerOff();
+      primary.start();
+      stage.run(3);
+    }
+    goAway();
+    unsent.heal();
+    stage.run(20);
+    assertThat(ids).hasSizeGreaterThan(1);
+    assertThat(ids).allMatch(id -> stage.get("a", "inventory", id).equals("old"));
+    rebuild();
+
+    assertThat(ids).allMatch(id -> stage.get("a", "inventory", id).equals("old"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDepartureThatTheOthersDroppedIsNotCompleted(boolean deleted) {
+    begin(3, "a", "b", "c");
+    survivor = primaryOfFirstShard(INVENTORY);
+    IDS.forEach(id -> stage.put("a", "inventory", id, "old"));
+    if (deleted) {
+      IDS.forEach(id -> stage.await(stage.client("a").delete(stage.hold("a", "inventory", id))));
+    }
+    List<String> ids = dropDeparturesToC();
+    ids.forEach(
+        id -> stage.await(stage.client("b").write(stage.hold("b", "inventory", id), "new")));
+    rebuild();
+    stage.run(50);
+
+    Claim claim = Claim.FAIL.orCreate();
+    assertThat(ids)
+        .allMatch(
+            id ->
+                stage.refusal(stage.client("c").activate("inventory", id, claim))
+                    == ErrorCode.OWNED);
+  }
+
+  @Test
+  void norIfTheObjectMayHaveLeftForALostCluster() {
+    begin(3, "a", "b", "c");
+    survivor = primaryOfFirstShard(INVENTORY);
+    IDS.forEach(id -> stage.put("a", "inventory", id, "old"));
+    List<String> ids = dropDeparturesToC();
+    ids.forEach(id -> stage.put("b", "inventory", id, "new"));
+    stage.darken("b");
+    stage.retire("c", "b", "c");
+    stage.abandon("c", "b");
+    rebuild();
+    stage.run(50);
+
+    assertThat(stage.refusal(claim("c", "inventory", ids.getFirst())))
+        .isIn(ErrorCode.UNAVAILABLE, ErrorCode.LOST);
+  }
+
+  @Test
+  void aStateThatItsSenderStillCarriesDoesNotReplaceALostOne() {
+    begin(4, "a", "b");
+    IDS.forEach(id -> stage.put("b", "inventory", id, "old"));
+    goAway();
+    stage.drop(ClusterRequest.KindCase.RECEIVED, (from, to) -> true);
+    IDS.forEach(id -> stage.put("a", "inventory", id, "new"));
+    rebuild();
+    giveUp();
+
+    assertThat(IDS).allMatch(id -> stage.refusal(claim("a", "inventory", id)) == ErrorCode.LOST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theNamesOfALoneClusterAreListedOnceStrandedOrTheListSaysThatItIsShort(boolean handedOver) {
+    stage = new Stage(3, List.of("a"), "b", "c");
+    survivor = stage.group.hosts("a").getFirst();
+    IDS.forEach(id -> stage.put("a", "inventory", id, "sword"));
+    if (!handedOver) {
+      stage.world.network().drop(f -> f.body() instanceof ShardBatch && f.from().equals(survivor));
+    }
+    rebuild();
+    stage.run(60);
+    stage.group.change("a", new Change.Inject(List.of("a", "b", "c"), false, null));
+    stage.run(60);
+    stage.darken("a");
+    stage.retire("b", "a", "b");
+    stage.run(30);
+
+    Pages pages = stage.group.node("b").objects().pages();
+    Pages.Sources sources = pages.sources("inventory");
+    List<Integer> silent =
+        sources.objects().stream()
+            .filter(source -> source.cluster().equals("a"))
+            .map(Pages.Source::seat)
+            .toList();
+    assertThat(
+            Objects.requireNonNull(sources.needed()).stream().allMatch(q -> q.holdsWithout(silent)))
+        .isEqualTo(handedOver);
+    if (handedOver) {
+      int seat =
+          sources.directory().stream()
+              .filter(each -> each.cluster().equals("b"))
+              .findAny()
+              .orElseThrow()
+              .seat();
+      var all = PageRequest.newBuilder().setEndHash(Pages.HASH_END).build();
+      assertThat(stage.await(pages.read("inventory", seat, true, all)).objects())
+          .extracting(ObjectInfo::id)
+          .containsExactlyInAnyOrderElementsOf(IDS);
+      assertThat(stage.refusal(claim("b", "inventory", "p0"))).isEqualTo(ErrorCode.STRANDED);
+    }
   }
 
   @Test
@@ -533,6 +663,31 @@ class RebuildTest {
             .network()
             .drop(flight -> flight.body() instanceof ShardBatch && flight.to().equals(survivor));
     stage.world.after(Duration.ofSeconds(1), deaf::heal);
+  }
+
+  /** The survivor logs departures that no other member gets, and goes away. Gives their names. */
+  private List<String> dropDeparturesToC() {
+    SimNetwork.Fault unsent =
+        stage
+            .world
+            .network()
+            .drop(flight -> flight.body() instanceof ShardBatch && flight.from().equals(survivor));
+    List<String> ids = IDS.stream().filter(id -> Ids.shard(Ids.hash(id), 2) == 0).toList();
+    ids.forEach(id -> stage.client("c").activate("inventory", id, Claim.FAIL.orCreate()));
+    stage.world.runFor(Duration.ofMillis(250));
+    stage.killClient("c");
+    SimNetwork.Fault unasked =
+        stage.drop(ClusterRequest.KindCase.FETCH, (from, to) -> from.equals("c"));
+    goAway();
+    stage.run(20);
+    unsent.heal();
+    unasked.heal();
+    return ids;
+  }
+
+  private Machine<Node> primaryOfFirstShard(int table) {
+    var state = stage.group.node("a").shards().map().state(new ShardId(table, 0));
+    return stage.group.host("a/" + Objects.requireNonNull(state).getOpen().getMembers(0).getHost());
   }
 
   private void goAway() {
