@@ -255,6 +255,7 @@ class RebuildTest {
     held.stream().skip(1).forEach(holding -> stage.client("a").write(holding, "new"));
     stage.world.runFor(Duration.ofMillis(20));
     stage.killClient("a");
+    SimNetwork.Fault untold = stage.world.network().drop(f -> f.body() instanceof ShardBatch);
     if (!survivorLeads) {
       // The third host, which lacks the calls, will lead.
       primary.powerOff();
@@ -263,6 +264,7 @@ class RebuildTest {
     }
     goAway();
     unsent.heal();
+    untold.heal();
     stage.run(20);
     assertThat(ids).hasSizeGreaterThan(1);
     assertThat(ids).allMatch(id -> stage.get("a", "inventory", id).equals("old"));
