@@ -10,7 +10,7 @@ were lost, and the cluster was rebuilt from the first. It had jpn collect the ol
 
 **Fix.** A departure that its receiver knows nothing of is judged as the object itself would be. Another seat's record at its generation replaces it. If
 there is none, it stands only once every seat has answered and none has lost records. After `--keep-older` it goes on in the new era.
-That covers a tombstone's departure too, which let one name be created in two clusters.
+The same holds for a tombstone's departure. That was thought to let one name be created in two clusters, but a story of it passed before the fix too: a creation raises the generation.
 
 **Not taken.** Dropping such a departure from the tail, as is done for [a write](bug-rebuild-revives-dropped-write.md). Each grant would then need a second sync.
 

@@ -273,27 +273,18 @@ class RebuildTest {
     assertThat(ids).allMatch(id -> stage.get("a", "inventory", id).equals("old"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDepartureThatTheOthersDroppedIsNotCompleted(boolean deleted) {
+  @Test
+  void aDepartureThatTheOthersDroppedIsNotCompleted() {
     begin(3, "a", "b", "c");
     survivor = primaryOfFirstShard(INVENTORY);
     IDS.forEach(id -> stage.put("a", "inventory", id, "old"));
-    if (deleted) {
-      IDS.forEach(id -> stage.await(stage.client("a").delete(stage.hold("a", "inventory", id))));
-    }
     List<String> ids = dropDeparturesToC();
     ids.forEach(
         id -> stage.await(stage.client("b").write(stage.hold("b", "inventory", id), "new")));
     rebuild();
     stage.run(50);
 
-    Claim claim = Claim.FAIL.orCreate();
-    assertThat(ids)
-        .allMatch(
-            id ->
-                stage.refusal(stage.client("c").activate("inventory", id, claim))
-                    == ErrorCode.OWNED);
+    assertThat(ids).allMatch(id -> stage.refusal(claim("c", "inventory", id)) == ErrorCode.OWNED);
   }
 
   @Test
@@ -675,7 +666,7 @@ class RebuildTest {
             .network()
             .drop(flight -> flight.body() instanceof ShardBatch && flight.from().equals(survivor));
     List<String> ids = IDS.stream().filter(id -> Ids.shard(Ids.hash(id), 2) == 0).toList();
-    ids.forEach(id -> stage.client("c").activate("inventory", id, Claim.FAIL.orCreate()));
+    ids.forEach(id -> claim("c", "inventory", id));
     stage.world.runFor(Duration.ofMillis(250));
     stage.killClient("c");
     SimNetwork.Fault unasked =
