@@ -18,6 +18,9 @@ final class Batch {
   private static final int SMALL_BYTES = 32 << 10;
   private static final int AHEAD_BYTES = 256 << 10;
 
+  /** The log's last write, and the address at which the last one with entries ended. */
+  record Written(Parity parity, long entriesEnd) {}
+
   final Segment segment;
   final int offset;
   private ByteBuffer buffer;
@@ -27,6 +30,8 @@ final class Batch {
   private final SequencedMap<Long, Supplier<Frame>> promised = new LinkedHashMap<>();
 
   private int promisedBytes;
+  private boolean hasEntries;
+  private boolean hasMeta;
 
   Batch(Segment segment, int offset, ByteBuffer buffer) {
     this.segment = segment;
@@ -119,6 +124,21 @@ final class Batch {
     segment.file.write(offset, ByteBuffer.wrap(buffer.array(), 0, length), synced);
   }
 
+  /**
+   * Carries on the parity of the write before, if this one only says something of entries that are
+   * in that. Must come before {@link #write}.
+   */
+  void follow(Written before) {
+    if (hasMeta && !hasEntries && end() - before.entriesEnd() < SMALL_BYTES) {
+      parity = before.parity();
+    }
+  }
+
+  /** After {@link #write}. */
+  Written written(@Nullable Written before) {
+    return new Written(parity, hasEntries ? end() : before == null ? 0 : before.entriesEnd());
+  }
+
   /** For another batch, once this one has synced. */
   ByteBuffer buffer() {
     return buffer;
@@ -141,6 +161,8 @@ final class Batch {
   }
 
   private void encode(Frame frame) {
+    hasEntries |= frame.op() == Frame.Op.APPEND;
+    hasMeta |= frame.op() == Frame.Op.META;
     reserve(FrameCodec.bytes(frame.entry()));
     FrameCodec.encode(frame, segment.tag(offset + buffer.position()), buffer);
   }

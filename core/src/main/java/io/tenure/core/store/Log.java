@@ -58,6 +58,7 @@ final class Log {
   private ByteBuffer scratch = ByteBuffer.allocate(0);
   private Runnable onNewSegment = () -> {};
   private @Nullable Segment active;
+  private Batch.@Nullable Written lastWrite;
   private int segmentLimit;
   private long replayFrom;
   private long end;
@@ -359,7 +360,11 @@ final class Log {
       writtenEnd = batch.end();
       long began = ports.scheduler().nowNanos();
       writeBeganNanos = began;
+      if (lastWrite != null && batch.offset > 0) {
+        batch.follow(lastWrite);
+      }
       batch.write(atDisk, segmentLimit, () -> written(began));
+      lastWrite = batch.written(lastWrite);
       atDisk.add(batch);
     }
   }

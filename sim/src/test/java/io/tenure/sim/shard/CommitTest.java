@@ -48,9 +48,10 @@ class CommitTest extends OnSpareHosts {
           Objects.requireNonNull(cluster.primary(shard)).save(bytes("k"), bytes("h"), bytes("b")));
     }
     cluster.world.await(Async.all(saves));
-    // One brings the entries, and the next says that they have committed.
-    assertThat(batches).extracting(ShardBatch::getRunsCount).containsExactly(100, 100, 100, 100);
-    assertThat(batches.subList(2, 4))
+    // One brings the entries, the next vouches for them, and the last says that they have
+    // committed.
+    assertThat(batches).extracting(ShardBatch::getRunsCount).hasSize(6).containsOnly(100);
+    assertThat(batches.subList(2, 6))
         .flatExtracting(ShardBatch::getRunsList)
         .allMatch(run -> run.getEntriesCount() == 0);
 

@@ -31,8 +31,9 @@ final class BackupProgress {
       boolean toComplete,
       long question,
       long work) {
+    /** A run that only vouches is no measure of its member: it follows an answer at once. */
     boolean syncs() {
-      return through >= 0 || unvouchedFrom > 0;
+      return through >= 0;
     }
 
     /** Whether nobody waits for its answer any more. */

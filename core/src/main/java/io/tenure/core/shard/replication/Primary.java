@@ -360,7 +360,8 @@ final class Primary {
     for (BackupProgress backup : backups) {
       longest = Math.max(longest, backup.waitNanos());
     }
-    return longest;
+    // The word that vouches for it stands in the same line again.
+    return replica.unvouchedFrom() > 0 ? 2 * longest : longest;
   }
 
   Async<Done> confirm() {
