@@ -103,7 +103,7 @@ final class Gatekeeper implements HostPolicy {
     repeat = new Coalesced(ports.scheduler(), NOTICE_NANOS, this::notifyLeader);
     waryUntilNanos = ports.scheduler().nowNanos();
     terms = new TermJudge(roster, tables);
-    lender = new Lender(ports, messenger, roster, disk, () -> reservedBytes);
+    lender = new Lender(ports, messenger, roster, disk, () -> reservedBytes, notice::request);
   }
 
   long reservedBytes() {
@@ -243,6 +243,7 @@ final class Gatekeeper implements HostPolicy {
     long now = ports.scheduler().nowNanos();
     // Replicas leave a host that is within two margins of its bound.
     if (!refusedBytes.isEmpty()
+        || !lender.shortTables().isEmpty()
         || tables.all().stream().anyMatch(table -> disk.tightness(table.number()) > 1)) {
       waryUntilNanos = now + WARY_NANOS;
     }
@@ -257,6 +258,7 @@ final class Gatekeeper implements HostPolicy {
               .setCapacityBytes(ports.disk().capacityBytes())
               .setExhausted(exhausted)
               .setWary(wary)
+              .addAllShortTables(lender.shortTables())
               .addAllFullTables(refusedBytes.keySet())
               .build());
     }

@@ -16,6 +16,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -28,6 +30,10 @@ final class Lender {
   /** Twice what one host's primaries may have under way, so a roomy disk never holds them up. */
   private static final long MOST_BYTES = 128 << 20;
 
+  private static final long SHORTAGE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private record Denial(long bytes, long atNanos) {}
+
   private record Borrower(Peer process, int table) {}
 
   private record Lent(long request, long bytes, long atNanos) {}
@@ -38,18 +44,26 @@ final class Lender {
   private final OwnDisk disk;
   private final LongSupplier reservedBytes;
   private final Map<Borrower, Lent> loans = new LinkedHashMap<>();
+  private final Runnable onShortage;
+  private final Map<Integer, Denial> denials = new TreeMap<>();
   private final Set<Borrower> recalled = new HashSet<>();
 
   /**
    * @param reservedBytes what copies have been promised
    */
   Lender(
-      Ports ports, Messenger messenger, Roster roster, OwnDisk disk, LongSupplier reservedBytes) {
+      Ports ports,
+      Messenger messenger,
+      Roster roster,
+      OwnDisk disk,
+      LongSupplier reservedBytes,
+      Runnable onShortage) {
     this.ports = ports;
     this.messenger = messenger;
     this.roster = roster;
     this.disk = disk;
     this.reservedBytes = reservedBytes;
+    this.onShortage = onShortage;
     messenger.serve(
         RoomRequest.class,
         Messenger.Scope.CLUSTER,
@@ -82,12 +96,31 @@ final class Lender {
     RoomLent.Builder lent = RoomLent.newBuilder().setBytes(bytes);
     Rule rule = disk.excluding(table, reserved + room + 1, 0);
     if (rule != null && bytes < wanted && request.getWantedBytes() > room / 2) {
+      if (denials.put(table, new Denial(request.getWantedBytes(), ports.scheduler().nowNanos()))
+          == null) {
+        onShortage.run();
+      }
       lent.setMostBytes(room / 2)
           .setShortage(
               "%s is too near to breaking '%s' (%s)"
                   .formatted(ports.self(), rule, rule.reading(disk.site(reserved))));
     }
     return lent.build();
+  }
+
+  /**
+   * Those for which it has lately denied room, and still would. No reading of the disk shows that.
+   */
+  Set<Integer> shortTables() {
+    long now = ports.scheduler().nowNanos();
+    denials
+        .entrySet()
+        .removeIf(
+            each ->
+                now - each.getValue().atNanos() > SHORTAGE_NANOS
+                    || disk.roomBytes(each.getKey(), reservedBytes.getAsLong()) / 2
+                        >= each.getValue().bytes());
+    return denials.keySet();
   }
 
   /** What may yet be written for the table, and for those whose bound is no lower. */

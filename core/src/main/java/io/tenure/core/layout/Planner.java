@@ -484,6 +484,7 @@ final class Planner {
       verdicts.add(host.getHeapBytes());
       verdicts.add(host.getDisk().getExhausted());
       verdicts.add(host.getDisk().getFullTablesList());
+      verdicts.add(host.getDisk().getShortTablesList());
       Site site = Terrain.withDisk(Site.of(host.getName(), Map.of()), host);
       for (Rule rule : rules) {
         for (double margin : Terrain.MARGINS) {

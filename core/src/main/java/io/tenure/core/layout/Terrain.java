@@ -185,7 +185,22 @@ public final class Terrain {
       return placement.getUnmet();
     }
     List<String> full = placement.getHostsList().stream().filter(this::exhausted).toList();
-    return full.isEmpty() ? "" : "the disk of " + String.join(" and ", full) + " is full";
+    if (!full.isEmpty()) {
+      return "the disk of " + String.join(" and ", full) + " is full";
+    }
+    List<String> tight =
+        placement.getHostsList().stream()
+            .filter(name -> isShort(name, placement.getTable()))
+            .toList();
+    return tight.isEmpty()
+        ? ""
+        : "the disk of %s is too near its freedisk bound for the larger states"
+            .formatted(String.join(" and ", tight));
+  }
+
+  private boolean isShort(String name, int table) {
+    Host host = hosts.get(name);
+    return host != null && host.surveyed().getDisk().getShortTablesList().contains(table);
   }
 
   /** Why no placement would let the shard take a save just now; empty if some would. */
@@ -223,7 +238,10 @@ public final class Terrain {
   /** Whether the next writes to the table could take the host past what its disk allows. */
   boolean brimming(String name, Table table) {
     Host host = hosts.get(name);
-    return host != null && (exhausted(name) || table.shortOfDisk(host.site(), BRIM));
+    return host != null
+        && (exhausted(name)
+            || isShort(name, table.number())
+            || table.shortOfDisk(host.site(), BRIM));
   }
 
   boolean exhausted(String name) {
@@ -243,7 +261,7 @@ public final class Terrain {
 
   Access access(String name, int table) {
     Host host = hosts.get(name);
-    if (host == null || host.draining() || exhausted(name)) {
+    if (host == null || host.draining() || exhausted(name) || isShort(name, table)) {
       return Access.LEAVING;
     }
     if (!well(name)) {

@@ -1,6 +1,7 @@
 package io.tenure.sim.layout;
 
 import static io.tenure.sim.layout.Rig.BY_RACK;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,8 +50,30 @@ class DiskBurstTest {
     assertThatThrownBy(() -> held.forEach(each -> rig.world.await(client.write(each, state))))
         .hasMessageContaining(RULE);
     rig.world.await(client.write(held.getFirst(), "a small one still fits"));
+    rig.world.runFor(ofSeconds(3));
+    assertThat(rig.status().classes().getLast().conforming()).isZero();
+    assertThat(rig.status().classes().getLast().reasons().getFirst()).contains("h3", "freedisk");
+    rig.host("h3").disk().capacity(512 * MIB);
+    rig.world.runFor(ofSeconds(5));
+    assertThat(rig.status().classes().getLast().conforming()).isEqualTo(24);
 
     assertThat(free.getMin()).isGreaterThan(BOUND);
+  }
+
+  /** A tenth of this bound is less than one state, so no margin moves the replicas. */
+  @Test
+  void replicasLeaveAHostThatHasNoRoomForTheirStates() {
+    Rig spared = Rig.of(4, 4, 8, BY_RACK, "freedisk > 10MiB");
+    spared.host("h3").disk().capacity(24 * MIB);
+    spared.host("h3").restart();
+    spared.settle().populate(16, 10);
+    assertThat(spared.loads()).containsKey("h3");
+    SimClient client = spared.group.client("use");
+    var state = ByteString.copyFrom(new byte[4_000_000]);
+
+    spared.holdAll(client).forEach(each -> spared.world.await(client.write(each, state)));
+
+    assertThat(spared.settle().loads()).doesNotContainKey("h3");
   }
 
   private SimClient clientOf(int objects) {

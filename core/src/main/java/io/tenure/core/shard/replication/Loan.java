@@ -71,13 +71,13 @@ final class Loan {
     if (bytes <= usableBytes()) {
       return null;
     }
-    if (bytes >= deniedBytes) {
-      return new Refusal(
-          ErrorCode.RULES_UNMET, "the replica on " + host + " has no room: " + shortage, 1000);
-    }
     if (bytes >= wantedBytes) {
       wantedBytes = bytes;
       wantedAtNanos = scheduler.nowNanos();
+    }
+    if (bytes >= deniedBytes) {
+      return new Refusal(
+          ErrorCode.RULES_UNMET, "the replica on " + host + " has no room: " + shortage, 1000);
     }
     renew();
     return new Refusal(
