@@ -13,4 +13,4 @@ stops and asks to be run again.
 
 **Cost.** A rebuild skips 2²⁹ positions on average, in place of 2²⁸.
 
-**Test.** `UnknownToTheSurvivorTest.anEarlierRebuild`.
+**Test.** `UnknownToTheSurvivorTest.anEarlierRebuild`, which the [witnesses](bug-rebuild-forgets-retag.md) alone would pass, and `aShardOfItsOwn…`.

@@ -8,12 +8,16 @@ import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.ShardState;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -140,6 +144,28 @@ class UnknownToTheSurvivorTest {
     giveUp(stage, lost);
     assertThat(shown(stage)).isEqualTo("LOST");
     assertThat(stage.get("a", "escrow", "p")).isEqualTo("new");
+  }
+
+  @Test
+  void aShardOfItsOwnThatWasGivenUpMeanwhile() {
+    var stage = Stage.of("a", "b");
+    apply(stage, new ClassSpec("mail", 1, false, List.of()));
+    var shard = new ShardId(3, 0);
+    ShardState state = Objects.requireNonNull(stage.group.node("a").shards().map().state(shard));
+    Machine<Node> lost = stage.group.host("a/" + Terms.hosts(state.getOpen()).getFirst());
+    lost.powerOff();
+    stage.run(5);
+    Machine<Node> working = allBut(stage, lost).getFirst();
+    stage.await(
+        stage.group.persist(() -> working.get().controller().recover(List.of(lost.name()), false)));
+    stage.run(5);
+    giveUp(stage, working);
+
+    rebuildFrom(stage, lost);
+
+    assertThat(lost.get().aftermath().problem()).isNull();
+    assertThat(lost.get().shards().unavailable())
+        .anyMatch(outage -> outage.shard().equals(shard) && outage.lost());
   }
 
   @Test
