@@ -229,6 +229,7 @@ class UnknownToTheSurvivorTest {
   private static void giveUp(Stage stage, Machine<Node> at) {
     stage.await(stage.group.persist(() -> at.get().giveUps().giveUp(null, "", "test", false)));
     stage.killClient("a");
+    stage.client("a");
     stage.run(80);
   }
 
