@@ -6,6 +6,15 @@
 
 **Two causes are gone.** Answers that need no sync were [compared with those that do](bug-unknown-write-shown-short.md), and [a stall was taken for a queue](bug-K22-refused-for-a-stall.md).
 
+Four runs of `repair` on a machine that was short of CPU, where the load from others varied:
+
+| Code | Refused of 1.6 million | Set aside |
+|---|---|---|
+| With the first fix only | 5,059 | 5 |
+| With both, beside another part of the audit | 151,006 | 0 |
+| With the first only, beside the next | 20,918 | 1 |
+| With both | 0 | 3 |
+
 **What is left.** A verdict needs about 75 ms of late answers, and a host that is collecting, compacting or sharing its core gives those. Until such a spell ends,
 its peers see just what they see of a host that has fallen sick. `SickHostsTest` demands that a host which sends 20 ms late be out in 350 ms, so no judge can pass that and also sit out a
 spell of half a second. Waiting for some seconds would keep the promise of 10 s, at the price of that much longer a bad p99 beside a sick host. Asking the accused what it is busy with was not tried.
