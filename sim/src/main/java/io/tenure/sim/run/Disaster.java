@@ -5,10 +5,12 @@ import io.tenure.core.config.change.Change;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Outage;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ShardBatch;
 import io.tenure.sim.group.BrokenInvariant;
 import io.tenure.sim.group.ConfigurationWatch;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
@@ -120,12 +122,27 @@ final class Disaster {
             shard -> !shard.hasNext() && shard.getSettledTerm() == shard.getOpen().getNumber());
   }
 
+  /** For its last moments the rack logs writes, deletes and departures that no other gets. */
+  private void leaveEntriesUnsent(List<Machine<Node>> rack) {
+    world.count("fault_survivors_unheard");
+    SimNetwork.Fault unsent =
+        world
+            .network()
+            .drop(flight -> flight.body() instanceof ShardBatch && rack.contains(flight.from()));
+    world.runFor(dice.millis(100, 1_500));
+    // Once the rack is away.
+    world.after(Duration.ofMillis(1), unsent::heal);
+  }
+
   /** Has the rack miss a while of the cluster's work, or not. Gives what ends its absence. */
   private Runnable keepAway(List<Machine<Node>> rack) {
     if (dice.oneIn(4)) {
       return () -> {};
     }
     world.count("fault_survivors_away");
+    if (dice.oneIn(2)) {
+      leaveEntriesUnsent(rack);
+    }
     Runnable comeBack;
     // Only a voter keeps the controller's state through a restart.
     List<String> voters =
