@@ -1,12 +1,14 @@
-# After `--keep-older`, an object that was on its way there is `LOST`
+# After `--keep-older`, an object that was on its way there was `LOST`
 
-**Open.** Found by the simulator's `disaster` seeds, once a lone cluster's operator kept older copies: one run of 261.
+**Found by** the simulator's `disaster` seeds, once a lone cluster's operator kept older copies: one run of 261.
 
-**How it shows.** An object has left for a cluster, which is rebuilt before it has collected the state. After `--keep-older` the object is `LOST`, though its sender still has the state.
+**How it showed.** An object had left for a cluster, which was rebuilt before it had collected the state. After `--keep-older` the object was `LOST`, though its sender still had the state.
 
-**Cause**, from reading. Kept copies count as a loss for `Salvage`, which is asked before the carrier is. The sender's state may be older, since the object may have arrived and
+**Cause.** Kept copies count as a loss for `Salvage`, which is asked before the carrier is. The sender's state may be older, since the object may have arrived and
 been written, but that is what the operator has agreed to.
 
-No fix has been tried.
+**Fix.** Where older copies were kept and no seat's records are gone, `Salvage` installs a state that is still carried, in the new era. A look-up shows it.
 
-**Test.** `KeptArrivalTest`, which is expected to fail.
+**Left.** That happens at the first claim. A backup that is taken before then records the object as `LOST`: it cannot tell whether the object had gone on to a third cluster.
+
+**Test.** `KeptArrivalTest`.

@@ -11,6 +11,6 @@ The same pointer hid the lost shard's owners from `Salvage`.
 **Fix.** `Verification` commits nothing at a seat that may have lost the name, if the candidate is blank or the latest record leads to that seat. And `Arrivals.install` refuses
 any newer state at such a seat, whatever record it has. A claim already did.
 
-**Cost.** After `--keep-older`, an object that was arriving as the survivors left is `LOST` whether or not it is claimed at once.
+**Cost.** None. After `--keep-older` such a state is [served, in the new era](bug-keep-older-loses-arrival.md).
 
 **Test.** `RebuildTest.aStateThatItsSenderStillCarriesDoesNotReplaceALostOne`.

@@ -57,7 +57,13 @@ public final class Inspector {
     ClusterAnswer answer = latest.answer();
     Head head = latest.head();
     if (head.getKind() == Head.Kind.MOVED) {
-      checkAnswered(table, id, head.getMovedTo(), sightings);
+      boolean isKept =
+          head.getCarrying() != Head.Kind.NONE
+              && sightings.all().stream().allMatch(each -> each.refusal() == null)
+              && configView.losses().keepsCarried(table, head.getMovedTo(), id);
+      if (!isKept) {
+        checkAnswered(table, id, head.getMovedTo(), sightings);
+      }
       if (head.getCarrying() == Head.Kind.NONE) {
         throw Refusals.onItsWay();
       }

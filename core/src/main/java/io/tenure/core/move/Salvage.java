@@ -22,6 +22,7 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.LeaseTerms;
+import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.Ids;
@@ -58,11 +59,14 @@ public final class Salvage {
     return configView.losses().mayHaveTaken(served.table(), request.getSubject(), request.getId());
   }
 
-  /** A pointer to follow, or no head once this seat has marked the name as lost. */
+  /** A pointer to follow, or no head once this seat has the object, or has marked it as lost. */
   Async<ClusterAnswer> locate(ServedShard served, ClusterRequest request) {
     long version = configView.version();
     return survey
-        .ask(served.table(), request.getId())
+        .ask(
+            served.table(),
+            request.getId(),
+            Peek.newBuilder().setState(keepsCarried(served, request)).build())
         .then(
             sightings -> {
               for (Survey.Sighting sighting : sightings.all()) {
@@ -83,12 +87,16 @@ public final class Salvage {
               return last.then(
                   lead ->
                       lead.seat() == request.getSubject()
-                          ? markLost(served, request, sightings, lead, version)
+                          ? settle(served, request, sightings, lead, version)
                           : Async.of(pointer(lead)));
             });
   }
 
-  private Async<ClusterAnswer> markLost(
+  private boolean keepsCarried(ServedShard served, ClusterRequest request) {
+    return configView.losses().keepsCarried(served.table(), request.getSubject(), request.getId());
+  }
+
+  private Async<ClusterAnswer> settle(
       ServedShard served,
       ClusterRequest request,
       Survey.Sightings sightings,
@@ -106,13 +114,22 @@ public final class Salvage {
             return Async.of(ClusterRpc.DONE);
           }
           requireOwnerStopped(record, sightings);
+          long generation = Epochs.generationOfEra(configView.group().configuration().getEra());
+          Transfer carried =
+              sightings
+                  .latest()
+                  .map(last -> Transfer.in(last.answer(), last.seat(), record.seat()))
+                  .orElse(null);
+          if (carried != null && keepsCarried(served, request)) {
+            probe.count("rebuild_carried_state_kept");
+            // The lost hosts may have granted it at the generation that it was sent with.
+            return record
+                .change(carried.head().toBuilder().setGeneration(generation), carried.state())
+                .map(done -> ClusterRpc.DONE);
+          }
           probe.count("object_marked_lost");
           var tombstone =
-              Head.newBuilder()
-                  .setKind(Head.Kind.DELETED)
-                  .setLost(true)
-                  .setGeneration(
-                      Epochs.generationOfEra(configView.group().configuration().getEra()));
+              Head.newBuilder().setKind(Head.Kind.DELETED).setLost(true).setGeneration(generation);
           return record.change(tombstone, ByteString.EMPTY).map(done -> ClusterRpc.DONE);
         });
   }

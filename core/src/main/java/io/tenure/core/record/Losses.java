@@ -117,6 +117,16 @@ public final class Losses {
         || writtenOffIn(table, seat, hash) != 0;
   }
 
+  /**
+   * Whether a state that is still carried for the seat may stand for the object: it is an older
+   * copy like those that an operator has kept there, and no seat's records are gone.
+   */
+  public boolean keepsCarried(int table, int seat, String id) {
+    return Rebuilds.keptOlder(configuration(), table, seat)
+        && configView.chains(table).stream()
+            .noneMatch(chain -> wroteOff(table, chain.getSubject(), id));
+  }
+
   /** The latest version that may have lost the name's directory entry; 0 if none did. */
   public long entryLostIn(String name) {
     if (configuration().getLossesCount() + configuration().getWriteOffsCount() == 0) {

@@ -11,14 +11,10 @@ import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Objects are on their way to a cluster that is then rebuilt, and whose older copies are kept. */
 class KeptArrivalTest {
   @Test
-  @ExpectedToFail(
-      value = "keep-older-loses-arrival: it is LOST, though the cluster that it left has its state",
-      withExceptions = AssertionError.class)
   void theStateThatItsSenderStillHasIsKeptToo() {
     var stage = new Stage(4, List.of("a", "b"));
     List<String> ids = IntStream.range(0, 4).mapToObj(n -> "p" + n).toList();
