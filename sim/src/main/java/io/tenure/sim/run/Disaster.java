@@ -25,6 +25,9 @@ final class Disaster {
   private final World world;
   private final Dice dice;
 
+  /** Whether the surviving rack had a fault of its own as it left, and a host to stand in. */
+  private boolean mayBeReplacing;
+
   Disaster(SimGroup group, Dice dice) {
     this.group = group;
     this.world = group.world();
@@ -80,7 +83,7 @@ final class Disaster {
     world.runFor(dice.millis(100, 10_000));
     lost.forEach(Machine::start);
     // Keeping the older copies leaves the classes that have standbys to be given up.
-    if (vouchIfNobodyElseCan(survivor) || !calm) {
+    if (vouchIfNobodyElseCan(survivor) || !calm || mayBeReplacing) {
       giveUpWhatIsLost(survivor);
     }
   }
@@ -125,6 +128,7 @@ final class Disaster {
   /** For its last moments the rack logs writes, deletes and departures that no other gets. */
   private void leaveEntriesUnsent(List<Machine<Node>> rack) {
     world.count("fault_survivors_unheard");
+    mayBeReplacing = rack.size() > 1;
     SimNetwork.Fault unsent =
         world
             .network()
@@ -140,7 +144,8 @@ final class Disaster {
       return () -> {};
     }
     world.count("fault_survivors_away");
-    if (dice.oneIn(2)) {
+    boolean unheard = dice.oneIn(2);
+    if (unheard) {
       leaveEntriesUnsent(rack);
     }
     Runnable comeBack;
@@ -157,7 +162,8 @@ final class Disaster {
     } else {
       comeBack = group.isolate(rack)::heal;
     }
-    world.runFor(dice.millis(500, 20_000));
+    // Owners must have given their calls up before others are shown what came of them.
+    world.runFor(unheard ? dice.millis(30_000, 70_000) : dice.millis(500, 20_000));
     return comeBack;
   }
 }
