@@ -151,6 +151,8 @@ final class HostLease {
       return;
     }
     if (reply.getStandingLeftNanos() > 0) {
+      // No leader with a copied folder has standing on its own word.
+      parts.knowledge().origin().confirm();
       long end = sentNanos + reply.getStandingLeftNanos();
       standing.extend(reply.getSeat(), end);
       ownersStanding.extend(reply.getSeat(), end);

@@ -67,6 +67,6 @@ final class TermJudge {
             .formatted(table.name(), names, rule);
       }
     }
-    return "";
+    return term.getUnmet().contains(TwoRacks.REFUSAL) ? term.getUnmet() : "";
   }
 }

@@ -109,6 +109,11 @@ public final class OwnerCalls {
             return served.refuse(stale());
           }
           requireMaySave();
+          // It makes room, so full disks do not hold it up; but it is a write like any other.
+          Refusal misplaced = served.primary().whyMisplaced();
+          if (misplaced != null) {
+            throw misplaced;
+          }
           var tombstone = head.toBuilder().setKind(Head.Kind.DELETED);
           return letGo(
               record,

@@ -3,6 +3,7 @@ package io.tenure.core.shard;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.work.Permit;
@@ -53,6 +54,9 @@ public interface PrimaryHandle {
    * their disks break the rules, so that room can be made.
    */
   Async<Done> saveHead(ByteString key, ByteString head);
+
+  /** The strict rule that the members break by where they are, whatever their disks; or null. */
+  @Nullable Refusal whyMisplaced();
 
   /**
    * Throws the {@code RULES_UNMET} refusal that {@link #save} would give a new record now or soon.

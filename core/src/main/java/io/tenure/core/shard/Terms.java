@@ -71,10 +71,14 @@ public final class Terms {
     return term.getMembersCount() < term.getReplicas();
   }
 
-  /** Whether its members may acknowledge a whole record. */
+  /** How many of its members count as replicas. */
+  public static int counted(ShardTerm term) {
+    return (int) term.getMembersList().stream().filter(member -> !member.getLeaving()).count();
+  }
+
+  /** Whether it may acknowledge a whole record. One with no state needs no rule to be met. */
   public static boolean canSave(ShardTerm term) {
-    long staying = term.getMembersList().stream().filter(member -> !member.getLeaving()).count();
-    return term.getUnmet().isEmpty() && staying >= term.getReplicas();
+    return counted(term) >= term.getReplicas();
   }
 
   /** A term since which no whole record has been acknowledged but in that term itself. */

@@ -18,6 +18,7 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,6 +54,29 @@ class RolledBackShardTest {
 
     restart(members.subList(0, 1), latest);
     assertThat(granted()).isEqualTo("new");
+  }
+
+  @Test
+  void aRebuildDoesNotOpenIt() {
+    group.addCluster("a", 3, 3);
+    group.addCluster("b", 1, 1);
+    group.init(1);
+    group.found(List.of("a", "b"), List.of(new ClassSpec("inventory", 1, false, List.of())));
+    save("old");
+    var state = Objects.requireNonNull(group.node("a").shards().map().state(new ShardId(1, 0)));
+    Machine<Node> member = group.host("a/" + Terms.hosts(state.getOpen()).getFirst());
+    world.runFor(Duration.ofSeconds(3));
+    List<SimDisk.Snapshot> earlier = disks(List.of(member));
+    save("new");
+    restart(List.of(member), earlier);
+
+    var lost = group.hosts("a").stream().filter(host -> !host.equals(member)).toList();
+    lost.forEach(Machine::powerOff);
+    world.runFor(Duration.ofSeconds(5));
+    world.await(member.get().controller().recover(lost.stream().map(Machine::name).toList(), true));
+    world.runFor(Duration.ofSeconds(40));
+
+    assertThatThrownBy(this::granted).hasMessageContaining("LOST");
   }
 
   private static List<SimDisk.Snapshot> disks(List<Machine<Node>> hosts) {

@@ -100,6 +100,11 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public @Nullable Refusal whyMisplaced() {
+    return primary.whyMisplaced();
+  }
+
+  @Override
   public Async<Done> saveHead(ByteString key, ByteString head) {
     return put(key, head, ByteString.EMPTY, Need.REPLICAS);
   }

@@ -140,7 +140,7 @@ final class Primary {
     tail.extendTo(replica.disk().last());
     term = next;
     open = false;
-    counted = (int) next.getMembersList().stream().filter(each -> !each.getLeaving()).count();
+    counted = Terms.counted(next);
     if (isShortHanded() && host.tailsAreUnacknowledged()) {
       replica.shortRecords().addTail(next.getNumber(), replica.disk());
     }
@@ -242,11 +242,13 @@ final class Primary {
               .formatted(replica.id, counted, term.getReplicas()),
           200);
     }
+    Refusal misplaced = whyMisplaced();
+    return misplaced != null ? misplaced : whyAMemberObjects();
+  }
+
+  @Nullable Refusal whyMisplaced() {
     String breach = host.placementCheck().breach(replica.id.table(), term);
-    if (breach != null) {
-      return new Refusal(ErrorCode.RULES_UNMET, breach, 200);
-    }
-    return whyAMemberObjects();
+    return breach == null ? null : new Refusal(ErrorCode.RULES_UNMET, breach, 200);
   }
 
   /** As a rule, because its disk is nearly full. */

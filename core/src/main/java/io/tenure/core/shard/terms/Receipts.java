@@ -89,16 +89,18 @@ public final class Receipts {
 
   /** The same answers, but that a disk which lacks a commit counts as one without the shard. */
   Map<String, DiskReport> discount(ShardState state, Map<String, DiskReport> answers) {
-    // A rebuild's survivors may lack what a short-handed term committed.
-    if (state.getRecovering()) {
-      return answers;
-    }
     long shard = ShardId.of(state.getPlacement()).packed();
     long term = state.getOpen().getNumber();
     long committed = Math.max(heard.committed(shard, term), logged.committed(shard, term));
     var sound = new TreeMap<>(answers);
     sound.replaceAll(
-        (_, disk) -> disk.getLast() < committed ? DiskReport.getDefaultInstance() : disk);
+        (_, disk) -> {
+          // A rebuild's survivor need not have been a member of that term.
+          boolean mustHaveIt = !state.getRecovering() || disk.getTerm() >= term;
+          return (mustHaveIt && disk.getLast() < committed)
+              ? DiskReport.getDefaultInstance()
+              : disk;
+        });
     if (!sound.equals(answers) && committed > logged.committed(shard, term)) {
       ports.probe().count("shard_disk_behind_receipt");
       var _ =
