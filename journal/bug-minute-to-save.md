@@ -16,6 +16,10 @@ released clients need no change.
 | The heir holds back for as long as the holder answers | The owner could not tell when the heir had stopped hearing it |
 | A weaker sentence in the runbook | It is a promise |
 
+**What the first version broke.** A tester, a model, rebuilt the cluster within its minute while its lost hosts still renewed an owner. The rebuilt holder said that the
+object was free, so two servers believed that they had it. An heir now waits for a rebuilt holder as for a silent one. And seed 195 waited the longer time for a cluster that had been
+abandoned, whose owners are known to have stopped; that wait is gone.
+
 **Cost.** If a cluster goes dark just after it was retired alive, what it has yet to hand over waits 77 s from the retirement, and not 22. The minute needs
 release 0.3.1 on every host, since an older heir would not wait. One flag for each retired seat.
 

@@ -71,7 +71,9 @@ public final class BackupCommand implements Subcommand, Runnable {
       long absentIds = absent.finish();
       var manifest =
           new BackupFolder.Manifest(
-              BackupFolder.FORMAT,
+              lostIds == null || (absentIds == 0 && lostIds.isEmpty())
+                  ? BackupFolder.FORMAT
+                  : BackupFolder.FORMAT_WITH_LOSSES,
               taken,
               cut.version(),
               cut.era(),

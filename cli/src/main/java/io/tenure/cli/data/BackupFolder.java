@@ -40,6 +40,10 @@ import tools.jackson.core.JacksonException;
  */
 final class BackupFolder {
   static final int FORMAT = 1;
+
+  /** Release 0.3.0 must refuse a backup with losses, as it would restore them as deleted. */
+  static final int FORMAT_WITH_LOSSES = 2;
+
   private static final String MANIFEST = "backup.json";
   private static final String ABSENT = "absent.jsonl";
   private static final String SUMS = "SHA256SUMS";
@@ -206,9 +210,10 @@ final class BackupFolder {
       byte[] json = Files.readAllBytes(folder.resolve(MANIFEST));
       requireSum(MANIFEST, sum(json));
       int format = Json.bind(Json.TOLERANT, json, Format.class).format();
-      if (format != FORMAT) {
+      if (format != FORMAT && format != FORMAT_WITH_LOSSES) {
         throw CommandFailure.badInput(
-            "%s has backup format %d, and this release reads %d".formatted(folder, format, FORMAT));
+            "%s has backup format %d, and this release reads up to %d"
+                .formatted(folder, format, FORMAT_WITH_LOSSES));
       }
       return Json.bind(Json.TOLERANT, json, Manifest.class);
     } catch (IOException | JacksonException unreadable) {

@@ -160,6 +160,7 @@ class RestoreTest {
     backUp();
     lab.close();
     start("elsewhere", ONE);
+    assertThat(Path.of(backup, "backup.json")).content().containsPattern("\"format\" ?: 2");
     Path ids = Files.writeString(folder.resolve("ids.txt"), "inventory/" + escrow);
 
     operator.run("restore --force --ids " + ids, backup);

@@ -184,6 +184,13 @@ public final class Heir implements SeatRecords.Inheritance {
       // Only a seat's first holder grants, so a later one has no owners to outwait.
       long leftNanos =
           list.getHolderSince() > 0 ? 0 : standingLeftNanos(configView, settings, holder);
+      // A rebuilt holder has forgotten its owners, and its lost hosts may still be renewing them.
+      if (leftNanos > 0
+          && holder.getParting()
+          && list.getMembersCount() > 1
+          && Rebuilds.of(configView.group().configuration(), holder.getId()) != null) {
+        return Async.refused(outwaiting(holder, leftNanos));
+      }
       var recall =
           Recall.newBuilder()
               .setIndex(list.getIndex())

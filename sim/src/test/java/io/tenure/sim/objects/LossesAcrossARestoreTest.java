@@ -189,6 +189,24 @@ class LossesAcrossARestoreTest {
     assertThat(claim(other, id)).isEqualTo(ErrorCode.LOST);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "undone-restore-keeps-losses: what an older backup had as lost stays so",
+      withExceptions = AssertionError.class)
+  void undoingARestoreUndoesItsLosses() {
+    stage.put("d", "inventory", "p", "sword");
+    abandonD();
+    Keeper.Backup monday = keeper.backup();
+    startAgain(stage, "p");
+    delete("p");
+    Keeper.Backup tuesday = keeper.backup();
+
+    restore(monday);
+    restore(tuesday);
+
+    assertThat(claim("p")).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
   private static Stage anotherGroup(int seed) {
     return new Stage(new World(seed), 3, List.of("a", "b", "c"));
   }

@@ -1,14 +1,20 @@
 package io.tenure.sim.objects;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.OpenSession;
+import io.tenure.protocol.wire.Request;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,6 +48,37 @@ class MinuteToSaveTest {
     assertThat(held.isOwned()).isFalse();
     assertThat(Stage.text(taken)).isEqualTo("late");
     group.check();
+  }
+
+  @Test
+  void soDoesOneWhoseClusterIsRebuiltWithoutIt() {
+    SimGroup group = SimGroup.serving(1, List.of("a", "b", "c"));
+    World world = group.world();
+    SimClient client = group.client("a");
+    var deaf = Request.newBuilder().setOpenSession(OpenSession.getDefaultInstance());
+    Machine<Node> lost = group.host("a/h2");
+    long session = world.await(client.raw(lost, deaf)).getLease().getSession();
+    var claim = Activate.newBuilder().setClassName("escrow").setId("x").setCreate(true);
+    var activate = Request.newBuilder().setActivate(claim.setSession(session).setRequest(1));
+    assertThat(world.await(client.raw(lost, activate)).hasGrant()).isTrue();
+    group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    long retired = world.nowNanos();
+    world.runFor(ofSeconds(1));
+    Machine<Node> survivor = group.host("a/h1");
+    var others = group.hosts("a").stream().filter(host -> !host.equals(survivor)).toList();
+    others.forEach(Machine::powerOff);
+    others.forEach(host -> host.disk().wipe());
+    world.runFor(ofSeconds(3));
+    List<String> names = others.stream().map(Machine::name).toList();
+    world.await(group.persist(() -> survivor.get().controller().recover(names, true)));
+    others.forEach(Machine::start);
+
+    var next = group.client("b", ofMinutes(2)).activate("escrow", "x", Claim.FAIL);
+    world.runFor(ofSeconds(70).minusNanos(world.nowNanos() - retired));
+
+    // For all that the heir knows, the lost hosts renew the owner for the whole minute.
+    assertThat(next.isDone()).isFalse();
+    world.await(next);
   }
 
   @Test

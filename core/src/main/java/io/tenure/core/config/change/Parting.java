@@ -18,7 +18,9 @@ public final class Parting {
   public static Duration extraTime(Seat seat, Settings settings) {
     // Up to half of the standing may have run out by the time that the retirement is chosen.
     long nanos = Timings.TIME_TO_LEAVE_NANOS - settings.standing().toNanos() / 2;
-    return Duration.ofNanos(seat.getParting() ? Math.max(0, nanos) : 0);
+    // An abandonment has outwaited every lease already.
+    boolean mayHaveOwners = seat.getParting() && seat.getAbandonedVersion() == 0;
+    return Duration.ofNanos(mayHaveOwners ? Math.max(0, nanos) : 0);
   }
 
   /** The next configuration has its gate: an older heir would not wait. */
