@@ -8,10 +8,11 @@ later.
 **Cause.** A give-up retires the cluster's seat, so that a blank at the new seat means "never existed". Sessions belong to a
 seat.
 
-**Why it cannot be fixed for the clients that exist.** Take two runs. In one, a game server also owns an object of the lost shard, and in the other it does not. A
-grant is recorded only in its shard, and a renewal names no object, so all that is left is the same. In the first run that object must be `LOST`, and may be started
-again, within about 80 s, and its owner must have stopped by then. A lease can end a hold by naming the object, which no host can do, or by ending the session. So the session
-ends in both. No data is lost by it.
+**Why it is open.** A lost shard cannot say who owned its objects, and their owners must stop before anything is granted again. No data is lost by it.
+
+It was argued that no fix is possible, since no host can name those objects. A tester, a model, showed that to be wrong. A claimant names one, and the clients drop any hold at or below a
+revoked epoch, so it could be revoked in every older session when it is claimed. Shards that kept only the directory or standbys' copies have no owners at all. Either needs a seat whose
+sessions outlast its retirement. That was not built.
 
 | Considered | Why not |
 |---|---|

@@ -23,4 +23,4 @@ abandoned, whose owners are known to have stopped; that wait is gone.
 **Cost.** If a cluster goes dark just after it was retired alive, what it has yet to hand over waits 77 s from the retirement, and not 22. The minute needs
 release 0.3.1 on every host, since an older heir would not wait. One flag for each retired seat.
 
-**Tests.** `MinuteToSaveTest`.
+**Tests.** `MinuteToSaveTest`. Its case with a rebuild also passes without the wait for a rebuilt holder; only a run on real hosts has shown that fault.
