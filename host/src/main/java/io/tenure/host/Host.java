@@ -80,6 +80,7 @@ public final class Host implements AutoCloseable {
   private final FolderDisk disk;
   private final Listener listener;
   private final Listener httpListener;
+  private final Address address;
   // Used on the core's thread only.
   private @Nullable Node running;
 
@@ -92,6 +93,8 @@ public final class Host implements AutoCloseable {
     guard = spec.tls() == null ? Guard.NONE : secure(spec.tls());
     listener = new Listener(loop, spec.listen(), counters);
     httpListener = new Listener(http, spec.http(), counters);
+    address =
+        Objects.requireNonNullElseGet(spec.advertise(), () -> dialable(spec.listen(), listener));
     disk = FolderDisk.open(spec.data(), spec.quotaBytes(), loop);
   }
 
@@ -127,11 +130,11 @@ public final class Host implements AutoCloseable {
   }
 
   public Address address() {
-    return Objects.requireNonNullElseGet(spec.advertise(), listener::address);
+    return address;
   }
 
   public String httpUrl() {
-    return httpUrl(httpListener.address());
+    return httpUrl(dialable(spec.http(), httpListener));
   }
 
   /** Has other hosts take this one's work, and returns within seconds whether or not they could. */
@@ -160,10 +163,17 @@ public final class Host implements AutoCloseable {
   /** A port that is open on every interface is reached where the host's other port is. */
   private String advertisedHttpUrl() {
     InetSocketAddress bound = Endpoints.resolve(httpListener.address());
-    String host = Endpoints.parse(address()).getHostString();
     return bound.getAddress().isAnyLocalAddress()
-        ? httpUrl(Endpoints.of(InetSocketAddress.createUnresolved(host, bound.getPort())))
+        ? httpUrl(Endpoints.join(address, httpListener.address()))
         : httpUrl();
+  }
+
+  /** A port's IP address, which {@code ip} rules go by, unless the certificate is for its name. */
+  private Address dialable(Address given, Listener port) {
+    Address bound = port.address();
+    return !guard.isAcceptedAt(bound) && guard.isAcceptedAt(given)
+        ? Endpoints.join(given, bound)
+        : bound;
   }
 
   private String httpUrl(Address at) {

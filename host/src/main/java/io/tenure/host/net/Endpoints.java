@@ -63,6 +63,12 @@ public final class Endpoints {
     return Names.isName(parse(address).getHostString());
   }
 
+  /** The host of one address with the port of another. */
+  public static Address join(Address host, Address port) {
+    return of(
+        InetSocketAddress.createUnresolved(parse(host).getHostString(), parse(port).getPort()));
+  }
+
   public static Address of(InetSocketAddress address) {
     return new Address(NetUtil.toSocketAddressString(address.getHostString(), address.getPort()));
   }

@@ -2,6 +2,7 @@ package io.tenure.host.net;
 
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
+import io.tenure.core.port.Address;
 import io.tenure.protocol.tls.Identity;
 import java.time.Instant;
 import java.util.Optional;
@@ -36,6 +37,11 @@ public interface Guard {
   /** When the certificate in use expires, if there is one. */
   default Optional<Instant> expiry() {
     return Optional.empty();
+  }
+
+  /** Whether a client that dials this host at that address would accept it. */
+  default boolean isAcceptedAt(Address address) {
+    return true;
   }
 
   /** Whether the connection was opened under a certificate that this host has since replaced. */

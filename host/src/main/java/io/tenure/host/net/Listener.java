@@ -37,7 +37,6 @@ public final class Listener {
   private final RequestLimiter.Pool gathered = new RequestLimiter.Pool();
   private final Probe probe;
   private final Channel socket;
-  private final Address bound;
   private Consumer<Channel> setUp = Channel::close;
   private final AtomicInteger connections = new AtomicInteger();
 
@@ -78,14 +77,11 @@ public final class Listener {
           "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
     }
     socket = binding.channel();
-    String host = Endpoints.parse(address).getHostString();
-    int port = ((InetSocketAddress) socket.localAddress()).getPort();
-    bound = Endpoints.of(InetSocketAddress.createUnresolved(host, port));
   }
 
-  /** As it was given, even if by name, but with the port that the system chose in place of 0. */
+  /** With the port that the system chose, if port 0 was asked for. */
   public Address address() {
-    return bound;
+    return Endpoints.of((InetSocketAddress) socket.localAddress());
   }
 
   /** Gives each new connection to {@code setUp}, which adds its handlers. */

@@ -85,13 +85,18 @@ public final class CertificateWatch {
       throw new IOException(
           path + " is for " + reading.identity() + "; a host needs one from `tenure certs host`");
     }
-    String wanted = Endpoints.parse(advertised).getHostString();
-    List<String> names = addresses(reading.certificate());
-    if (names.stream().noneMatch(name -> covers(name, wanted))) {
+    if (!isFor(reading.certificate(), advertised)) {
+      String wanted = Endpoints.parse(advertised).getHostString();
+      List<String> names = addresses(reading.certificate());
       throw new IOException(
           "%s is for %s, but clients are sent to %s; make one with `tenure certs host --address %s`"
               .formatted(path, names, wanted, wanted));
     }
+  }
+
+  static boolean isFor(X509Certificate certificate, Address address) throws IOException {
+    String host = Endpoints.parse(address).getHostString();
+    return addresses(certificate).stream().anyMatch(name -> covers(name, host));
   }
 
   /** The names and IP addresses that a certificate is for. */

@@ -12,6 +12,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
+import io.tenure.core.port.Address;
 import io.tenure.core.port.Probe;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.net.Complaints;
@@ -22,6 +23,8 @@ import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
 import io.tenure.protocol.tls.TlsFailures;
 import io.tenure.protocol.wire.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.SocketAddress;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -85,6 +88,15 @@ public final class TlsGuard implements Guard {
   @Override
   public Optional<Instant> expiry() {
     return Optional.of(file.current().expiry());
+  }
+
+  @Override
+  public boolean isAcceptedAt(Address address) {
+    try {
+      return CertificateWatch.isFor(file.current().certificate(), address);
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
   }
 
   @Override
