@@ -17,7 +17,7 @@ released clients need no change.
 | A weaker sentence in the runbook | It is a promise |
 
 **What the first version broke.** A tester, a model, rebuilt the cluster within its minute while its lost hosts still renewed an owner. The rebuilt holder said that the
-object was free, so two servers believed that they had it. An heir now waits for a rebuilt holder as for a silent one. And seed 195 waited the longer time for a cluster that had been
+object was free, so [two servers believed that they had it](bug-rebuild-in-the-minute-two-owners.md). An heir now waits for a rebuilt holder as for a silent one. And [seed 195 waited the longer time](bug-abandoned-holder-is-outwaited.md) for a cluster that had been
 abandoned, whose owners are known to have stopped; that wait is gone.
 
 **Cost.** If a cluster goes dark just after it was retired alive, what it has yet to hand over waits 77 s from the retirement, and not 22. The minute needs

@@ -9,7 +9,7 @@
 **Fix.** A shard that is short of replicas must say that it can save. Otherwise the restore waits with the group open, and then gives up having changed nothing. A shard that
 has all its replicas is not asked, so a restore can still clear out a group whose memory is tight.
 
-**Left.** A rack that goes after the closing is waited for with the group closed: it is half rewritten by then.
+**Left.** [A rack that goes after the closing](bug-rack-lost-in-a-restore.md) is waited for with the group closed: it is half rewritten by then.
 
 **Cost.** A class whose rules cannot be met must be mended with `class apply` first, even if `--rules` would have done it.
 

@@ -8,15 +8,18 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
+import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
-import io.tenure.protocol.wire.Activate;
-import io.tenure.protocol.wire.OpenSession;
-import io.tenure.protocol.wire.Request;
+import io.tenure.core.rpc.Async;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The owners in a live cluster have a minute to save once it is retired. */
@@ -52,33 +55,60 @@ class MinuteToSaveTest {
 
   @Test
   void soDoesOneWhoseClusterIsRebuiltWithoutIt() {
-    SimGroup group = SimGroup.serving(1, List.of("a", "b", "c"));
+    var group = new SimGroup(new World(1), Settings.DEFAULTS);
     World world = group.world();
-    SimClient client = group.client("a");
-    var deaf = Request.newBuilder().setOpenSession(OpenSession.getDefaultInstance());
-    Machine<Node> lost = group.host("a/h2");
-    long session = world.await(client.raw(lost, deaf)).getLease().getSession();
-    var claim = Activate.newBuilder().setClassName("escrow").setId("x").setCreate(true);
-    var activate = Request.newBuilder().setActivate(claim.setSession(session).setRequest(1));
-    assertThat(world.await(client.raw(lost, activate)).hasGrant()).isTrue();
+    List.of("r1", "r1", "r2", "r3", "r3").forEach(r -> group.addHost("a", Map.of("rack", r)));
+    List.of("b", "c").forEach(name -> group.addCluster(name, 3, 3));
+    group.init(4);
+    group.found(List.of("a", "b", "c"), List.of(SimGroup.ESCROW));
+    SimClient owner = group.client("a");
+    List<String> ids = IntStream.range(0, 8).mapToObj(i -> "x" + i).toList();
+    List<Holding> held =
+        ids.stream()
+            .map(id -> world.await(owner.activate("escrow", id, Claim.FAIL.orCreate())))
+            .toList();
     group.change("b", new Change.Retire(List.of("a"), false, "b"));
-    long retired = world.nowNanos();
     world.runFor(ofSeconds(1));
-    Machine<Node> survivor = group.host("a/h1");
-    var others = group.hosts("a").stream().filter(host -> !host.equals(survivor)).toList();
-    others.forEach(Machine::powerOff);
-    others.forEach(host -> host.disk().wipe());
-    world.runFor(ofSeconds(3));
-    List<String> names = others.stream().map(Machine::name).toList();
-    world.await(group.persist(() -> survivor.get().controller().recover(names, true)));
-    others.forEach(Machine::start);
 
-    var next = group.client("b", ofMinutes(2)).activate("escrow", "x", Claim.FAIL);
-    world.runFor(ofSeconds(70).minusNanos(world.nowNanos() - retired));
+    // Two racks, with most voters, are cut off with the game server and go on renewing it.
+    List<Machine<Node>> lost = group.hosts("a").subList(0, 3);
+    group.isolate(Stream.<Machine<?>>concat(lost.stream(), Stream.of(owner.machine())).toList());
+    world.runFor(ofSeconds(4));
+    List<String> names = lost.stream().map(Machine::name).toList();
+    world.await(group.persist(() -> group.host("a/h4").get().controller().recover(names, true)));
 
-    // For all that the heir knows, the lost hosts renew the owner for the whole minute.
-    assertThat(next.isDone()).isFalse();
-    world.await(next);
+    SimClient rival = group.client("b", ofMinutes(2));
+    var claims = ids.stream().map(id -> rival.activate("escrow", id, Claim.FAIL)).toList();
+    world.runFor(ofSeconds(35));
+
+    assertThat(held).allMatch(Holding::isOwned);
+    assertThat(claims).as("claims beside the owner").noneMatch(Async::isDone);
+    claims.forEach(world::await);
+    assertThat(held).noneMatch(Holding::isOwned);
+    group.check();
+  }
+
+  @Test
+  void aClusterThatWasAbandonedIsNotWaitedForLonger() {
+    var stage = Stage.of("a", "b", "c", "d", "e");
+    stage.await(stage.client("a").write(stage.hold("a", "escrow", "x"), "offered"));
+    List<String> keepers = stage.keepers("a", "escrow");
+    String heir =
+        stage.group.clusters().stream().filter(c -> !keepers.contains(c)).findFirst().orElseThrow();
+    stage.group.change(heir, new Change.Retire(List.of("a"), false, heir));
+    // With a standby dark too, the handover is stuck and the abandonment is allowed.
+    SimNetwork.Fault dark = stage.darken("a", keepers.getLast());
+    stage.abandon(heir, "a");
+
+    // A host counts its wait from its own start.
+    stage.group.hosts(heir).forEach(Machine::kill);
+    stage.group.hosts(heir).forEach(Machine::start);
+    dark.heal();
+    stage.run(30);
+
+    var claim = stage.group.client(heir, ofSeconds(5)).activate("escrow", "x", Claim.FAIL);
+    assertThat(Stage.text(stage.await(claim))).isEqualTo("offered");
+    stage.group.check();
   }
 
   @Test

@@ -2,7 +2,9 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tenure.client.Claim;
 import io.tenure.sim.group.Keeper;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +40,30 @@ class RestoreLimitsTest {
 
   @Test
   @ExpectedToFail(
+      value = "rack-lost-in-a-restore: every cluster stays closed until the rack is back",
+      withExceptions = AssertionError.class)
+  void aRackThatIsLostAfterTheClosingLeavesTheOtherClustersOpen() {
+    loseARackAfterTheClosing();
+
+    var claim = stage.group.client("b").activate("inventory", "bob", Claim.FAIL);
+
+    assertThat(catchThrowable(() -> stage.await(claim))).isNull();
+  }
+
+  @Test
+  void theRestoreEndsOnceThatRackIsBack() {
+    Keeper.Backup backup = loseARackAfterTheClosing();
+
+    stage.group.hosts("a").getLast().start();
+    keeper.restore(backup);
+    stage.run(2);
+
+    assertThat(stage.get("a", "inventory", "ann")).isEqualTo("sword");
+    assertThat(stage.get("b", "inventory", "bob")).isEqualTo("shield");
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "partial-restore-duplicates: an item that was traded since is with both players",
       withExceptions = AssertionError.class)
   void aPartialOneDuplicatesNoItem() {
@@ -53,5 +79,18 @@ class RestoreLimitsTest {
     assertThat(List.of("ann", "bob"))
         .map(id -> stage.get("a", "inventory", id))
         .containsOnlyOnce("sword");
+  }
+
+  /** The operator goes on with the restore for as long as the rack lets it. */
+  private Keeper.Backup loseARackAfterTheClosing() {
+    stage.put("a", "inventory", "ann", "sword");
+    stage.put("b", "inventory", "bob", "shield");
+    Keeper.Backup backup = keeper.backup();
+    stage.put("a", "inventory", "ann", "ruined");
+    keeper.close(backup);
+    stage.group.hosts("a").getLast().kill();
+    var _ = catchThrowable(() -> keeper.restore(backup));
+    stage.run(60);
+    return backup;
   }
 }
