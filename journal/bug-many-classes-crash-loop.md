@@ -10,7 +10,7 @@ Found by the stress tester, a model.
 `class apply` is refused if a cluster says that they do not fit. The planner asks the same question and opens no class that fails it, which covers a founding, an added cluster and one
 that did not answer the review. `status` gives the reason, and the class opens once the hosts have larger heaps.
 
-**What it leaves.** Only shards are counted, not the records that a host already has. A map that is too large already needs larger heaps. A leader that has no reading from a
+**What it leaves.** Only shards are counted, not the records that a host already has. A map that is [too large already](bug-too-many-classes-stored.md) needs larger heaps. A leader that has no reading from a
 host, as from one of an older release, goes by the others' heaps and its own.
 
 **Cost.** Three optional fields in messages.

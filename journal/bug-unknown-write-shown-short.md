@@ -26,6 +26,6 @@ both would refuse objects that were saved up to 2 s before a host died. So the p
 aside in `BusyClusterTest` and `SlowReplicasTest`. Reads have always been answered in the same way. Only answers that sync are evidence now.
 
 **Cost.** One more round trip inside the cluster for each write, creation, arrival and delete. An object with such a write cannot be read or activated while its shard
-is short-handed. If all members restart and one stays away, that holds for each shard's last acknowledged writes too: commits are not synced. A host that is slow is not found under a load of reads alone.
+is short-handed. If all members restart and one stays away, that holds for [each shard's last acknowledged writes](bug-restarts-withhold-last-writes.md) too: commits are not synced. A host that is slow is not found under a load of reads alone.
 
 **Tests.** `ShortArrivalTest`'s last three, `RebuildTest.aStateThatAGrantShowedStays`, and the `disaster` seeds, which now leave no object out.

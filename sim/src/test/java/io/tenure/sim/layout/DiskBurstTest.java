@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
+import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three hosts has 24 MiB of room above its bound, and no other can relieve it. */
 class DiskBurstTest {
@@ -38,6 +40,32 @@ class DiskBurstTest {
     assertThat(free.getMin()).isGreaterThan(BOUND);
     assertThat(outcomes).contains("saved");
     rig.group.check();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "copies-pass-freedisk: before-images are charged to a loan, but never refused",
+      withExceptions = AssertionError.class)
+  void soDoesOneOfSmallSavesOverLargeStatesDuringABackup() {
+    var small = rig.host("h3");
+    small.disk().capacity(512 * MIB);
+    small.restart();
+    rig.settle().populate(40, 1 << 20);
+    SimClient client = rig.group.client("use");
+    List<Holding> held = rig.holdAll(client);
+    small.disk().fillUntilFree(BOUND + 24 * MIB);
+    rig.world.runFor(ofSeconds(10));
+    small.disk().watch(_ -> free.accept(small.disk().freeBytes()));
+    new Keeper(rig.group, () -> rig.host("h1"), Keeper.PATIENCE).cut();
+
+    rig.world.await(
+        Async.all(
+            held.stream()
+                .map(each -> client.write(each, "small").map(_ -> "saved"))
+                .map(each -> each.recover(refusal -> Async.of(refusal.reason())))
+                .toList()));
+
+    assertThat(free.getMin()).isGreaterThan(BOUND);
   }
 
   @Test

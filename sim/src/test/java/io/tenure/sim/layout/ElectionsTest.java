@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.sim.group.SimClient;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the leader waits for, while the leader keeps changing. */
 class ElectionsTest {
@@ -55,6 +56,26 @@ class ElectionsTest {
     }
 
     assertThat(rig.group.node("use").sessions().live(session)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "restarting-voters-keep-dead-session: each counts the lease from its own start",
+      withExceptions = AssertionError.class)
+  void soItDoesThoughTheVotersKeepRestarting() {
+    Rig rig = Rig.of(3, 3, 8, BY_RACK);
+    SimClient client = rig.group.client("use");
+    long session = rig.world.await(client.session());
+    client.machine().kill();
+
+    for (int round = 0; round < 7; round++) {
+      for (var voter : rig.hosts()) {
+        voter.restart();
+        rig.world.runFor(ofSeconds(3));
+      }
+    }
+
+    assertThat(rig.host(leader(rig)).get().sessions().live(session)).isNull();
   }
 
   private static void unseatLeader(Rig rig, int afterSeconds) {

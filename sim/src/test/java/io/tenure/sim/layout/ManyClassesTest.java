@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One host's heap has room for the directory and three classes. */
 final class ManyClassesTest {
@@ -32,10 +33,7 @@ final class ManyClassesTest {
 
   @Test
   void classesThatComeUnreviewedWaitForALargerHeap() {
-    List<ClassSpec> specs =
-        added(4).stream().map(each -> new ClassSpec(each.getName(), 3, false, List.of())).toList();
-    rig.group.change(rig.cluster, new Change.ApplyClasses(specs));
-    rig.world.runFor(Duration.ofSeconds(5));
+    apply(4);
     assertThat(rig.shards().size()).isEqualTo(3 * SHARDS);
     assertThat(rig.status().classes().getLast().reasons())
         .singleElement()
@@ -44,6 +42,31 @@ final class ManyClassesTest {
 
     restartWith(64 << 20);
     assertThat(rig.status().classes()).extracting(ClassStatus::shards).containsOnly(SHARDS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "too-many-classes-stored: the host opens them all, and outgrows its heap",
+      withExceptions = AssertionError.class)
+  void classesThatAreOpenAlreadyDoNotOverfillAHeap() {
+    var small = rig.host("h3");
+    assertThat(small.reachableBytes()).isLessThan(small.heapBytes());
+    restartWith(1 << 30);
+    apply(60);
+    assertThat(rig.shards().size()).isEqualTo(61 * SHARDS);
+
+    restartWith(10 << 20);
+
+    assertThat(small.reachableBytes()).isLessThan(small.heapBytes());
+  }
+
+  private void apply(int count) {
+    List<ClassSpec> specs =
+        added(count).stream()
+            .map(each -> new ClassSpec(each.getName(), 3, false, List.of()))
+            .toList();
+    rig.group.change(rig.cluster, new Change.ApplyClasses(specs));
+    rig.world.runFor(Duration.ofSeconds(5));
   }
 
   private void restartWith(long heapBytes) {

@@ -5,19 +5,46 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Claim;
 import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
-import io.tenure.core.rpc.Async;
+import io.tenure.sim.group.Keeper;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Objects are on their way to a cluster that is then rebuilt, and whose older copies are kept. */
 class KeptArrivalTest {
+  private final Stage stage = new Stage(4, List.of("a", "b"));
+  private final List<String> ids = IntStream.range(0, 4).mapToObj(n -> "p" + n).toList();
+
   @Test
   void theStateThatItsSenderStillHasIsKeptToo() {
-    var stage = new Stage(4, List.of("a", "b"));
-    List<String> ids = IntStream.range(0, 4).mapToObj(n -> "p" + n).toList();
+    assertThat(ids).map(id -> stage.shown("b", "inventory", id)).doesNotContain("LOST");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "backup-loses-kept-arrival: it records them as lost",
+      withExceptions = AssertionError.class)
+  void aBackupBeforeTheirFirstClaimHasThem() {
+    // No backup is taken while the escrow's shards, which are not kept, are lost.
+    stage.await(stage.group.node("a").giveUps().giveUp(null, "", "test", false));
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("a");
+    Keeper.Backup backup =
+        new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE).backup();
+
+    assertThat(ids).map(id -> stage.shown("b", "inventory", id)).containsOnly("sword");
+    assertThat(backup.objects().keySet())
+        .as("saved, while these are absent: %s", backup.absences())
+        .map(Keeper.Name::id)
+        .containsAll(ids);
+  }
+
+  @BeforeEach
+  void rebuildWhileTheyTravel() {
     ids.forEach(id -> stage.put("b", "inventory", id, "sword"));
     SimNetwork.Fault unheard =
         stage.world.network().cutOneWay(stage.group.hosts("b"), stage.group.hosts("a"));
@@ -38,17 +65,5 @@ class KeptArrivalTest {
     stage.run(40);
     stage.group.change("a", new Change.KeepOlder("a", controller.clusterId()));
     stage.run(10);
-
-    List<String> shown = ids.stream().map(id -> shown(stage, id)).toList();
-    assertThat(shown).doesNotContain("LOST");
-  }
-
-  private static String shown(Stage stage, String id) {
-    return stage.await(
-        stage
-            .client("b")
-            .activate("inventory", id, Claim.FAIL)
-            .handle(
-                held -> Async.of(Stage.text(held)), refusal -> Async.of(refusal.code().name())));
   }
 }

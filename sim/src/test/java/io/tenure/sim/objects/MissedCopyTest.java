@@ -7,8 +7,10 @@ import io.tenure.core.work.Permit;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A protected object is kept in three clusters, even if one was dark when it was last saved. */
 class MissedCopyTest {
@@ -35,6 +37,26 @@ class MissedCopyTest {
     stage.run(60);
     assertThat(stage.world.probe("record_copied_again")).isEqualTo(sent);
     stage.group.check();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "standby-stays-stale: no note is left, so nothing sends the write again",
+      withExceptions = AssertionError.class)
+  void soItDoesIfThePrimaryStopsBeforeThatCopyHasFailed() {
+    stage.put("a", "escrow", "deal", "old");
+    stage.run(1);
+    SimNetwork.Fault cut = stage.group.isolate(stage.group.site("c"));
+    stage.put("a", "escrow", "deal", "new");
+    stage.group.hosts("a").forEach(Machine::restart);
+    stage.run(5);
+    assertThat(copiesIn("b")).containsExactly("new");
+    assertThat(copiesIn("c")).containsExactly("old");
+
+    cut.heal();
+    stage.run(120);
+
+    assertThat(copiesIn("c")).containsExactly("new");
   }
 
   private List<String> copiesIn(String cluster) {

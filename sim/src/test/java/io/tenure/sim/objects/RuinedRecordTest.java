@@ -12,6 +12,7 @@ import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.record.Key;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that is damaged on every replica of cluster a is given up, and costs nothing else. */
 class RuinedRecordTest {
@@ -50,6 +52,25 @@ class RuinedRecordTest {
     assertThat(claim("inventory")).isEqualTo(ErrorCode.LOST);
     assertTheOthersAreKept("inventory");
     assertThatThrownBy(this::giveUp).hasMessageContaining("no lost shard");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "unnoticed-ruin-loses-shard: replay drops every replica, so its neighbours are LOST",
+      withExceptions = AssertionError.class)
+  void soTheyAreIfEveryReplicaRestartsBeforeItIsNoticed() {
+    save("inventory");
+    ByteString key = key(Key.Kind.HOME);
+    stage.group.hosts("a").forEach(Machine::powerOff);
+    stage.group.hosts("a").forEach(host -> host.disk().corrupt(key));
+    stage.group.hosts("a").forEach(Machine::start);
+    stage.run(90);
+
+    giveUp();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("a");
+
+    assertThat(OTHERS).map(id -> stage.shown("b", "inventory", id)).containsOnly("kept");
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rack of b goes silent just as a record arrives, so that it commits on the other two alone. */
 class ShortArrivalTest {
@@ -145,6 +146,21 @@ class ShortArrivalTest {
 
     stage.await(stage.client("b").release(owner));
     assertThat(stage.get("b", "inventory", ID)).isEqualTo("saved");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "restarts-withhold-last-writes: it is UNAVAILABLE until the third is back",
+      withExceptions = AssertionError.class)
+  void soItIsIfEveryMemberRestartsAndOneStaysAway() {
+    Holding owner = stage.hold("b", "inventory", ID);
+    stage.await(stage.client("b").write(owner, "saved"));
+    stage.killClient("b");
+    stage.group.hosts("b").forEach(Machine::powerOff);
+    stage.group.hosts("b").stream().filter(host -> host != silent).forEach(Machine::start);
+    stage.run(60);
+
+    assertThat(stage.shown("b", "inventory", ID)).isEqualTo("saved");
   }
 
   private static boolean leadsId(Machine<Node> host) {

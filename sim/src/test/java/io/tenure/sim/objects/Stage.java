@@ -115,6 +115,14 @@ final class Stage {
     return text(holding);
   }
 
+  /** Activates, and gives the state or the name of the refusal's code. */
+  String shown(String cluster, String className, String id) {
+    return await(
+        client(cluster)
+            .activate(className, id, Claim.FAIL)
+            .handle(held -> Async.of(text(held)), refusal -> Async.of(refusal.code().name())));
+  }
+
   static String text(Holding holding) {
     return holding.contents().getState().toStringUtf8();
   }

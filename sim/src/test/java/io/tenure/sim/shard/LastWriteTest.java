@@ -5,20 +5,26 @@ import static io.tenure.sim.shard.ShardCluster.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.work.Permit;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bad bytes in the last write before a crash, which may or may not have been acknowledged. */
 class LastWriteTest extends OnSpareHosts {
   private static final String LAST = "the last change";
+  private static final String LOG = "log-1";
+  private static final String REFUSED = "refused";
 
   /** Takes what is before it out of what the mark has a copy of. */
   private static final String FILLER = "x".repeat(8192);
@@ -68,6 +74,34 @@ class LastWriteTest extends OnSpareHosts {
     assertThat(cluster.read("other")).isEqualTo("sound");
     assertThatThrownBy(() -> cluster.primary().body(bytes("k"), Permit.WITHIN_STEP))
         .isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "last-write-gone-without-trace: the state before it is served",
+      withExceptions = AssertionError.class)
+  void norIfItIsZeroedWholeAndBothMarksAreDestroyed() {
+    cluster.save("k", "one");
+    cluster.world.runFor(Duration.ofSeconds(4));
+    List<String> members = List.of(a, b, c);
+    var before = new HashMap<String, ByteString>();
+    members.forEach(name -> before.put(name, cluster.machine(name).disk().contents(LOG)));
+    cluster.save("k", LAST);
+    // The voters too, since one that stays up remembers a later commit.
+    cluster.machines.values().forEach(Machine::powerOff);
+    for (String name : members) {
+      SimDisk disk = cluster.machine(name).disk();
+      ByteString log = disk.contents(LOG);
+      assertThat(log.toStringUtf8()).contains(LAST);
+      int from = Arrays.mismatch(before.get(name).toByteArray(), log.toByteArray());
+      disk.spoil(LOG, from, log.size(), SimDisk.Spoiling.ZEROED);
+      List.of("mark-0", "mark-1")
+          .forEach(mark -> disk.spoil(mark, 0, 4096, SimDisk.Spoiling.GARBLED));
+    }
+    cluster.machines.values().forEach(Machine::start);
+    cluster.world.runFor(Duration.ofSeconds(12));
+
+    assertThat(shown("k")).isIn(LAST, REFUSED);
   }
 
   @Test
@@ -145,6 +179,17 @@ class LastWriteTest extends OnSpareHosts {
       cluster.settle();
     }
     assertThat(cluster.world.probe("store_torn_write")).isPositive();
+  }
+
+  private String shown(String key) {
+    var primary = cluster.primary(SHARD);
+    try {
+      return primary == null
+          ? REFUSED
+          : primary.body(bytes(key), Permit.WITHIN_STEP).toStringUtf8();
+    } catch (Refusal _) {
+      return REFUSED;
+    }
   }
 
   private void standAlone() {
