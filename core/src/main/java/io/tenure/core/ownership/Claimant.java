@@ -1,6 +1,7 @@
 package io.tenure.core.ownership;
 
 import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.IfOwned;
 
 /** What all the copies and repeats of one claim have in common. */
 record Claimant(long session, long request) {
@@ -11,7 +12,11 @@ record Claimant(long session, long request) {
     return new Claimant(claim.getSession(), claim.getRequest());
   }
 
-  Activate toWire() {
-    return Activate.newBuilder().setSession(session).setRequest(request).build();
+  Activate toWire(IfOwned ifOwned) {
+    return Activate.newBuilder()
+        .setSession(session)
+        .setRequest(request)
+        .setIfOwned(ifOwned)
+        .build();
   }
 }

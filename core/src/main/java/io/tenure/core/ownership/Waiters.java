@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * The claimants that wait for owned objects, in a line for each. Only the first in a line tries
  * again: when the owner lets go, and now and then, to remind the owner and to notice its death.
  *
+ * <p>A new {@code take} goes to the front, but passes no take that has met an owner. One that has
+ * only met kept places is passed, or withdrawn takes could keep a free object from all who follow.
+ *
  * <p>A prefetch stands behind every claimant. All prefetches look alike, so the latest takes the
  * place of the one before, as a repeat does.
  *
@@ -95,7 +98,7 @@ public final class Waiters {
             },
             refusal -> {
               if (refusal.code() == ErrorCode.OWNED) {
-                return join(name, claim, attempt, askAgain);
+                return join(name, claim, attempt, askAgain, refusal);
               }
               vacate(name, claim);
               throw refusal;
@@ -116,13 +119,13 @@ public final class Waiters {
     return line != null && line.claimants() > 0;
   }
 
-  /** Whether no other claimant comes first. A new {@code take} goes to the front. */
+  /** Whether no other claimant comes first. */
   public boolean isTurnOf(ServedShard served, int seat, Activate claim) {
     Line line = lineFor(served, seat, claim.getId());
     return line == null
         || line.claimants() == 0
         || line.waiters.getFirst().is(claim)
-        || (claim.getIfOwned() == IfOwned.TAKE && line.placeOf(claim) == null);
+        || (claim.getIfOwned() == IfOwned.TAKE && line.placeOf(claim) == null && line.front() == 0);
   }
 
   /** For a try that has found the object free: has it wait, if another claimant comes first. */
@@ -142,7 +145,7 @@ public final class Waiters {
     List<Activate> others =
         line.waiters.stream()
             .filter(each -> !each.is(leaving) && !Announcements.isPrefetch(each.claim))
-            .map(each -> Claimant.of(each.claim).toWire())
+            .map(each -> Claimant.of(each.claim).toWire(each.claim.getIfOwned()))
             .distinct()
             .toList();
     // Each must now learn where it went, and no kept place may hold that up.
@@ -168,6 +171,7 @@ public final class Waiters {
 
   private Waiter<Done> keptPlace(Line line, Activate claimant) {
     var place = new Waiter<Done>(line, claimant, (_, _) -> Async.DONE, null);
+    place.metOwner = true;
     place.sendAway(Done.DONE);
     return place;
   }
@@ -207,7 +211,8 @@ public final class Waiters {
         : line.placeOf(claim) != null || (waiting < room && line.claimants() < Limits.WAITERS);
   }
 
-  private <T> Async<T> join(Name name, Activate claim, Attempt<T> attempt, @Nullable T askAgain) {
+  private <T> Async<T> join(
+      Name name, Activate claim, Attempt<T> attempt, @Nullable T askAgain, Refusal owned) {
     Line line = lines.computeIfAbsent(name, Line::new);
     // A repeat takes the place of the call that it repeats.
     Waiter<?> earlier = line.placeOf(claim);
@@ -216,12 +221,14 @@ public final class Waiters {
       throw new Refusal(ErrorCode.OVERLOADED, "too many claimants are waiting already", 1_000);
     }
     var waiter = new Waiter<>(line, claim, attempt, askAgain);
+    waiter.metOwner = !owned.equals(behind) || (earlier != null && earlier.metOwner);
     waiting++;
     if (earlier != null) {
       line.waiters.add(line.waiters.indexOf(earlier) + 1, waiter);
       earlier.displace();
     } else {
-      line.waiters.add(claim.getIfOwned() == IfOwned.TAKE ? 0 : line.claimants(), waiter);
+      line.waiters.add(
+          claim.getIfOwned() == IfOwned.TAKE ? line.front() : line.claimants(), waiter);
     }
     // The owner may have let go between the refusal and now.
     line.advance();
@@ -241,6 +248,15 @@ public final class Waiters {
 
     int claimants() {
       return (int) waiters.stream().filter(each -> !Announcements.isPrefetch(each.claim)).count();
+    }
+
+    /** Where a new take stands. */
+    int front() {
+      int at = waiters.size();
+      while (at > 0 && !waiters.get(at - 1).holdsOffTakes()) {
+        at--;
+      }
+      return at;
     }
 
     /** The last, as a call that is repeated stays until its try has ended. */
@@ -291,6 +307,7 @@ public final class Waiters {
     @Nullable Async<T> trying;
     boolean outOfTime;
     boolean displaced;
+    boolean metOwner;
 
     /** It has been told to ask again, and only its place is left. */
     boolean away;
@@ -311,7 +328,7 @@ public final class Waiters {
       }
     }
 
-    /** Newer takes stand before this one, and may all be given up before their time has come. */
+    /** Other takes may stand before this one, and all be given up before their time has come. */
     private void pressLater() {
       nudge =
           scheduler.after(
@@ -320,6 +337,10 @@ public final class Waiters {
                 pressLater();
                 var _ = tryNow();
               });
+    }
+
+    boolean holdsOffTakes() {
+      return metOwner && claim.getIfOwned() == IfOwned.TAKE;
     }
 
     boolean is(Activate other) {
@@ -355,7 +376,10 @@ public final class Waiters {
     private void refused(Refusal refusal) {
       if (refusal.code() != ErrorCode.OWNED) {
         finish(Async.refused(refusal));
-      } else if (outOfTime) {
+        return;
+      }
+      metOwner |= !refusal.equals(behind);
+      if (outOfTime) {
         giveUp();
       }
     }
