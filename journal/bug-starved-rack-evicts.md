@@ -17,6 +17,9 @@ the leader had added a voter, four of six were needed, and the newcomer had no l
 **A second cause.** That newcomer took minutes to get its log, and nothing could be committed meanwhile, so 26 seeds of 200 could not write. MicroRaft steps
 back by one entry for each refused append. A refusal now says where the log ends, and the leader goes straight there.
 
+**Still open.** The second tester of this fix, a model, stalled six real hosts for 1.3 s at a time and then stopped the leader's rack. The leases of 24, 20 and 24 of 24 owners ran out, on a crowded machine.
+With stalls of 0.9 s none did. That was not traced. A guess is that each poll takes two stalls, and all three voters that are left must agree in one.
+
 **Cost.** A renewal sends each voter one more message, shared among all that come within 5 ms. A session expires about 0.1 s later.
 
-**Tests.** `StarvedHostsTest.soItDoesWhateverTheTiming`, and in `SessionsTest` those that name the voters.
+**Tests.** `StarvedHostsTest.soItDoesWhateverTheTiming`, and in `SessionsTest` those that name the voters. `andWithTheLongestStallsThatArePromised` is expected to fail.

@@ -221,12 +221,14 @@ class RebuildTest {
     begin(3, "a");
     IDS.forEach(id -> stage.put("a", "inventory", id, "old"));
     List<Holding> held = IDS.stream().map(id -> stage.hold("a", "inventory", id)).toList();
+    stage.put("a", "inventory", "untouched", "old");
     deafenTheSurvivor();
     held.forEach(holding -> stage.client("a").write(holding, "new"));
     stage.world.runFor(Duration.ofMillis(20));
     stage.killClient("a");
     goAway();
     stage.run(15);
+    assertThat(stage.get("a", "inventory", "untouched")).isEqualTo("old");
     var shown = new HashMap<String, String>();
     for (String id : IDS) {
       claim("a", "inventory", id).whenDone(grant -> shown.put(id, Stage.text(grant)), _ -> {});

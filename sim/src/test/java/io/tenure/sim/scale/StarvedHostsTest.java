@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A starved host gets the processor only now and then, and then does all that was waiting. */
 class StarvedHostsTest {
@@ -77,14 +78,14 @@ class StarvedHostsTest {
 
   @Test
   void aStarvedClusterStillReplacesASilentRackAndOnlyThat() {
-    loseTheLeadersRackWhileStarved();
+    loseTheLeadersRackWhileStarved(600);
   }
 
-  private void loseTheLeadersRackWhileStarved() {
+  private void loseTheLeadersRackWhileStarved(long longestMillis) {
     String rack = group.tags(leader()).get("rack");
     List<Machine<Node>> lost =
         group.hosts().stream().filter(host -> group.tags(host).get("rack").equals(rack)).toList();
-    group.hosts().forEach(host -> starve(host, 600));
+    group.hosts().forEach(host -> starve(host, longestMillis));
     play(10);
     lost.forEach(Machine::powerOff);
     play(30);
@@ -100,7 +101,18 @@ class StarvedHostsTest {
   void soItDoesWhateverTheTiming() {
     for (long seed = 2; seed <= 40; seed++) {
       found(seed);
-      loseTheLeadersRackWhileStarved();
+      loseTheLeadersRackWhileStarved(600);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "starved-rack-evicts: with stalls of over a second, renewals still come too late",
+      withExceptions = AssertionError.class)
+  void andWithTheLongestStallsThatArePromised() {
+    for (long seed = 1; seed <= 20; seed++) {
+      found(seed);
+      loseTheLeadersRackWhileStarved(1_400);
     }
   }
 

@@ -29,6 +29,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionsTest {
   private final SimGroup group = SimGroup.serving(1, List.of("use", "deu", "jpn"), "aus");
@@ -150,6 +151,23 @@ class SessionsTest {
     assertThat(follower.get().roster().voters()).hasSameSizeAs(voters).doesNotContain(dying.name());
     assertThat(sessions.live(session)).isNotNull();
     world.runFor(ofMillis(500));
+    assertThat(sessions.live(session)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "shrink-renews-dead-session: going from five voters to three restarts every lease",
+      withExceptions = AssertionError.class)
+  void norDoesLosingTwoOfFive() {
+    growTo(5);
+    renew();
+    group.hosts("use").stream()
+        .filter(host -> !host.equals(follower) && !host.equals(host(true)))
+        .limit(2)
+        .toList()
+        .forEach(Machine::powerOff);
+
+    world.runFor(ofSeconds(13));
     assertThat(sessions.live(session)).isNull();
   }
 
