@@ -34,6 +34,27 @@ class OneRackLeftTest {
   }
 
   @Test
+  void soAreDeletes() {
+    Rig rig = SurvivalTest.racked(3, THREE).populate(8, 10);
+    kill(rig, "h6");
+    kill(rig, "h7");
+    SimClient client = rig.group.client("use");
+    Holding held = rig.holdAll(client).getFirst();
+    assertThat(rig.layouts()).allMatch(hosts -> hosts.size() == 3);
+
+    assertThatThrownBy(() -> rig.world.await(client.delete(held)))
+        .hasMessageContaining("must be in two racks");
+
+    rig.world.await(client.close());
+    rig.host("h6").start();
+    rig.world.runFor(ofSeconds(3));
+    SimClient next = rig.group.client("use");
+    List<Holding> all = rig.holdAll(next);
+    assertThat(all).extracting(Holding::id).contains(held.id());
+    rig.world.await(next.delete(all.getFirst()));
+  }
+
+  @Test
   void drainingADeadRackLetsSavesGoOnAsRelaxed() {
     Rig rig = SurvivalTest.racked(3, THREE).populate(8, 10);
     kill(rig, "h6");
