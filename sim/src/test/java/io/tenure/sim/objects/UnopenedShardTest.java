@@ -1,0 +1,77 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Claim;
+import io.tenure.core.Node;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Cluster a is rebuilt beside one that has no hosts for a class. */
+class UnopenedShardTest {
+  private final Stage stage = Stage.of("a", "b");
+
+  @AfterEach
+  void noPromiseIsBroken() {
+    stage.group.check();
+  }
+
+  @Test
+  void aShardThatNeverOpenedHoldsNothingUp() {
+    addClassThatOnlyACanPlace();
+    stage.put("a", "mail", "p", "letter");
+    rebuild();
+
+    assertThat(stage.get("a", "mail", "p")).isEqualTo("letter");
+    stage.put("a", "mail", "fresh", "card");
+    stage.awaitHandover("a");
+  }
+
+  @Test
+  void oneThatHasBeenOpenIsAwaited() {
+    stage.put("a", "inventory", "p", "old");
+    stage.group.host("a/h3").powerOff();
+    stage.put("b", "inventory", "p", "new");
+    stage.world.network().drop(f -> f.body() instanceof ShardBatch && f.to().cluster().equals("b"));
+    stage.group.hosts("b").forEach(Machine::powerOff);
+    stage.group.hosts("b").forEach(Machine::start);
+    stage.run(10);
+    rebuild();
+
+    assertThat(stage.refusal(stage.client("a").activate("inventory", "p", Claim.FAIL)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  private void addClassThatOnlyACanPlace() {
+    for (Machine<Node> host : stage.group.hosts("a")) {
+      host.kill();
+      stage.group.tags(host).put("disk", "ssd");
+      host.start();
+      stage.run(10);
+    }
+    var mail = new ClassSpec("mail", 3, false, List.of("at most 1 per rack", "disk = ssd"));
+    stage.group.change("a", new Change.ApplyClasses(List.of(mail)));
+    stage.run(10);
+  }
+
+  private void rebuild() {
+    Machine<Node> survivor = stage.group.host("a/h3");
+    List<Machine<Node>> lost = List.of(stage.group.host("a/h1"), stage.group.host("a/h2"));
+    stage.group.hosts("a").forEach(Machine::powerOff);
+    lost.forEach(host -> host.disk().wipe());
+    survivor.start();
+    stage.run(3);
+    stage.await(
+        stage.group.persist(() -> survivor.get().controller().recover(List.of("h1", "h2"), true)));
+    lost.forEach(Machine::start);
+    stage.killClient("a");
+    stage.client("a");
+    stage.run(40);
+  }
+}
