@@ -81,7 +81,9 @@ public final class GroupMember implements Group {
     relearning = new Relearning(parts, acceptor, otherEras);
     witnesses = new Witnesses(parts);
     var proposer = new Proposer(parts, acceptor);
-    standing = new Standing(parts, acceptor, new Finisher(parts, acceptor, proposer), otherEras);
+    standing =
+        new Standing(
+            parts, acceptor, new Finisher(parts, acceptor, proposer), otherEras, witnesses);
     grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), envoy);
     lease = new HostLease(parts, roster, acceptor, contacts);
     settlement = new Settlement(parts, acceptor, grantor);
@@ -268,7 +270,7 @@ public final class GroupMember implements Group {
       acceptor.keepUp();
       relearning.review();
       standing.renew();
-      witnesses.review();
+      witnesses.tick();
       settlement.review();
       grantor.forgetExpired();
     }

@@ -23,14 +23,17 @@ final class Standing {
   private final Parts parts;
   private final Acceptor acceptor;
   private final Finisher finisher;
+  private final Witnesses witnesses;
   private final Rollbacks rollbacks;
   private final SeatLease lease = new SeatLease();
   private long askedVersion;
 
-  Standing(Parts parts, Acceptor acceptor, Finisher finisher, OtherEras otherEras) {
+  Standing(
+      Parts parts, Acceptor acceptor, Finisher finisher, OtherEras otherEras, Witnesses witnesses) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.finisher = finisher;
+    this.witnesses = witnesses;
     rollbacks = new Rollbacks(parts, acceptor);
     parts
         .calls()
@@ -45,7 +48,13 @@ final class Standing {
             request -> {
               otherEras.heard(request.getCluster(), request.getEra());
               long furthest = rollbacks.note(request);
-              return answer(request).map(reply -> reply.toBuilder().setFurthest(furthest).build());
+              return answer(request)
+                  .map(
+                      reply ->
+                          reply.toBuilder()
+                              .setFurthest(furthest)
+                              .setWatch(witnesses.watch())
+                              .build());
             });
     parts.controller().onLeadership(() -> ask(QUICK_RETRIES));
     acceptor.onChange(
@@ -101,6 +110,7 @@ final class Standing {
               if (rollbacks.isBehind(request.getEra(), reply.getFurthest())) {
                 throw Round.objection(seat, "has heard of later commits");
               }
+              witnesses.heardOfWatch(seat.getClusterId(), reply.getWatch());
               if (reply.getGranted()) {
                 return reply;
               }

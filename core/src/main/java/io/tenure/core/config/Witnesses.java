@@ -25,6 +25,9 @@ import java.util.function.Function;
  * Has the other clusters remember, for each class, the latest term in which this one could save. A
  * rebuild's survivors that never heard of that term were not needed for it, whatever made that so:
  * a new host, other tags or other rules.
+ *
+ * <p>A cluster saves on while its witnesses are off. So a witness vouches for it only if it has
+ * been told during its present watch: the time for which its leader has led without a break.
  */
 public final class Witnesses {
   private static final long GATHER_NANOS = Duration.ofMillis(100).toNanos();
@@ -42,7 +45,7 @@ public final class Witnesses {
   }
 
   /** A witness that was rebuilt must be told again, and a rebuild makes a version. */
-  private record Told(long version, List<Long> byTable) {}
+  private record Told(long version, long watch, List<Long> byTable) {}
 
   private final Parts parts;
   private final WitnessMachine machine = new WitnessMachine();
@@ -51,9 +54,14 @@ public final class Witnesses {
   private final List<Long> latest = new ArrayList<>();
   private final Map<Long, Told> told = new HashMap<>();
   private final Set<Long> telling = new HashSet<>();
+  private final Map<Long, Long> theirWatches = new HashMap<>();
+  private final Set<Long> heardOnThisWatch = new HashSet<>();
+  private long watch;
+  private long watchLapsesNanos;
 
   Witnesses(Parts parts) {
     this.parts = parts;
+    watchLapsesNanos = parts.nowNanos();
     var none = SavingTerms.getDefaultInstance();
     commit =
         parts.controller().register("witness", machine, none, none, Witnessed.getDefaultInstance());
@@ -101,17 +109,47 @@ public final class Witnesses {
         awaitsMore);
   }
 
+  /** On the leader, at each renewal of standing. */
+  void tick() {
+    keepWatch();
+    review();
+  }
+
+  /** On the leader: names its present watch. */
+  long watch() {
+    keepWatch();
+    return watch;
+  }
+
+  /** A witness has named its watch. */
+  void heardOfWatch(long witness, long its) {
+    if (!Long.valueOf(its).equals(theirWatches.put(witness, its))) {
+      tell.request();
+    }
+  }
+
+  /** A host that has not led for a while, or has stood still, may have missed news. */
+  private void keepWatch() {
+    long now = parts.nowNanos();
+    if (now - watchLapsesNanos >= 0) {
+      watch = now;
+      heardOnThisWatch.clear();
+    }
+    watchLapsesNanos = now + parts.renewalNanos() + parts.settings().hostLease().toNanos();
+  }
+
   /** On the leader: tells each witness what it has yet to acknowledge. */
-  void review() {
+  private void review() {
     if (!parts.controller().leading()
         || !parts.controller().clusterRuns(Release.V0_3_1)
         || parts.controller().rebuild().pending() != null) {
       return;
     }
-    var now = new Told(parts.held().version(), List.copyOf(latest));
+    List<Long> byTable = List.copyOf(latest);
     var news = SavingTerms.newBuilder().setClusterId(parts.clusterId()).addAllLatest(latest);
     for (Seat seat : parts.witnesses(parts.held().get())) {
       long witness = seat.getClusterId();
+      var now = new Told(parts.held().version(), theirWatches.getOrDefault(witness, 0L), byTable);
       if (!now.equals(told.get(witness)) && telling.add(witness)) {
         call(seat, WitnessRequest.newBuilder().setNews(news))
             .whenDone(
@@ -131,13 +169,29 @@ public final class Witnesses {
   }
 
   private Async<SavingTerms> answer(WitnessRequest request) {
-    SavingTerms kept = machine.of(request.getFrom());
-    if (!request.hasNews() || machine.with(request.getNews()).equals(kept)) {
+    keepWatch();
+    long from = request.getFrom();
+    if (request.hasNews()) {
+      return keep(request.getNews())
+          .map(
+              kept -> {
+                heardOnThisWatch.add(from);
+                return kept;
+              });
+    }
+    SavingTerms kept = machine.of(from);
+    return Async.of(
+        heardOnThisWatch.contains(from) ? kept : kept.toBuilder().setUnsure(true).build());
+  }
+
+  private Async<SavingTerms> keep(SavingTerms news) {
+    SavingTerms kept = machine.of(news.getClusterId());
+    if (machine.with(news).equals(kept)) {
       return Async.of(kept);
     }
     if (!parts.controller().clusterRuns(Release.V0_3_1)) {
       throw new Refusal(ErrorCode.UNAVAILABLE, "its cluster has yet to run " + Release.V0_3_1);
     }
-    return commit.apply(request.getNews());
+    return commit.apply(news);
   }
 }

@@ -21,6 +21,7 @@ import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.wire.ShardRebuilt;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
@@ -78,8 +79,11 @@ public final class Aftermath {
 
   private void tellWitnesses(ShardId shard) {
     ShardState state = map.state(shard);
-    if (state != null && shard.table() != ShardId.DIRECTORY && Terms.canSave(state.getOpen())) {
-      group.witnesses().noteSavingTerm(shard.table(), state.getOpen().getNumber());
+    if (state != null && shard.table() != ShardId.DIRECTORY) {
+      // A host that has restarted sees only the present term open.
+      ShardTerm open = state.getOpen();
+      long term = Terms.canSave(open) ? open.getNumber() : state.getEarlierSavingTerm();
+      group.witnesses().noteSavingTerm(shard.table(), term);
     }
   }
 

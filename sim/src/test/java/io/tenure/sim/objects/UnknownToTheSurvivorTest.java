@@ -120,6 +120,75 @@ class UnknownToTheSurvivorTest {
   }
 
   @Test
+  void aChangeThatTheOtherClusterWasOffFor() {
+    var stage = Stage.of("a", "b");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    stage.put("a", "inventory", "p", "old");
+    stage.group.hosts("b").forEach(Machine::powerOff);
+    saveWithout(stage, survivor);
+
+    destroyAllBut(stage, survivor);
+    stage.group.hosts("b").forEach(Machine::start);
+    rebuildFrom(stage, survivor);
+
+    assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
+    giveUp(stage, survivor);
+    assertThat(shown(stage)).isEqualTo("LOST");
+  }
+
+  @Test
+  void aChangeThatItHearsOfOnlyAfterEveryHostHasRestarted() {
+    var stage = Stage.of("a", "b");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    stage.put("a", "inventory", "p", "old");
+    stage.group.hosts("b").forEach(Machine::powerOff);
+    Machine<Node> substitute = saveWithout(stage, survivor);
+    substitute.powerOff();
+    stage.run(10);
+    List<Machine<Node>> left = List.of(stage.group.host("a/h1"), stage.group.host("a/h2"));
+    left.forEach(Machine::powerOff);
+    left.forEach(Machine::start);
+    stage.group.hosts("b").forEach(Machine::start);
+    stage.run(20);
+
+    rebuildFrom(stage, survivor);
+
+    assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
+  }
+
+  @Test
+  void aClusterThatWasOffVouchesAgainOnceItHasBeenTold() {
+    var stage = Stage.of("a", "b");
+    stage.put("a", "inventory", "p", "sword");
+    stage.group.hosts("b").forEach(Machine::powerOff);
+    stage.run(10);
+    stage.group.hosts("b").forEach(Machine::start);
+    stage.run(10);
+
+    rebuildFrom(stage, stage.group.host("a/h3"));
+
+    assertThat(shown(stage)).isEqualTo("sword");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rebuild-believes-cut-off-witness: to the other cluster, a cut looks like the loss",
+      withExceptions = AssertionError.class)
+  void aChangeThatTheOtherClusterWasCutOffFrom() {
+    var stage = Stage.of("a", "b");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    stage.put("a", "inventory", "p", "old");
+    SimNetwork.Fault cut = stage.group.isolate(stage.group.site("b"));
+    saveWithout(stage, survivor);
+
+    destroyAllBut(stage, survivor);
+    cut.heal();
+    rebuildFrom(stage, survivor);
+
+    assertThat(shown(stage)).isIn("new", "LOST", "UNAVAILABLE");
+  }
+
+  @Test
   void anEarlierRebuild() {
     var stage = Stage.of("a", "b", "c");
     Machine<Node> lost = stage.group.host("a/h1");
@@ -189,6 +258,17 @@ class UnknownToTheSurvivorTest {
     stage.group.change("a", new Change.KeepOlder("a", survivor.get().controller().clusterId()));
     assertThat(shown(stage)).isEqualTo("new");
     assertThat(stage.get("a", "escrow", "trade")).isEqualTo("offered");
+  }
+
+  /** Switches the survivor off, and saves "new" on a host that takes its place. Gives that host. */
+  private static Machine<Node> saveWithout(Stage stage, Machine<Node> survivor) {
+    survivor.powerOff();
+    Machine<Node> fourth = stage.group.addHost("a", Map.of("rack", "r3"));
+    stage.world.network().cut(List.of(fourth), stage.group.site("b"));
+    fourth.start();
+    stage.run(30);
+    stage.put("a", "inventory", "p", "new");
+    return fourth;
   }
 
   private static void apply(Stage stage, ClassSpec spec) {
