@@ -11,4 +11,4 @@ That is tested when it is proposed, and not again if the term changes before it 
 
 **Cost.** Deletes wait for such replicas to move.
 
-**Test.** `MisplacedDeleteTest`.
+**Test.** `MisplacedDeleteTest`, and `OneRackLeftTest.soAreDeletes`.

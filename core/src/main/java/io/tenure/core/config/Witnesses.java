@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.SavingTerms;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.Unreached;
 import io.tenure.core.wire.WitnessRequest;
 import io.tenure.core.wire.Witnessed;
 import io.tenure.protocol.wire.ErrorCode;
@@ -27,7 +28,8 @@ import java.util.function.Function;
  * a new host, other tags or other rules.
  *
  * <p>A cluster saves on while its witnesses are off. So a witness vouches for it only if it has
- * been told during its present watch: the time for which its leader has led without a break.
+ * been told during its present watch: the time for which its leader has led without a break. Nor do
+ * the survivors believe one that they knew to be out of reach.
  */
 public final class Witnesses {
   private static final long GATHER_NANOS = Duration.ofMillis(100).toNanos();
@@ -47,14 +49,19 @@ public final class Witnesses {
   /** A witness that was rebuilt must be told again, and a rebuild makes a version. */
   private record Told(long version, long watch, List<Long> byTable) {}
 
+  /** A witness's last answer to a request for standing. */
+  private record Contact(long watch, long atNanos) {}
+
   private final Parts parts;
+  private final UnreachedMachine unreached = new UnreachedMachine();
+  private final Function<Unreached, Async<Unreached>> commitUnreached;
   private final WitnessMachine machine = new WitnessMachine();
   private final Function<SavingTerms, Async<SavingTerms>> commit;
   private final Coalesced tell;
   private final List<Long> latest = new ArrayList<>();
   private final Map<Long, Told> told = new HashMap<>();
   private final Set<Long> telling = new HashSet<>();
-  private final Map<Long, Long> theirWatches = new HashMap<>();
+  private final Map<Long, Contact> contacts = new HashMap<>();
   private final Set<Long> heardOnThisWatch = new HashSet<>();
   private long watch;
   private long watchLapsesNanos;
@@ -65,6 +72,8 @@ public final class Witnesses {
     var none = SavingTerms.getDefaultInstance();
     commit =
         parts.controller().register("witness", machine, none, none, Witnessed.getDefaultInstance());
+    var nobody = Unreached.getDefaultInstance();
+    commitUnreached = parts.controller().register("unreached", unreached, nobody, nobody, nobody);
     tell = new Coalesced(parts.scheduler(), GATHER_NANOS, this::review);
     parts
         .calls()
@@ -93,6 +102,7 @@ public final class Witnesses {
             .map(
                 seat ->
                     call(seat, WitnessRequest.newBuilder())
+                        .map(said -> unreached.includes(seat.getClusterId()) ? unsure(said) : said)
                         .map(Optional::of)
                         .recover(silence -> Async.of(Optional.empty())))
             .toList();
@@ -113,6 +123,9 @@ public final class Witnesses {
   void tick() {
     keepWatch();
     review();
+    if (mayTell()) {
+      noteUnreached();
+    }
   }
 
   /** On the leader: names its present watch. */
@@ -123,7 +136,8 @@ public final class Witnesses {
 
   /** A witness has named its watch. */
   void heardOfWatch(long witness, long its) {
-    if (!Long.valueOf(its).equals(theirWatches.put(witness, its))) {
+    Contact last = contacts.put(witness, new Contact(its, parts.nowNanos()));
+    if (last == null || last.watch() != its) {
       tell.request();
     }
   }
@@ -135,21 +149,55 @@ public final class Witnesses {
       watch = now;
       heardOnThisWatch.clear();
     }
-    watchLapsesNanos = now + parts.renewalNanos() + parts.settings().hostLease().toNanos();
+    watchLapsesNanos = now + breakNanos();
+  }
+
+  /** A silence longer than this is a break. */
+  private long breakNanos() {
+    return parts.renewalNanos() + parts.settings().hostLease().toNanos();
+  }
+
+  private void noteUnreached() {
+    var now = Unreached.newBuilder();
+    parts.witnesses(parts.held().get()).stream()
+        .map(Seat::getClusterId)
+        .filter(this::isUnreached)
+        .forEach(now::addClusterIds);
+    if (!now.build().equals(unreached.snapshot())) {
+      var _ = commitUnreached.apply(now.build());
+    }
+  }
+
+  private boolean isUnreached(long witness) {
+    Contact last = contacts.get(witness);
+    long since = parts.nowNanos() - breakNanos();
+    if (last != null && last.atNanos() - since > 0) {
+      return unreached.includes(witness) && !due(witness).equals(told.get(witness));
+    }
+    // A new leader has yet to find out.
+    return unreached.includes(witness) || since - watch > 0;
+  }
+
+  private Told due(long witness) {
+    Contact last = contacts.get(witness);
+    return new Told(parts.held().version(), last == null ? 0 : last.watch(), List.copyOf(latest));
+  }
+
+  private boolean mayTell() {
+    return parts.controller().leading()
+        && parts.controller().clusterRuns(Release.V0_3_1)
+        && parts.controller().rebuild().pending() == null;
   }
 
   /** On the leader: tells each witness what it has yet to acknowledge. */
   private void review() {
-    if (!parts.controller().leading()
-        || !parts.controller().clusterRuns(Release.V0_3_1)
-        || parts.controller().rebuild().pending() != null) {
+    if (!mayTell()) {
       return;
     }
-    List<Long> byTable = List.copyOf(latest);
     var news = SavingTerms.newBuilder().setClusterId(parts.clusterId()).addAllLatest(latest);
     for (Seat seat : parts.witnesses(parts.held().get())) {
       long witness = seat.getClusterId();
-      var now = new Told(parts.held().version(), theirWatches.getOrDefault(witness, 0L), byTable);
+      Told now = due(witness);
       if (!now.equals(told.get(witness)) && telling.add(witness)) {
         call(seat, WitnessRequest.newBuilder().setNews(news))
             .whenDone(
@@ -180,8 +228,11 @@ public final class Witnesses {
               });
     }
     SavingTerms kept = machine.of(from);
-    return Async.of(
-        heardOnThisWatch.contains(from) ? kept : kept.toBuilder().setUnsure(true).build());
+    return Async.of(heardOnThisWatch.contains(from) ? kept : unsure(kept));
+  }
+
+  private static SavingTerms unsure(SavingTerms terms) {
+    return terms.toBuilder().setUnsure(true).build();
   }
 
   private Async<SavingTerms> keep(SavingTerms news) {

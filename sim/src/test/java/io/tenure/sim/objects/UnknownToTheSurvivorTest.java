@@ -171,10 +171,26 @@ class UnknownToTheSurvivorTest {
   }
 
   @Test
+  void aChangeDuringACutThatTheSurvivorKnewOf() {
+    var stage = Stage.of("a", "b");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    stage.put("a", "inventory", "p", "old");
+    SimNetwork.Fault cut = stage.group.isolate(stage.group.site("b"));
+    stage.run(10);
+    saveWithout(stage, survivor);
+
+    destroyAllBut(stage, survivor);
+    cut.heal();
+    rebuildFrom(stage, survivor);
+
+    assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "rebuild-believes-cut-off-witness: to the other cluster, a cut looks like the loss",
       withExceptions = AssertionError.class)
-  void aChangeThatTheOtherClusterWasCutOffFrom() {
+  void aChangeDuringACutThatItDidNotKnowOf() {
     var stage = Stage.of("a", "b");
     Machine<Node> survivor = stage.group.host("a/h3");
     stage.put("a", "inventory", "p", "old");
