@@ -11,9 +11,10 @@ the dead rack, 16 of 16 objects were granted with older states, with no `--keep-
 and a new one is told everything again. A cluster also logs which witnesses it cannot reach, and its survivors do not believe those.
 [A cut that they did not see](bug-rebuild-believes-cut-off-witness.md) stays open.
 
-**The same mistake elsewhere.** A host that had restarted knew only of the terms that were open, so a witness that came back was not told of an earlier one that had saved. It now reads `earlier_saving_term` too.
+**The same mistake elsewhere.** By reading: a host that starts from a snapshot sees only the open terms, so a witness that came back would not be told of an earlier one that had saved.
+It now reads `earlier_saving_term` too. That has no test: in the one that was tried, the restarted hosts still knew the term without it.
 
 **Cost.** Survivors that all restarted need `--keep-older` if every other cluster has changed its leader since the loss, or was out of reach when they went down. One commit when a cluster goes dark, and one when it is back.
 
-**Tests.** `UnknownToTheSurvivorTest.aChangeThatTheOtherClusterWasOffFor`, `aChangeThatItHearsOfOnlyAfterEveryHostHasRestarted` and `aChangeDuringACutThatTheSurvivorKnewOf`.
+**Tests.** `UnknownToTheSurvivorTest.aChangeThatTheOtherClusterWasOffFor` and `aChangeDuringACutThatTheSurvivorKnewOf`.
 `aClusterThatWasOffVouchesAgainOnceItHasBeenTold` guards against needless doubt.

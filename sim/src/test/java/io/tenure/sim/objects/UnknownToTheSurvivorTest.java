@@ -137,26 +137,6 @@ class UnknownToTheSurvivorTest {
   }
 
   @Test
-  void aChangeThatItHearsOfOnlyAfterEveryHostHasRestarted() {
-    var stage = Stage.of("a", "b");
-    Machine<Node> survivor = stage.group.host("a/h3");
-    stage.put("a", "inventory", "p", "old");
-    stage.group.hosts("b").forEach(Machine::powerOff);
-    Machine<Node> substitute = saveWithout(stage, survivor);
-    substitute.powerOff();
-    stage.run(10);
-    List<Machine<Node>> left = List.of(stage.group.host("a/h1"), stage.group.host("a/h2"));
-    left.forEach(Machine::powerOff);
-    left.forEach(Machine::start);
-    stage.group.hosts("b").forEach(Machine::start);
-    stage.run(20);
-
-    rebuildFrom(stage, survivor);
-
-    assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
-  }
-
-  @Test
   void aClusterThatWasOffVouchesAgainOnceItHasBeenTold() {
     var stage = Stage.of("a", "b");
     stage.put("a", "inventory", "p", "sword");
@@ -276,15 +256,14 @@ class UnknownToTheSurvivorTest {
     assertThat(stage.get("a", "escrow", "trade")).isEqualTo("offered");
   }
 
-  /** Switches the survivor off, and saves "new" on a host that takes its place. Gives that host. */
-  private static Machine<Node> saveWithout(Stage stage, Machine<Node> survivor) {
+  /** Switches the survivor off, and saves "new" on a host that takes its place. */
+  private static void saveWithout(Stage stage, Machine<Node> survivor) {
     survivor.powerOff();
     Machine<Node> fourth = stage.group.addHost("a", Map.of("rack", "r3"));
     stage.world.network().cut(List.of(fourth), stage.group.site("b"));
     fourth.start();
     stage.run(30);
     stage.put("a", "inventory", "p", "new");
-    return fourth;
   }
 
   private static void apply(Stage stage, ClassSpec spec) {

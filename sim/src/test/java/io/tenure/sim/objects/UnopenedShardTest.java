@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Cluster a is rebuilt beside one that has no hosts for a class. */
 class UnopenedShardTest {
-  private final Stage stage = Stage.of("a", "b");
+  private final Stage stage = Stage.of("a", "b", "c");
 
   @AfterEach
   void noPromiseIsBroken() {
