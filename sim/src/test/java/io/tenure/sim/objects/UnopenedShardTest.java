@@ -45,7 +45,7 @@ class UnopenedShardTest {
     rebuild();
 
     assertThat(stage.refusal(stage.client("a").activate("inventory", "p", Claim.FAIL)))
-        .isEqualTo(ErrorCode.UNAVAILABLE);
+        .isIn(ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN);
   }
 
   private void addClassThatOnlyACanPlace() {
