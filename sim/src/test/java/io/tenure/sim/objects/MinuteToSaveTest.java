@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owners in a live cluster have a minute to save once it is retired. */
 class MinuteToSaveTest {
@@ -123,6 +124,22 @@ class MinuteToSaveTest {
 
     assertThat(stage.world.nowNanos() - retired).isLessThan(ofSeconds(30).toNanos());
     assertThat(held.isOwned()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "parting-wait-too-long: the heir outwaits a minute that may never have been given",
+      withExceptions = AssertionError.class)
+  void norIsOneThatIsLostJustAfterIt() {
+    var stage = Stage.of("a", "b", "c");
+    stage.hold("a", "escrow", "x");
+    stage.group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    stage.group.hosts("a").forEach(Machine::powerOff);
+
+    var claim = stage.group.client("b", ofMinutes(2)).activate("escrow", "x", Claim.FAIL);
+    stage.run(30);
+
+    assertThat(claim.isDone()).isTrue();
   }
 
   private static void savesLateInTheMinute(String className) {
