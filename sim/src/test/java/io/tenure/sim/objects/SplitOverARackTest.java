@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,7 +66,7 @@ class SplitOverARackTest {
     world.runFor(ofSeconds(5));
     world.await(group.persist(() -> first.get().controller().recover(lost, true)));
     List.of("r2", "r3").forEach(rack -> group.addHost("a", Map.of("rack", rack)).start());
-    world.runFor(ofSeconds(120));
+    world.runFor(ofMinutes(2));
 
     var granted = new ArrayList<String>();
     SimClient next = group.client("a");

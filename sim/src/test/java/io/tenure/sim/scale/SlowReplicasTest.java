@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Owners save more than a disk can take. Of three hosts, none can stand in for another. */
 class SlowReplicasTest {
@@ -72,6 +73,25 @@ class SlowReplicasTest {
     world.after(Duration.ofSeconds(10), () -> slow.disk().latency(SimDisk.USUAL_LATENCY));
     saveTooMuch();
     assertThat(world.probe("shard_host_blamed")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "slow-syncs-stop-saves: a save's syncs in a row outlast what a shard waits for",
+      withExceptions = AssertionError.class)
+  void savesGoOnThoughEverySyncTakesOverASecond() {
+    start(3);
+    group.hosts().forEach(host -> host.disk().latency(Duration.ofMillis(1_200)));
+    var outcomes = new ArrayList<Boolean>();
+    for (int round = 0; round < 96; round++) {
+      game.write(held.get(round), "sword")
+          .whenDone(_ -> outcomes.add(true), _ -> outcomes.add(false));
+      world.runFor(Duration.ofMillis(100));
+    }
+    world.runFor(Duration.ofSeconds(20));
+
+    assertThat(outcomes).hasSize(96).containsOnly(true);
+    assertThat(world.probe("shard_stalled")).isZero();
   }
 
   @Test
