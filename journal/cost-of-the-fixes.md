@@ -1,13 +1,57 @@
-# What the fixes of 0.3.1 cost the main job
+# What the fixes of 0.3.1 cost
 
-`bench/run --quick --json --only cycles` on 32 EPYC cores that ran nothing else, with 26dc97f (0.3.0) and acf7ada8 in turn. No call was refused.
+Against 0.3.0, the main job does 43% fewer cycles per core-second. When a rack is killed, the longest write takes 0.73 s where it took 0.39 s,
+and the repair takes 36 s where it took 1.5 s. These are medians of three runs. For each, every new run was worse than every old one. No cause was traced.
+
+Since the [earlier timing](#the-earlier-timing), a write takes two syncs and three round trips in a row inside its cluster
+([why](bug-rebuild-revives-dropped-write.md)).
+
+## Method
+
+Old is 26dc97f (0.3.0) and new is df9459af; later commits are not timed. Each was built with `bin/tenure --help` and ran its own `bench/run`, whose two sections here are the same in both.
+They ran in turn, old first, three times each, with no warm-up run. Each section had a fresh virtual machine with 32 AMD EPYC cores and 126 GiB that ran nothing else,
+on hardware shared with other tenants. The first pair of each section took about a minute longer from start to end than the others. No run is left out.
+
+## The main job
+
+`bench/run --quick --json --only cycles`. No call was refused. The p99 is that of a local activation, with 4,000 calls in flight; the section prints no latency for writes.
 
 | Run | Cycles per core-second, old | New | Cycles a second, old | New | p99 in ms, old | New |
+|---|---|---|---|---|---|---|
+| 1 | 20,750 | 11,110 | 80,720 | 46,650 | 45 | 60 |
+| 2 | 21,930 | 13,320 | 86,160 | 53,750 | 41 | 42 |
+| 3 | 19,740 | 11,920 | 76,760 | 48,250 | 45 | 56 |
+| Median | 20,750 | 11,920 | 80,720 | 48,250 | 45 | 56 |
+| Change | | -43% | | -40% | | +25% |
+
+The ranges of the p99 overlap, so its change is less sure than the other two.
+
+## A rack's failover
+
+`bench/run --quick --json --only rack-killed` kills two hosts of eight, the controller's leader among them. Runs took 152 to 227 s of the 400 s allowed.
+No call was refused and nothing was evicted.
+
+| Figure | Old, runs 1 to 3 | New, runs 1 to 3 | Median, old | New |
+|---|---|---|---|---|
+| Longest write, s | 0.27, 0.39, 0.44 | 0.72, 0.87, 0.73 | 0.39 | 0.73 |
+| Local p99 before the loss, ms | 12.1, 7.7, 12.0 | 27.9, 17.5, 21.9 | 12.0 | 21.9 |
+| From the loss until no replica waits for its host, s | 60.7, 60.3, 60.4 | 74.6, 60.5, 74.0 | 60.4 | 74.0 |
+| From then until the repair ends, s | 1.0, 1.6, 1.5 | 34.2, 42.4, 36.2 | 1.5 | 36.2 |
+| Worst p99 during the repair, over that before the loss | 1.13, 1.64, 0.88 | 1.91, 5.08, 2.42 | 1.13 | 2.42 |
+
+The [targets](performance-of-0.2.md) are 1 s for the longest write, which all runs meet, and 1.5 for the last row, which one old run and all new runs miss.
+The load stops 85 s after the loss, so the new build's repairs ended without load, and the last row covers only their first part.
+
+## The earlier timing
+
+The same `cycles` command on 32 EPYC cores that ran nothing else, with 26dc97f and acf7ada8 in turn. No call was refused.
+
+| Run | Cycles per core-second, old | acf7ada8 | Cycles a second, old | acf7ada8 | p99 in ms, old | acf7ada8 |
 |---|---|---|---|---|---|---|
 | 1 | 17,870 | 17,890 | 69,330 | 72,120 | 51 | 39 |
 | 2 | 22,060 | 15,180 | 86,440 | 61,490 | 42 | 47 |
 | 3 | 22,510 | 16,590 | 87,230 | 67,570 | 43 | 50 |
 
-The median is 25% lower. That size is uncertain: the first pair tied, and the old build's own runs differ by 26%. The cause was not traced; the second sync of each write is the suspect.
+The median was 25% lower. That size is uncertain: the first pair tied, and the old build's own runs differ by 26%. The cause was not traced; the second sync of each write is the suspect.
 
-`rack-killed` gave no figures, as all six runs passed the 140 s that they were allowed.
+`rack-killed` gave no figures then, as all six runs passed the 140 s that they were allowed.
