@@ -20,14 +20,10 @@ A restore writes a tombstone for each line. Another group keeps the rule in its 
 **Not taken.** Treating another group's rule as a loss of seat 1, to reuse the salvage: that seat is joined, and a claim there creates at a blank without
 asking. A flag in the head that says "started again": it cannot tell whether that was before the cut.
 
-**Left.** A name whose directory entry and record were both written off has left no trace. A rule for those would make every new name in their range `LOST`
-in the new group too ([as it is in the old](bug-new-name-is-lost.md)), so there they are new. In its own group, one that was first claimed and started again after the backup is restored as deleted.
-
-The same tester found that undoing the restore of an older backup leaves that one's lost ids `LOST`, though the newer has them deleted. A backup does not name deleted ids, and the
-sweep keeps every lost tombstone. It could clear those that a restore made, if it knew that the backup records losses. That was not built, and `undoingARestore…` is expected to fail.
+**Left,** and fixed later: [names with no trace](bug-backup-misses-traceless-names.md), and [undoing a restore](bug-undone-restore-keeps-losses.md).
 
 **Cost.** Only in a class that has had a loss: the directory is read, and every seat is asked about each id that may be lost, once for each of its keepers.
 On nine hosts of one machine, 60,000 objects and 60,000 lost names were saved in 4 s; 120,000 objects had taken 2 s. That was one run.
 A backup with losses needs 0.3.1 on every host to be restored. The folder has one more file. With a loss its format is 2: a tester, a model, found that the command of 0.3.0 otherwise dropped the losses.
 
-**Tests.** `LossesAcrossARestoreTest`, whose `aNameThatLeftNoTrace…` is expected to fail, and `RestoreTest.whatWasLostIsLostInAnotherGroup`.
+**Tests.** `LossesAcrossARestoreTest`, and `RestoreTest.whatWasLostIsLostInAnotherGroup`.

@@ -1,13 +1,14 @@
-# A rack that is lost during a restore keeps the group closed
+# A rack that is lost during a restore seemed to keep the group closed for good
 
-**Open.** It is what the fix for [a rack that is away beforehand](bug-restore-closes-with-a-rack-away.md) left, as its fixer, a model, noted.
+**Found by** the model that fixed [a rack that is away beforehand](bug-restore-closes-with-a-rack-away.md).
 
-**How it shows.** A restore closes the group, and a cluster with no spare then loses a rack. No cluster opens a session, not even one that has all its hosts.
+**How it showed.** A restore closes the group, and a cluster with no spare then loses a rack. No cluster opens a session. The message and the docs named no way out but the rack's return.
 
-**Cause.** The restore must save in every shard that it rewrites, and opens the whole group in one step at its end. It cannot be cancelled, as the group is half rewritten.
+**Wrong guess.** The first test demanded that the other clusters open meanwhile. That would break the promise that no game server is served until a restore is whole:
+a trade could join a restored object with one that is not. So the wait is right.
 
-**Way out.** Bring the rack back, and run the restore again.
+**Fix.** The refusal and the docs name the ways out: a new host, rules that can be met, or abandoning the cluster. All of them worked already, and none had been tried.
 
-**Attempts.** No fix was written.
+**Cost.** None.
 
-**Tests.** `RestoreLimitsTest.aRackThatIsLostAfterTheClosingLeavesTheOtherClustersOpen` is expected to fail. `theRestoreEndsOnceThatRackIsBack` shows the way out.
+**Test.** `RestoreLimitsTest.aRackThatIsLostAfterTheClosingNeedNotReturn`, for each way. It replaces the first test, which was expected to fail.

@@ -2,7 +2,6 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
-import io.tenure.core.backup.LostIds;
 import io.tenure.core.backup.Restores;
 import io.tenure.core.backup.Source;
 import io.tenure.host.api.BackupRoutes;
@@ -56,9 +55,9 @@ final class Restoration {
   /** Refuses as {@link #close} would, and changes nothing. */
   void check(String name, int savedEra, @Nullable String replacing) {
     if (era != null) {
-      Restores.Begin begin = begin(name, savedEra, replacing, losses.lostIds());
+      Restores.Begin begin = begin(name, savedEra, replacing, false);
       Pending.begin(progress, () -> named.post("/v1/restore/check", begin, Map.class));
-    } else if (losses.lostIds() != null) {
+    } else if (losses.any()) {
       throw CommandFailure.refused(
           "the backup has objects that were lost, so every host needs release 0.3.1; upgrade them");
     }
@@ -70,19 +69,20 @@ final class Restoration {
    * @param onlyToLook whether it may be opened again unchanged
    */
   void close(String name, int savedEra, @Nullable String replacing, boolean onlyToLook) {
-    Restores.Begin begin = begin(name, savedEra, replacing, onlyToLook ? null : losses.lostIds());
+    Restores.Begin begin = begin(name, savedEra, replacing, onlyToLook);
     era =
         Pending.begin(progress, () -> named.post("/v1/restore", begin, BackupRoutes.Begun.class))
             .era();
   }
 
   private Restores.Begin begin(
-      String name, int savedEra, @Nullable String replacing, @Nullable List<LostIds> lost) {
+      String name, int savedEra, @Nullable String replacing, boolean onlyToLook) {
     List<String> only =
         era == null || selection.isAll()
             ? null
             : Stream.concat(selection.classes().stream(), selection.ids().keySet().stream())
                 .toList();
+    Restores.Losses lost = era == null || onlyToLook ? null : losses.toRestore();
     return new Restores.Begin(name, savedEra, replacing, era, only, lost);
   }
 
@@ -144,7 +144,7 @@ final class Restoration {
   }
 
   private void loadAbsent(Restores.Plan plan) {
-    if (losses.lostIds() == null) {
+    if (!losses.any()) {
       return;
     }
     var entrances = new Entrances(named, plan.sources().getFirst().cluster());

@@ -1,6 +1,7 @@
 package io.tenure.cli.data;
 
 import io.tenure.core.backup.LostIds;
+import io.tenure.core.backup.Restores;
 import io.tenure.host.api.BackupRoutes.Absent;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ final class SavedLosses {
   /** Listed ids that only the backup's {@link LostIds} tell of. */
   private final List<Absent> implied = new ArrayList<>();
 
-  private boolean any;
+  private boolean named;
 
   /**
    * Checks the file.
@@ -37,7 +38,7 @@ final class SavedLosses {
     var unnamed = new TreeSet<>(unsaved);
     forEach(
         absent -> {
-          any = true;
+          named = true;
           unnamed.remove(absent.className() + "/" + absent.id());
         });
     for (String name : unnamed) {
@@ -48,10 +49,19 @@ final class SavedLosses {
     }
   }
 
-  /** Those of the classes that are restored whole. Null if there is no loss to restore. */
-  @Nullable List<LostIds> lostIds() {
-    List<LostIds> whole = ids().filter(lost -> selection.hasWhole(lost.className())).toList();
-    return any || !implied.isEmpty() || !whole.isEmpty() ? whole : null;
+  boolean any() {
+    return named || !implied.isEmpty() || !ofWholeClasses().isEmpty();
+  }
+
+  /** Null if the backup does not say. */
+  Restores.@Nullable Losses toRestore() {
+    List<String> inPart =
+        selection.ids().keySet().stream().filter(each -> !selection.hasWhole(each)).toList();
+    return saved == null ? null : new Restores.Losses(any(), ofWholeClasses(), inPart);
+  }
+
+  private List<LostIds> ofWholeClasses() {
+    return ids().filter(lost -> selection.hasWhole(lost.className())).toList();
   }
 
   void forEach(Consumer<Absent> each) {

@@ -5,6 +5,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.LossRules;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -116,7 +117,7 @@ public final class Backups {
     return configView.group().configuration().getClassesList().stream()
         .flatMap(
             type ->
-                configView.losses().lostMints(type.getTable()).stream()
+                LossRules.of(configView, type.getTable()).stream()
                     .map(lost -> LostIds.of(type.getName(), lost)))
         .toList();
   }

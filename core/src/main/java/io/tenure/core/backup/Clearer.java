@@ -140,9 +140,9 @@ final class Clearer {
   }
 
   /**
-   * For a minted id of which a seat may have lost a record. If it is lost now, and was not
-   * restored, all its records stay: without them it would be {@code NOT_FOUND}, which means
-   * deleted.
+   * For a minted id of which a seat may have lost a record. If it is lost now, and the backup
+   * cannot say whether it was then, all its records stay: without them it would be {@code
+   * NOT_FOUND}, which means deleted.
    *
    * <p>Otherwise its latest record alone may show that it is not lost. So that one goes last, and
    * every seat comes to the same answer in whatever order they are swept.
@@ -151,7 +151,7 @@ final class Clearer {
       ServedShard served, int seat, String id, Head own, Survey.Sightings all, long restore) {
     int table = served.table();
     Head latest = all.latest().map(Survey.Sighting::head).orElse(own);
-    if (isALoss(table, id, latest)) {
+    if (!rewriter.tellsLosses() && isALoss(table, id, latest)) {
       return Async.DONE;
     }
     Async<?> others =
@@ -213,7 +213,9 @@ final class Clearer {
     int first = rewriter.firstHomeIfMinted(record.id());
     if (first == 0) {
       return head.getKind() == Head.Kind.HELD
-              || (head.getKind() == Head.Kind.DELETED && rewriter.wasLostUnlessNamed(record))
+              || (head.getKind() == Head.Kind.DELETED
+                  && (rewriter.wasLostUnlessNamed(record)
+                      || (head.getLost() && rewriter.tellsLosses())))
           ? rewriter.delete(record)
           : Async.DONE;
     }

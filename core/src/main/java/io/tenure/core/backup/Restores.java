@@ -16,7 +16,6 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
-import io.tenure.core.wire.LostMints;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Restore;
@@ -29,8 +28,8 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +55,7 @@ public final class Restores {
    * @param replacing the unfinished restore that this one takes the place of
    * @param seenEra the group's, when it was found fit to be restored
    * @param classes those that it touches; null for all
-   * @param lostIds the backup's; null only if it has no losses of any kind
+   * @param losses null if the backup does not say
    */
   public record Begin(
       String backup,
@@ -64,7 +63,16 @@ public final class Restores {
       @Nullable String replacing,
       @Nullable Integer seenEra,
       @Nullable List<String> classes,
-      @Nullable List<LostIds> lostIds) {}
+      @Nullable Losses losses) {}
+
+  /**
+   * What a backup says was lost, of all that is restored.
+   *
+   * @param any false if nothing was
+   * @param ids those of the classes that are restored whole
+   * @param inPart the other classes that it touches
+   */
+  public record Losses(boolean any, List<LostIds> ids, List<String> inPart) {}
 
   /**
    * What is left to do.
@@ -116,14 +124,31 @@ public final class Restores {
     if (goesOn(begin)) {
       return Async.of(present.getEra());
     }
-    List<LostMints> lost =
-        Objects.requireNonNullElse(begin.lostIds(), List.<LostIds>of()).stream()
-            .map(each -> each.inTable(configView.objectClass(each.className()).getTable()))
-            .toList();
-    var closing = new Change.BeginRestore(begin.backup(), begin.era(), lost);
+    var closing = new Change.BeginRestore(describe(begin), begin.era());
     return requireReady(begin)
         .then(ready -> change(closing, present.getVersion(), author))
         .map(Configuration::getEra);
+  }
+
+  private Restore describe(Begin begin) {
+    Restore.Builder restore = Restore.newBuilder().setBackup(begin.backup());
+    Losses losses = begin.losses();
+    if (losses != null && group.groupRuns(Release.V0_3_1)) {
+      restore.setTellsLosses(true);
+      for (LostIds each : losses.ids()) {
+        restore.addLossRules(each.inTable(configView.objectClass(each.className()).getTable()));
+      }
+      touched(begin)
+          .filter(type -> !losses.inPart().contains(type.getName()))
+          .forEach(type -> restore.addWholeTables(type.getTable()));
+    }
+    return restore.build();
+  }
+
+  private Stream<ObjectClass> touched(Begin begin) {
+    List<String> only = begin.classes();
+    return group.configuration().getClassesList().stream()
+        .filter(type -> only == null || only.contains(type.getName()));
   }
 
   private boolean goesOn(Begin begin) {
@@ -148,18 +173,15 @@ public final class Restores {
       throw conflict("the restore of backup " + unfinished + " has begun meanwhile");
     }
     musters.requireAtRest();
-    if (begin.lostIds() != null && !group.groupRuns(Release.V0_3_1)) {
+    Losses losses = begin.losses();
+    if (losses != null
+        && (losses.any() || !losses.ids().isEmpty())
+        && !group.groupRuns(Release.V0_3_1)) {
       throw new Refusal(
           ErrorCode.CHANGE_PENDING,
           "waiting for every host to run release 0.3.1, since the backup has objects that were lost");
     }
-    List<String> only = begin.classes();
-    List<Integer> tables =
-        present.getClassesList().stream()
-            .filter(type -> only == null || only.contains(type.getName()))
-            .map(ObjectClass::getTable)
-            .toList();
-    return count(tables).map(all -> Done.DONE);
+    return count(touched(begin).map(ObjectClass::getTable).toList()).map(all -> Done.DONE);
   }
 
   /**
@@ -311,7 +333,10 @@ public final class Restores {
    */
   private static <T> Async<T> awaitRules(Refusal refusal) {
     throw refusal.code() == ErrorCode.RULES_UNMET
-        ? new Refusal(ErrorCode.CHANGE_PENDING, "waiting to save: " + refusal.reason())
+        ? new Refusal(
+            ErrorCode.CHANGE_PENDING,
+            "waiting to save: %s. If hosts are gone for good, add hosts or `class apply` rules that can be met, and run this again"
+                .formatted(refusal.reason()))
         : refusal;
   }
 

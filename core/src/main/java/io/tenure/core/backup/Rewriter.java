@@ -6,8 +6,8 @@ import io.tenure.core.move.Survey;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Epochs;
+import io.tenure.core.record.LossRules;
 import io.tenure.core.record.Refusals;
-import io.tenure.core.record.RestoredLosses;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
@@ -130,8 +130,17 @@ final class Rewriter {
 
   /** Whether the backup has the id as lost if it has no word of it. */
   boolean wasLostUnlessNamed(SeatRecord record) {
-    Restore restore = configView.group().configuration().getRestore();
-    return RestoredLosses.cover(restore.getLostMintsList(), record.served().table(), record.id());
+    return LossRules.cover(
+        configView, underWay().getLossRulesList(), record.served().table(), record.id());
+  }
+
+  /** Whether the backup says what was lost. An older one leaves that as the group has it. */
+  boolean tellsLosses() {
+    return underWay().getTellsLosses();
+  }
+
+  private Restore underWay() {
+    return configView.group().configuration().getRestore();
   }
 
   private Async<Done> bury(SeatRecord record, boolean lost) {

@@ -163,11 +163,11 @@ final class ShardReading {
   private boolean mayTellOfALoss(String id, Head head) {
     int table = served.table();
     return switch (head.getKind()) {
-      case DELETED -> head.getLost() || cut.losses.isLostMint(table, id);
+      case DELETED -> head.getLost() || cut.losses.isLostUnlessRecorded(table, id);
       case MOVED ->
           head.getLost()
               || cut.losses.mayHaveTaken(table, head.getMovedTo(), id)
-              || cut.losses.isLostMint(table, id);
+              || cut.losses.isLostUnlessRecorded(table, id);
       default -> false;
     };
   }

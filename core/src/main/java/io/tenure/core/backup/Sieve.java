@@ -119,7 +119,7 @@ final class Sieve {
                           && mayHaveBeenLostAt(latest.getMovedTo(), id));
               boolean exists =
                   latest.getKind() == Head.Kind.HELD || latest.getCarrying() == Head.Kind.HELD;
-              return lost || (!exists && configView.losses().isLostMint(table, id))
+              return lost || (!exists && configView.losses().isLostUnlessRecorded(table, id))
                   ? Optional.of(Absence.newBuilder().setId(id).setLost(lost).build())
                   : Optional.empty();
             });

@@ -3,6 +3,7 @@ package io.tenure.core.directory;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
@@ -44,7 +45,7 @@ public final class Directory {
 
   /** An object's name in the directory, which serves all classes. */
   public static String name(int table, String id) {
-    return table + "/" + id;
+    return Key.inDirectory(table, id);
   }
 
   /** The class of a name in the directory. */

@@ -187,7 +187,11 @@ public final class ConfigView {
 
   /** The directory slot of a hash. It uses the low bits, as shards use the high ones. */
   public int slot(long hash) {
-    return (int) (hash % chains(ShardId.DIRECTORY).size());
+    return slot(hash, chains(ShardId.DIRECTORY).size());
+  }
+
+  static int slot(long hash, int slots) {
+    return (int) (hash % slots);
   }
 
   /** The earlier lists that may still have records which the current one lacks, newest first. */

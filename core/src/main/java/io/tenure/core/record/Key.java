@@ -55,4 +55,9 @@ public record Key(Kind kind, int subject, int list, String id) {
     out.put(kind.code).putInt(subject).putInt(list).put(name);
     return UnsafeByteOperations.unsafeWrap(out.array());
   }
+
+  /** The id of an object's entry in the directory, which serves all classes. */
+  public static String inDirectory(int table, String id) {
+    return table + "/" + id;
+  }
 }

@@ -7,16 +7,10 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
-import io.tenure.core.wire.ListChain;
-import io.tenure.core.wire.LostMints;
 import io.tenure.core.wire.LostShards;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.wire.WriteOff;
 import io.tenure.protocol.Ids;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * shard that was given up reopens empty, and its silence about a name proves nothing.
  */
 public final class Losses {
-  private static final long HASH_END = 1L << 32;
-
   private final ConfigView configView;
 
   Losses(ConfigView configView) {
@@ -38,50 +30,31 @@ public final class Losses {
     return mayHaveTaken(table, seat, Ids.hash(id));
   }
 
-  private boolean mayHaveTaken(int table, int seat, long hash) {
+  boolean mayHaveTaken(int table, int seat, long hash) {
     return wroteOff(table, seat, hash) || Rebuilds.keptOlder(configuration(), table, seat);
   }
 
-  /** The ids for which their first home {@link #mayHaveTaken} a record, and those of backups. */
-  public List<LostMints> lostMints(int table) {
-    List<Long> edges = edges(table);
-    var byBounds = new LinkedHashMap<List<Long>, LostMints.Builder>();
-    for (ListChain chain : configView.chains(table)) {
-      var bounds = new ArrayList<Long>();
-      for (long edge : edges) {
-        boolean taken = edge < HASH_END && mayHaveTaken(table, chain.getSubject(), edge);
-        if (taken == (bounds.size() % 2 == 0)) {
-          bounds.add(edge);
-        }
-      }
-      if (!bounds.isEmpty()) {
-        byBounds
-            .computeIfAbsent(bounds, _ -> LostMints.newBuilder().addAllBounds(bounds))
-            .addSeats(chain.getSubject());
-      }
-    }
-    return Stream.concat(
-            byBounds.values().stream()
-                .map(
-                    lost ->
-                        lost.setTable(table).setGroup((int) configuration().getGroup()).build()),
-            configuration().getLostMintsList().stream().filter(lost -> lost.getTable() == table))
-        .toList();
-  }
-
-  /** Whether the id is among the {@link #lostMints}. */
-  public boolean isLostMint(int table, String id) {
+  /** Whether having no record anywhere means that the id is lost. */
+  public boolean isLostUnlessRecorded(int table, String id) {
     int first = configView.minted(id).map(minted -> Ids.seatOf(minted.session())).orElse(0);
-    return configView.findChain(table, first) != null
-        ? mayHaveTaken(table, first, id)
-        : wasRestoredAsLost(table, id);
+    if (first != 0) {
+      return configView.findChain(table, first) != null && mayHaveTaken(table, first, id);
+    }
+    long lostIn = entryLostIn(Key.inDirectory(table, id));
+    return wasRestoredAsLost(table, id)
+        || (lostIn != 0
+            && configView.chains(table).stream()
+                .anyMatch(chain -> lostWithItsEntry(table, chain.getSubject(), id, lostIn)));
   }
 
-  /**
-   * Whether another group minted the id, and having no record here means that it was lost there.
-   */
+  /** Whether the seat may have had, and lost, a name whose entry was lost in that version. */
+  private boolean lostWithItsEntry(int table, int seat, String id, long entryLostIn) {
+    return configView.seat(seat).getJoinedVersion() < entryLostIn && wroteOff(table, seat, id);
+  }
+
+  /** Whether having no record here means that the id was lost in another group. */
   public boolean wasRestoredAsLost(int table, String id) {
-    return RestoredLosses.cover(configuration().getLostMintsList(), table, id);
+    return LossRules.cover(configView, configuration().getLossRulesList(), table, id);
   }
 
   /** False if no seat {@link #mayHaveTaken} any record of the class. */
@@ -93,25 +66,12 @@ public final class Losses {
             .anyMatch(chain -> mayHaveTaken(table, chain.getSubject(), 0));
   }
 
-  /** In order, the hashes at which what was lost of the table may change. */
-  private List<Long> edges(int table) {
-    var edges = new TreeSet<>(List.of(0L, HASH_END));
-    for (ShardLoss loss : configuration().getLossesList()) {
-      loss.getTablesList().stream()
-          .filter(lost -> lost.getTable() == table)
-          .flatMap(lost -> lost.getIndexesList().stream())
-          .flatMap(index -> Stream.of(index, index + 1))
-          .forEach(index -> edges.add(Math.ceilDiv(index * HASH_END, loss.getShardCount())));
-    }
-    return List.copyOf(edges);
-  }
-
   /** The same, but for older copies that were kept: there a name that nobody knows of is new. */
   public boolean wroteOff(int table, int seat, String id) {
     return wroteOff(table, seat, Ids.hash(id));
   }
 
-  private boolean wroteOff(int table, int seat, long hash) {
+  boolean wroteOff(int table, int seat, long hash) {
     return ConfigView.current(configView.chain(table, seat)).getAfterLoss()
         || ofOnlyCopy(table, seat, hash) != null
         || writtenOffIn(table, seat, hash) != 0;
@@ -129,11 +89,15 @@ public final class Losses {
 
   /** The latest version that may have lost the name's directory entry; 0 if none did. */
   public long entryLostIn(String name) {
-    if (configuration().getLossesCount() + configuration().getWriteOffsCount() == 0) {
-      return 0;
-    }
-    ShardLoss loss = ofOnlyCopy(ShardId.DIRECTORY, configView.slot(Ids.hash(name)), name);
-    return Math.max(loss == null ? 0 : loss.getVersion(), entrySince(name));
+    return configuration().getLossesCount() + configuration().getWriteOffsCount() == 0
+        ? 0
+        : entryLostIn(configView.slot(Ids.hash(name)), Ids.hash(name));
+  }
+
+  long entryLostIn(int slot, long hash) {
+    ShardLoss loss = ofOnlyCopy(ShardId.DIRECTORY, slot, hash);
+    return Math.max(
+        loss == null ? 0 : loss.getVersion(), writtenOffIn(ShardId.DIRECTORY, slot, hash));
   }
 
   /** The latest version that may have lost any directory entry; 0 if none did. */

@@ -108,15 +108,18 @@ public final class Keeper {
 
   /** Returns the restore's number. */
   public long close(Backup backup) {
-    return plan(backup, begin(backup)).restore();
+    return plan(backup, begin(backup, null)).restore();
   }
 
-  private int begin(Backup backup) {
-    boolean hasLosses =
-        backup.lostIds() != null && !(backup.lostIds().isEmpty() && backup.absences().isEmpty());
-    var begin =
-        new Restores.Begin(
-            backup.name(), backup.era(), null, null, null, hasLosses ? backup.lostIds() : null);
+  private int begin(Backup backup, @Nullable List<String> inPart) {
+    Restores.Losses losses =
+        backup.lostIds() == null
+            ? null
+            : new Restores.Losses(
+                !backup.absences().isEmpty(),
+                backup.lostIds(),
+                Objects.requireNonNullElse(inPart, List.of()));
+    var begin = new Restores.Begin(backup.name(), backup.era(), null, null, inPart, losses);
     return call(service -> service.restores().begin(begin, "keeper"));
   }
 
@@ -125,7 +128,7 @@ public final class Keeper {
   }
 
   public void restore(Backup backup) {
-    int era = begin(backup);
+    int era = begin(backup, null);
     Restores.Plan plan = plan(backup, era);
     long restore = plan.restore();
     if (!plan.loaded()) {
@@ -144,7 +147,7 @@ public final class Keeper {
 
   /** Restores these objects alone. */
   public void restore(Backup backup, List<Name> names) {
-    int era = begin(backup);
+    int era = begin(backup, names.stream().map(Name::className).toList());
     long restore = plan(backup, era).restore();
     names.stream()
         .filter(backup.objects()::containsKey)

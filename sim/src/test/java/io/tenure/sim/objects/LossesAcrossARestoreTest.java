@@ -11,11 +11,12 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.world.World;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A trade takes {@code NOT_FOUND} to mean "called off", so a lost escrow must not come to say it.
@@ -167,9 +168,6 @@ class LossesAcrossARestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "backup-misses-traceless-names: nothing names one whose entry was written off too",
-      withExceptions = AssertionError.class)
   void aNameThatLeftNoTraceIsLostInAnotherGroup() {
     var lone = Stage.of("a");
     var forgetting = new Forgetting(lone);
@@ -190,9 +188,6 @@ class LossesAcrossARestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "undone-restore-keeps-losses: what an older backup had as lost stays so",
-      withExceptions = AssertionError.class)
   void undoingARestoreUndoesItsLosses() {
     stage.put("d", "inventory", "p", "sword");
     abandonD();
@@ -205,6 +200,72 @@ class LossesAcrossARestoreTest {
     restore(tuesday);
 
     assertThat(claim("p")).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void everyNameIsAnsweredInAnotherGroupAsInItsOwnUntilThatIsUndone() {
+    var lone = Stage.of("a");
+    var forgetting = new Forgetting(lone);
+    List<String> ids = IntStream.range(0, 48).mapToObj(i -> "p" + i).toList();
+    ids.subList(0, 12).forEach(id -> lone.put("a", "inventory", id, "sword"));
+    forgetting.giveUp("a", Forgetting.DIRECTORY, 0);
+    forgetting.giveUp("a", Forgetting.INVENTORY, 1);
+    lone.run(Forgetting.OWNERS_STOP_SECONDS);
+    var client = lone.client("a");
+    for (String id : ids.subList(12, 24)) {
+      lone.await(
+          client.delete(lone.await(client.activate("inventory", id, CREATE.acceptingLoss()))));
+    }
+    Keeper.Backup backup =
+        new Keeper(lone.group, () -> lone.group.hosts("a").getFirst(), Keeper.PATIENCE).backup();
+    List<String> absent =
+        ids.stream()
+            .filter(id -> !backup.objects().containsKey(new Keeper.Name("inventory", id)))
+            .toList();
+    List<ErrorCode> atHome =
+        absent.stream()
+            .map(id -> lone.refusal(client.activate("inventory", id, Claim.FAIL)))
+            .toList();
+    assertThat(atHome).contains(ErrorCode.LOST, ErrorCode.NOT_FOUND);
+    Keeper.Backup before = keeper.backup();
+
+    restore(backup);
+    restore(keeper.backup());
+
+    assertThat(absent).map(this::claim).isEqualTo(atHome);
+    for (int i = 0; i < 12; i++) {
+      assertThat(stage.get("c", "inventory", mint("a"))).isEqualTo("agreed");
+    }
+
+    restore(before);
+
+    assertThat(ids).map(this::claim).containsOnly(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void undoingARestoreUndoesItsLossesOfEveryKind() {
+    List<String> ids = loseOneOfEachKind();
+    Keeper.Backup monday = keeper.backup();
+    ids.forEach(id -> startAgain(stage, id));
+    ids.forEach(this::delete);
+    Keeper.Backup tuesday = keeper.backup();
+
+    restore(monday);
+    assertThat(ids).map(this::claim).containsOnly(ErrorCode.LOST);
+    restore(tuesday);
+
+    assertThat(ids).map(this::claim).containsOnly(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void aBackupThatCannotTellLossesLeavesThem() {
+    List<String> ids = loseOneOfEachKind();
+    Keeper.Backup full = keeper.backup();
+
+    restore(
+        new Keeper.Backup(full.name(), full.era(), full.objects(), full.homes(), Map.of(), null));
+
+    assertThat(ids).map(this::claim).containsOnly(ErrorCode.LOST);
   }
 
   private static Stage anotherGroup(int seed) {

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.tenure.client.Claim;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ClassSpec;
 import io.tenure.sim.group.Keeper;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores that cannot make the group whole. */
 class RestoreLimitsTest {
-  private final Stage stage = Stage.of("a", "b");
+  private final Stage stage = Stage.of("a", "b", "c");
   private final Keeper keeper =
       new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Duration.ofSeconds(40));
 
@@ -38,27 +42,42 @@ class RestoreLimitsTest {
     assertThat(stage.get("b", "inventory", "bob")).isEqualTo("shield");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "rack-lost-in-a-restore: every cluster stays closed until the rack is back",
-      withExceptions = AssertionError.class)
-  void aRackThatIsLostAfterTheClosingLeavesTheOtherClustersOpen() {
-    loseARackAfterTheClosing();
-
-    var claim = stage.group.client("b").activate("inventory", "bob", Claim.FAIL);
-
-    assertThat(catchThrowable(() -> stage.await(claim))).isNull();
+  enum WayOut {
+    RACK_RETURNS,
+    NEW_HOST,
+    LAXER_RULE,
+    CLUSTER_ABANDONED
   }
 
-  @Test
-  void theRestoreEndsOnceThatRackIsBack() {
+  @ParameterizedTest
+  @EnumSource
+  void aRackThatIsLostAfterTheClosingNeedNotReturn(WayOut way) {
     Keeper.Backup backup = loseARackAfterTheClosing();
+    assertThatThrownBy(() -> keeper.restore(backup)).hasMessageContaining("add hosts");
+    assertThat(stage.group.configurations().latest().hasRestore()).isTrue();
 
-    stage.group.hosts("a").getLast().start();
+    var lost = stage.group.hosts("a").getLast();
+    switch (way) {
+      case RACK_RETURNS -> lost.start();
+      case NEW_HOST -> stage.group.addHost("a", Map.of("rack", "new")).start();
+      case LAXER_RULE ->
+          stage.group.change(
+              "b",
+              new Change.ApplyClasses(
+                  List.of(
+                      new ClassSpec("inventory", 2, false, List.of("at most 1 per rack")),
+                      new ClassSpec("escrow", 2, true, List.of("at most 1 per rack")))));
+      case CLUSTER_ABANDONED -> {
+        stage.darken("a");
+        stage.retire("b", "a", "b");
+        stage.abandon("b", "a");
+      }
+    }
+    stage.run(90);
     keeper.restore(backup);
     stage.run(2);
 
-    assertThat(stage.get("a", "inventory", "ann")).isEqualTo("sword");
+    assertThat(stage.get("b", "inventory", "ann")).isEqualTo("sword");
     assertThat(stage.get("b", "inventory", "bob")).isEqualTo("shield");
   }
 

@@ -1,7 +1,7 @@
 package io.tenure.core.config.change;
 
-import io.tenure.core.wire.LostMints;
 import io.tenure.core.wire.Rebuild;
+import io.tenure.core.wire.Restore;
 import io.tenure.core.wire.RuinedRecords;
 import java.util.Collections;
 import java.util.List;
@@ -80,7 +80,7 @@ public sealed interface Change {
   record KeepOlder(String cluster, long clusterId) implements Change {}
 
   /** Closes the group to game servers, and begins an era above both its own and {@code era}. */
-  record BeginRestore(String backup, int era, List<LostMints> lost) implements Change {}
+  record BeginRestore(Restore restore, int era) implements Change {}
 
   /** Made twice: the first ends the rewriting of objects, and the second opens the group. */
   record EndRestore() implements Change {}

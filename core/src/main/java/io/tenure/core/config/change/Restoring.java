@@ -1,7 +1,10 @@
 package io.tenure.core.config.change;
 
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.LossRule;
 import io.tenure.core.wire.Restore;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The changes that close a group for a restore, and open it again. */
 final class Restoring {
@@ -10,20 +13,16 @@ final class Restoring {
   private Restoring() {}
 
   static String begin(Configuration.Builder next, Change.BeginRestore change) {
-    if (change.backup().isEmpty() || change.backup().length() > MAX_NAME) {
+    String backup = change.restore().getBackup();
+    if (backup.isEmpty() || backup.length() > MAX_NAME) {
       throw NextConfiguration.invalid("a backup's name has 1 to %d characters", MAX_NAME);
     }
     int era = Math.max(next.getEra(), change.era());
     if (era >= Abandonment.LAST_ERA) {
       throw NextConfiguration.invalid("all %d eras have been used", Abandonment.LAST_ERA);
     }
-    next.setEra(era + 1)
-        .setRestore(
-            Restore.newBuilder()
-                .setBackup(change.backup())
-                .setSince(next.getVersion())
-                .addAllLostMints(change.lost()));
-    return "close for the restore of backup " + change.backup();
+    next.setEra(era + 1).setRestore(change.restore().toBuilder().setSince(next.getVersion()));
+    return "close for the restore of backup " + backup;
   }
 
   static String end(Configuration.Builder next) {
@@ -36,11 +35,17 @@ final class Restoring {
       return "open after the restore of backup " + backup;
     }
     next.getRestoreBuilder().setLoaded(true);
-    // The group's own follow from its losses.
-    next.getRestore().getLostMintsList().stream()
-        .filter(lost -> lost.getGroup() != (int) next.getGroup())
-        .filter(lost -> !next.getLostMintsList().contains(lost))
-        .forEach(next::addLostMints);
+    Restore restore = next.getRestore();
+    List<LossRule> rules =
+        Stream.concat(
+                next.getLossRulesList().stream()
+                    .filter(rule -> !restore.getWholeTablesList().contains(rule.getTable())),
+                // The group's own follow from its losses.
+                restore.getLossRulesList().stream()
+                    .filter(rule -> rule.getGroup() != (int) next.getGroup()))
+            .distinct()
+            .toList();
+    next.clearLossRules().addAllLossRules(rules);
     return "backup " + backup + " is restored";
   }
 }
