@@ -28,6 +28,6 @@ and two prove damage: bad bytes at the log's end then cost their record, or the 
 That costs each commit one more sync in a row on its primary, shared among all that wait, and overlapping the round trip to the backups.
 `LastWriteTest.norIsItUndoneIfItsMarksAreDamagedToo` fails four of its six cases without it.
 
-**What is left.** A last write that is [zeroed from a frame's first byte](bug-last-write-gone-without-trace.md), with both marks destroyed too, leaves a log that looks whole. To refuse that, every host whose two marks are damaged would have to drop all its replicas.
+**What is left.** A last write that is [zeroed from a frame's first byte](bug-last-write-gone-without-trace.md), with both marks destroyed too, leaves a log that looks whole. That has an entry of its own.
 
 **Tests.** `shard.BadBlockTest`, `DamagedStateTest.aLastWriteThatIsDamagedOnEveryMemberCostsItsRecord`, and `LogEndTest.aSmallWriteAndItsMark…`.

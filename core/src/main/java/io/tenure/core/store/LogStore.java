@@ -55,7 +55,7 @@ public final class LogStore implements Store {
     segments = new Segments(ports.disk(), SegmentEnds.of(mark));
     log = new Log(ports, segments);
     compactor = new Compactor(ports, work, log, segments, replicas.values());
-    rollCall = new RollCall(log);
+    rollCall = new RollCall(log, markFiles);
     scrub = new Scrub(ports.scheduler(), work, replicas.values());
     log.onNewSegment(
         () -> {

@@ -35,6 +35,7 @@ public final class MarkFiles {
 
   private final Disk disk;
   private final List<String> names;
+  private boolean hasMark;
   private int nextFile;
 
   public MarkFiles(Disk disk, String prefix) {
@@ -50,6 +51,7 @@ public final class MarkFiles {
       Mark mark = present.contains(names.get(file)) ? read(disk.open(names.get(file))) : null;
       if (mark != null && mark.log() == log && (latest == null || mark.end() > latest.end())) {
         latest = mark;
+        hasMark = true;
         nextFile = (file + 1) % names.size();
       }
     }
@@ -62,6 +64,11 @@ public final class MarkFiles {
         && names.stream().map(disk::open).allMatch(file -> file.size() > 0 && read(file) == null);
   }
 
+  /** Whether one has synced. From then on no crash can leave the log with none. */
+  boolean hasMark() {
+    return hasMark;
+  }
+
   public void write(Mark mark, Runnable synced) {
     Disk.File file = disk.open(names.get(nextFile));
     nextFile = (nextFile + 1) % names.size();
@@ -69,7 +76,13 @@ public final class MarkFiles {
     var out = ByteBuffer.allocate(file.size() < FILE_BYTES ? Math.max(bytes, FILE_BYTES) : bytes);
     FrameCodec.encode(
         new Frame(Frame.Op.ROLL_CALL, mark.log(), mark.end(), 0, mark.note(), false), TAG, out);
-    file.write(0, out.clear(), synced);
+    file.write(
+        0,
+        out.clear(),
+        () -> {
+          hasMark = true;
+          synced.run();
+        });
   }
 
   private static @Nullable Mark read(Disk.File file) {

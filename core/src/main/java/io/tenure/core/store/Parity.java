@@ -121,7 +121,7 @@ public final class Parity {
   public static List<Patch> mend(ByteBuffer file, int salt) {
     var patches = new ArrayList<Patch>();
     for (int at = SECTOR; at + SECTOR_CHECKSUMS <= file.limit(); at += SECTOR) {
-      if (file.getInt(at + TAG) == tag(salt, at) && isSound(file, at)) {
+      if (isTrailer(file, salt, at)) {
         for (Patch patch : patches(file, file.slice(at, file.limit() - at))) {
           patch.applyTo(file);
           patches.add(patch);
@@ -129,6 +129,21 @@ public final class Parity {
       }
     }
     return patches;
+  }
+
+  /**
+   * Whether a write ended at the offset and none has followed, as that would have overwritten its
+   * trailer.
+   */
+  static boolean isLastWrite(ByteBuffer file, int salt, int end) {
+    int at = trailerOffset(end);
+    return end <= file.limit() && isTrailer(file, salt, at) && file.getInt(at + TO) == end;
+  }
+
+  private static boolean isTrailer(ByteBuffer file, int salt, int at) {
+    return at + SECTOR_CHECKSUMS <= file.limit()
+        && file.getInt(at + TAG) == tag(salt, at)
+        && isSound(file, at);
   }
 
   /** By words, as the compiler does not vectorise a loop over two arrays that may be one. */

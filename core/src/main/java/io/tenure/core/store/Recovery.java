@@ -40,6 +40,7 @@ final class Recovery implements SegmentReader.Visitor {
   private final List<Logged> staged = new ArrayList<>();
   private boolean metDamage;
   private boolean torn;
+  private boolean hadMarks;
 
   /** The commit mark, until replay has reached its place in the log. */
   private @Nullable Mark mark;
@@ -79,6 +80,11 @@ final class Recovery implements SegmentReader.Visitor {
       gap(end);
       end = markedEnd;
     }
+    boolean unmarked = marksLost || (commitMark == null && hadMarks);
+    if (unmarked && (!reader.endIsProven() || segments.mayLackNewest())) {
+      LOG.warn("Both commit marks are lost, and the log may once have been longer");
+      gap(end);
+    }
     reach(end);
     List.copyOf(partial).forEach(this::giveUp);
     List.copyOf(doubted.keySet()).forEach(this::giveUp);
@@ -110,7 +116,10 @@ final class Recovery implements SegmentReader.Visitor {
         return;
       }
       case MOVED -> {}
-      case ROLL_CALL -> rollCall(frame.entry());
+      case ROLL_CALL -> {
+        hadMarks |= RollCall.tellsOfMarks(frame);
+        rollCall(frame.entry());
+      }
       case DROP -> {
         remove(frame.replica());
         givenUp.remove(frame.replica());

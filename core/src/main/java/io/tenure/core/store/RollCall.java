@@ -20,7 +20,11 @@ final class RollCall {
   /** As many as fit in a page with the rest of a mark's front. */
   private static final int NAMES_IN_MARK = 240;
 
+  /** In place of a replica: the log had a mark, so if it has none now, that is damage. */
+  private static final long MARKED = 1;
+
   private final Log log;
+  private final MarkFiles marks;
 
   /** By replica, the one that changed longest ago first. */
   private final Long2LongLinkedOpenHashMap lastFrames = new Long2LongLinkedOpenHashMap(4);
@@ -34,8 +38,9 @@ final class RollCall {
   private long callsEnd;
   private int proofsOwed;
 
-  RollCall(Log log) {
+  RollCall(Log log, MarkFiles marks) {
     this.log = log;
+    this.marks = marks;
   }
 
   /** The last frame of each replica named, by its id. */
@@ -50,6 +55,10 @@ final class RollCall {
   /** The address from which it names every replica that changed. */
   static long since(ShardEntry call) {
     return call.getPosition();
+  }
+
+  static boolean tellsOfMarks(Frame call) {
+    return call.replica() == MARKED;
   }
 
   /** Must be told in the order of the log. */
@@ -77,7 +86,8 @@ final class RollCall {
     }
     ShardEntry arguments = take(beforeLast, Integer.MAX_VALUE);
     beforeLast = last;
-    last = log.append(Frame.loose(Frame.Op.ROLL_CALL, 0, arguments));
+    last =
+        log.append(Frame.loose(Frame.Op.ROLL_CALL, marks.hasMark() ? MARKED : 0, arguments));
     callsEnd = log.appendedBytes();
     changedSinceLast = 0;
   }

@@ -36,6 +36,7 @@ final class SegmentReader {
   private final boolean marksLost;
   private final @Nullable SegmentEnds markedEnds;
   private ByteBuffer in = ByteBuffer.allocate(0);
+  private boolean endIsProven;
 
   /**
    * @param marksLost whether any of the log may have been acknowledged, for all that is known
@@ -87,13 +88,17 @@ final class SegmentReader {
     if (Math.min(end, in.limit()) > unproven) {
       segment.writeAgain(in, page, Math.min(end, in.limit()));
     }
-    if (end <= lastFrame || !isBlank(end)) {
-      if (marksLost) {
-        visitor.gap(Segment.address(segment.number(), end));
-      }
+    boolean torn = end <= lastFrame || !isBlank(end);
+    if (torn) {
       visitor.torn();
     }
+    endIsProven = !torn && Parity.isLastWrite(in, segment.header.salt(), end);
     return end;
+  }
+
+  /** Whether the open segment that was read last shows, with no mark, that it was never longer. */
+  boolean endIsProven() {
+    return endIsProven;
   }
 
   /** Whether no frame was begun here, not even one whose header is now bad. */

@@ -25,6 +25,7 @@ final class Segments {
   private long futureHeadBytes;
   private long rows;
   private boolean foundBadHeader;
+  private boolean mayLackNewest;
 
   /**
    * @param marked what the latest mark has of the newest segment
@@ -46,6 +47,7 @@ final class Segments {
         if (header == null) {
           spares.add(name);
           foundBadHeader |= !SegmentHeader.isBlank(file);
+          mayLackNewest |= !Spares.isUnused(file);
         } else {
           found.add(new Segment(name, file, header));
         }
@@ -58,6 +60,11 @@ final class Segments {
   /** Whether a file had an unreadable header at the start. It may have been the newest segment. */
   boolean foundBadHeader() {
     return foundBadHeader;
+  }
+
+  /** The same, or one had a blank header, and was not made as a spare. */
+  boolean mayLackNewest() {
+    return mayLackNewest;
   }
 
   /** The size at which a segment ends: small on a small disk, larger when files would be many. */

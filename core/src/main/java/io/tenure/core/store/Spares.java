@@ -19,6 +19,9 @@ final class Spares {
   /** Short enough not to hold up the syncs that clients wait for. */
   private static final int FILL_BYTES = 256 << 10;
 
+  /** Where its first frame will go, to tell a new spare from a segment that was zeroed. */
+  private static final long UNUSED = 0x7370617265L;
+
   private final Disk disk;
   private final Deque<String> names = new ArrayDeque<>(0);
   private long lastName;
@@ -38,6 +41,12 @@ final class Spares {
 
   static boolean isLogFile(String name) {
     return name.matches(PREFIX + "[0-9]{1,18}");
+  }
+
+  static boolean isUnused(Disk.File file) {
+    var in = ByteBuffer.allocate(Long.BYTES);
+    file.read(SegmentHeader.BYTES, in);
+    return in.getLong(0) == UNUSED;
   }
 
   void add(String name) {
@@ -117,7 +126,11 @@ final class Spares {
   private void writeZeros(Disk.File file, int bytes, Runnable done) {
     int length = (int) Math.min(FILL_BYTES, bytes - file.size());
     if (length > 0) {
-      file.write(file.size(), ByteBuffer.allocate(length), () -> writeZeros(file, bytes, done));
+      var zeros = ByteBuffer.allocate(length);
+      if (file.size() == 0) {
+        zeros.putLong(SegmentHeader.BYTES, UNUSED);
+      }
+      file.write(file.size(), zeros, () -> writeZeros(file, bytes, done));
     } else {
       done.run();
     }

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bad bytes in the last write before a crash, which may or may not have been acknowledged. */
 class LastWriteTest extends OnSpareHosts {
@@ -77,9 +76,6 @@ class LastWriteTest extends OnSpareHosts {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "last-write-gone-without-trace: the state before it is served",
-      withExceptions = AssertionError.class)
   void norIfItIsZeroedWholeAndBothMarksAreDestroyed() {
     cluster.save("k", "one");
     cluster.world.runFor(Duration.ofSeconds(4));

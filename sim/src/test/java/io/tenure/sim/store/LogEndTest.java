@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a commit mark does for the two ends of the newest segment. */
 class LogEndTest {
@@ -115,6 +117,55 @@ class LogEndTest {
     rig.put(1, 8, 100);
     rig.sync();
     assertThat(LogBytes.indexOf(writes.getFirst(), unproven.getBody())).isNotNegative();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aWriteThatIsZeroedWithBothMarksLeavesNoOlderReplica(boolean beginsAFile, boolean deleted) {
+    rig.put(1, 7, 100);
+    rig.rest();
+    if (beginsAFile) {
+      rig.restart();
+    }
+    String file = beginsAFile ? "log-2" : "log-1";
+    ShardEntry record = rig.put(1, 7, 100);
+    rig.sync();
+    loseMarks(deleted);
+    int frame = LogBytes.offsetOf(disk, file, record.getHead()) - record.getKey().size() - 56;
+    disk.spoil(file, beginsAFile ? 0 : frame, Integer.MAX_VALUE, Spoiling.ZEROED);
+    for (int life = 0; life < 3; life++) {
+      rig.restart();
+      assertThat(rig.store().replicas()).isEmpty();
+      rig.world.runFor(Duration.ofMillis(100L << (4 * life)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLossOfBothMarksAloneCostsNothingThoughBlankSparesAreHeld(boolean deleted) {
+    rig.store().keepFree(_ -> 1 << 20);
+    for (int key = 0; key < 10; key++) {
+      rig.put(2, key, 500_000);
+    }
+    ShardEntry record = rig.put(1, 7, 100);
+    rig.rest();
+    loseMarks(deleted);
+    assertThat(disk.list())
+        .anyMatch(
+            name ->
+                name.startsWith("log-")
+                    && disk.contents(name).startsWith(ByteString.copyFrom(new byte[64])));
+    assertKeptForGood(record);
+  }
+
+  private void loseMarks(boolean deleted) {
+    rig.machine.kill();
+    List<String> marks = List.of("mark-0", "mark-1");
+    if (deleted) {
+      disk.wipe(marks::contains);
+    } else {
+      marks.forEach(mark -> disk.spoil(mark, 0, 4096, Spoiling.GARBLED));
+    }
   }
 
   private void assertKeptForGood(ShardEntry record) {

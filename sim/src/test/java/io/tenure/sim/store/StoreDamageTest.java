@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreDamageTest {
@@ -51,14 +52,17 @@ class StoreDamageTest {
     assertThat(rig.replica(1).damaged()).containsExactly(record.getPosition());
   }
 
-  @Test
-  void anyBadByteOfTheLastFrameIsMendedForGood() {
+  @ParameterizedTest
+  @CsvSource({"true, 1", "true, 3", "false, 1", "false, 3"})
+  void anyBadByteOfTheLastFrameIsMendedForGood(boolean marked, int bits) {
     for (int back = 1; back <= FRAME_BYTES; back++) {
       var each = new Rig(back, 1L << 30);
       ShardEntry record = each.put(1, 7, BODY_BYTES);
       each.sync();
-      loseMarks(each);
-      each.machine.disk().corrupt(LOG, endOf(each, record) - back);
+      if (!marked) {
+        loseMarks(each);
+      }
+      each.machine.disk().flip(LOG, endOf(each, record) - back, bits);
       for (int life = 0; life < 3; life++) {
         each.restart();
         assertThat(each.store().inDoubt()).isFalse();
@@ -90,14 +94,29 @@ class StoreDamageTest {
     }
   }
 
-  @Test
-  void anyBadByteOfTheLastFrameThatCannotBeMendedLeavesTheStoreInDoubt() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aMarkMendsAnyBadByteOfTheLastFrameThatParityCannot(int bits) {
+    for (int back = 1; back <= FRAME_BYTES; back++) {
+      var each = new Rig(back, 1L << 30);
+      ShardEntry record = each.put(1, 7, BODY_BYTES);
+      each.sync();
+      each.machine.disk().flip(LOG, endOf(each, record) - back, bits);
+      spoilParity(each, record);
+      each.restart();
+      assertThat(each.replica(1).body(record.getKey())).isEqualTo(record.getBody());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void anyBadByteOfTheLastFrameThatCannotBeMendedLeavesTheStoreInDoubt(int bits) {
     for (int back = 1; back <= FRAME_BYTES; back++) {
       var each = new Rig(back, 1L << 30);
       ShardEntry record = each.put(1, 7, BODY_BYTES);
       each.sync();
       loseMarks(each);
-      each.machine.disk().corrupt(LOG, endOf(each, record) - back);
+      each.machine.disk().flip(LOG, endOf(each, record) - back, bits);
       spoilParity(each, record);
       each.restart();
       assertThat(each.store().inDoubt()).as("%d bytes from the end", back).isTrue();
@@ -118,20 +137,22 @@ class StoreDamageTest {
     }
   }
 
-  @Test
-  void noBadByteBelowACommitMarkMakesAReplicaOlderOrCostsAnother() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void noBadByteBelowACommitMarkMakesAReplicaOlderOrCostsAnother(int bits) {
     for (int back = 1; back <= FRAME_BYTES; back++) {
       int from = back;
-      assertMarkedChangeIsNotForgotten(end -> IntStream.of(end - from));
+      assertMarkedChangeIsNotForgotten(bits, end -> IntStream.of(end - from));
     }
   }
 
   @Test
   void norDoesTheLossOfAWholeMarkedWrite() {
-    assertMarkedChangeIsNotForgotten(end -> IntStream.range(end - FRAME_BYTES, end + 512));
+    assertMarkedChangeIsNotForgotten(3, end -> IntStream.range(end - FRAME_BYTES, end + 512));
   }
 
-  private static void assertMarkedChangeIsNotForgotten(IntFunction<IntStream> badOffsets) {
+  private static void assertMarkedChangeIsNotForgotten(
+      int bits, IntFunction<IntStream> badOffsets) {
     var each = new Rig(1, 1L << 30);
     ShardEntry idle = each.put(2, 7, BODY_BYTES);
     each.put(1, 7, BODY_BYTES);
@@ -141,11 +162,13 @@ class StoreDamageTest {
     ShardEntry filler = each.put(3, 7, 8192);
     each.sync();
     spoilParity(each, filler);
-    badOffsets.apply(endOf(each, record)).forEach(at -> each.machine.disk().corrupt(LOG, at));
+    badOffsets.apply(endOf(each, record)).forEach(at -> each.machine.disk().flip(LOG, at, bits));
     for (int life = 0; life < 3; life++) {
       each.restart();
       assertThat(each.replica(2).body(idle.getKey())).isEqualTo(idle.getBody());
-      if (each.replica(1).last() > 0) {
+      if (each.world.probe("store_bit_corrected") > 0) {
+        assertThat(each.replica(1).body(record.getKey())).isEqualTo(record.getBody());
+      } else if (each.replica(1).last() > 0) {
         assertThat(each.replica(1).damaged()).containsExactly(record.getPosition());
       }
       each.world.runFor(Duration.ofMillis(100L << (4 * life)));

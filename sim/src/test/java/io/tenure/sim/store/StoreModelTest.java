@@ -12,20 +12,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreModelTest {
   private static final int SEEDS = Integer.getInteger("store.seeds", 50);
 
-  @Test
-  void aCrashLeavesTheStoreAsItWasAfterSomeCallSinceTheLastSync() {
+  /**
+   * What a restart recovered outlives the next crash too. Only where a crash garbles pages can it
+   * undo what had never synced, since a restart writes that again.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCrashLeavesTheStoreAsItWasAfterSomeCallSinceTheLastSync(boolean garbling) {
     long compactions = 0;
     long torn = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       var rig = new Rig(seed, 4L << (20 + seed % 4));
-      rig.machine.disk().garbleTornPages();
+      if (garbling) {
+        rig.machine.disk().garbleTornPages();
+      }
       var traffic = new Traffic(rig);
       List<Map<Long, Model>> unsynced = List.of();
       for (int life = 0; life < 12; life++) {
@@ -35,7 +42,7 @@ class StoreModelTest {
         Map<Long, Model> recovered = contents(rig);
         var match = possible.stream().filter(models -> explains(models, recovered)).findFirst();
         assertThat(match).as("seed %d, life %d", seed, life).isPresent();
-        unsynced = possible.subList(0, possible.indexOf(match.orElseThrow()));
+        unsynced = possible.subList(0, garbling ? possible.indexOf(match.orElseThrow()) : 0);
         traffic.models.clear();
         traffic.models.putAll(match.orElseThrow());
         traffic.models.forEach((id, model) -> rig.replica(id).commit(model.committed()));
