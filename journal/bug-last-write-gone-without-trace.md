@@ -17,7 +17,7 @@ And it was thought that nothing else on the disk says that the log was longer. B
 | The marks were deleted, which looked like a log of 0.2.0 | Roll calls say that the log has had a mark |
 
 **What no host can tell.** In one run both marks are destroyed. In another a save begins a new segment, and then both marks are destroyed and that file is deleted. The disks are the same,
-and so they are if a write is undone exactly. To refuse the second, the first would have to lose every sound record. These are [disks that were put back](bug-rolled-back-disks.md).
+and so they are if a write is undone exactly. To refuse the second, the first would have to lose every sound record. These are [disks that were put back](bug-K6-rolled-back-disks.md).
 The controller's log was not changed: a voter that loses its last record and both marks counts as such a disk too.
 
 **Cost.** None on a sound disk. One that loses both marks and the last write's parity too drops its replicas, though its log may be whole.

@@ -26,6 +26,7 @@ final class CommitMarks {
   private Mark asked;
   private Mark due;
   private long markedEnd;
+  private long markBeganNanos;
   private boolean marking;
   private boolean repeatDue;
 
@@ -61,6 +62,10 @@ final class CommitMarks {
     awaitMark(repeated);
   }
 
+  long stuckNanos() {
+    return marking ? scheduler.nowNanos() - markBeganNanos : 0;
+  }
+
   private void awaitMark(Runnable marked) {
     waiting.add(marked);
     if (waiting.size() == 1 && !marking) {
@@ -80,6 +85,7 @@ final class CommitMarks {
       return;
     }
     marking = true;
+    markBeganNanos = scheduler.nowNanos();
     repeatDue = false;
     markedEnd = due.end();
     SegmentEnds ends = log.endsThrough(markedEnd);

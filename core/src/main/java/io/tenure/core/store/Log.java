@@ -66,6 +66,7 @@ final class Log {
   private long syncedEnd;
   private long appendedBytes;
   private long writeBeganNanos;
+  private long headSinceNanos;
   private boolean settled;
   private boolean spacing;
   private boolean quick;
@@ -266,6 +267,10 @@ final class Log {
     return Stream.concat(atDisk.stream(), unwritten.stream()).mapToLong(Batch::bytes).sum();
   }
 
+  long stuckNanos() {
+    return atDisk.isEmpty() ? 0 : ports.scheduler().nowNanos() - headSinceNanos;
+  }
+
   boolean isSynced() {
     return atDisk.isEmpty() && unwritten.isEmpty();
   }
@@ -360,6 +365,9 @@ final class Log {
       writtenEnd = batch.end();
       long began = ports.scheduler().nowNanos();
       writeBeganNanos = began;
+      if (atDisk.isEmpty()) {
+        headSinceNanos = began;
+      }
       if (lastWrite != null && batch.offset > 0) {
         batch.follow(lastWrite);
       }
@@ -380,7 +388,8 @@ final class Log {
   }
 
   private void written(long beganNanos) {
-    quick = ports.scheduler().nowNanos() - beganNanos < QUICK_NANOS;
+    headSinceNanos = ports.scheduler().nowNanos();
+    quick = headSinceNanos - beganNanos < QUICK_NANOS;
     Batch batch = atDisk.removeFirst();
     syncedEnd = batch.end();
     lastPage.add(batch.offset, batch.buffer(), batch.bytes());

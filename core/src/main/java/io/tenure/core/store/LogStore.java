@@ -101,6 +101,11 @@ public final class LogStore implements Store {
   }
 
   @Override
+  public long stuckNanos() {
+    return Math.max(log.stuckNanos(), marks.stuckNanos());
+  }
+
+  @Override
   public boolean isSwamped() {
     return log.unsyncedBytes() > mostUnsyncedBytes;
   }

@@ -86,8 +86,7 @@ final class RollCall {
     }
     ShardEntry arguments = take(beforeLast, Integer.MAX_VALUE);
     beforeLast = last;
-    last =
-        log.append(Frame.loose(Frame.Op.ROLL_CALL, marks.hasMark() ? MARKED : 0, arguments));
+    last = log.append(Frame.loose(Frame.Op.ROLL_CALL, marks.hasMark() ? MARKED : 0, arguments));
     callsEnd = log.appendedBytes();
     changedSinceLast = 0;
   }

@@ -69,6 +69,11 @@ public interface Store {
    */
   boolean inDoubt();
 
+  /** For how long the disk has been over one write, of the log or a mark; 0 if it has none. */
+  default long stuckNanos() {
+    return 0;
+  }
+
   /** Whether so much waits in the heap for the disk that other hosts' states had better not. */
   boolean isSwamped();
 
