@@ -8,8 +8,8 @@
 
 **A trap.** Only the first in line presses, and a new take goes to the front. With a clock for each, a stream of brief takes would have put off one that stays. So a take also presses every 2 s from wherever it stands.
 
-**What it leaves.** A recall from an heir does not say whose claim it is, so takes of an object in a retired cluster still share one clock. That cluster ends its sessions within a minute in any case.
+**In a retired cluster** the takes at first still shared one clock, as an heir's recall did not say whose claim it was. It now carries the take's session and request number. Only an heir before 0.3.1 gives none.
 
 **Cost.** A program that repeats a `take` with a wait under 2 s and a new request number each time is never granted.
 
-**Tests.** `RemoteClaimsTest.norDoSeveralInARow` and `butTheyDoNotPutOffOneThatStays`.
+**Tests.** `RemoteClaimsTest.norDoSeveralInARow` and `butTheyDoNotPutOffOneThatStays`. `norIfTheOwnersClusterHasBeenRetired` failed before the recall named its taker.

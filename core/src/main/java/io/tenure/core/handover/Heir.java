@@ -194,7 +194,8 @@ public final class Heir implements SeatRecords.Inheritance {
       var recall =
           Recall.newBuilder()
               .setIndex(list.getIndex())
-              .setIfOwned(terms.ifOwned())
+              .setIfOwned(terms.claim().getIfOwned())
+              .setTaker(terms.claim())
               .setOutwaited(leftNanos == 0)
               .setWillVerify(!rebuildsSince(holder.getId()).isEmpty());
       return rpc.ask(holder.getId(), request().setRecall(recall))

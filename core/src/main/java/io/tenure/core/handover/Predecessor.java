@@ -83,8 +83,10 @@ public final class Predecessor {
     boolean ownerHasStopped =
         recall.getOutwaited() && changedIn != null && changedIn.getMembersCount() > 1;
     if (!ownerHasStopped) {
-      IfOwned urgency = recall.getIfOwned() == IfOwned.TAKE ? IfOwned.TAKE : IfOwned.WAIT;
-      Refusal owned = owners.obstacle(record, urgency);
+      Refusal owned =
+          recall.getIfOwned() == IfOwned.TAKE
+              ? owners.obstacle(record, recall.getTaker())
+              : owners.obstacle(record, IfOwned.WAIT);
       if (owned != null) {
         return record.served().refuse(owned);
       }

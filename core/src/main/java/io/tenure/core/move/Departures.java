@@ -2,6 +2,7 @@ package io.tenure.core.move;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.ownership.Announcements;
+import io.tenure.core.ownership.Claimant;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.ownership.Waiters;
@@ -176,7 +177,8 @@ public final class Departures {
                   request.getSubject(),
                   request.getId(),
                   new SeatRecords.Terms(
-                      ifOwned, head -> mayGo ? straightOn(head, served, request, fence) : head),
+                      Claimant.of(fetch.getClaim()).toWire(ifOwned),
+                      head -> mayGo ? straightOn(head, served, request, fence) : head),
                   record -> decide(record, fetch, fence, ifOwned, mayGo))
               .map(
                   answer ->

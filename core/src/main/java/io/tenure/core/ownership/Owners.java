@@ -122,7 +122,7 @@ public final class Owners {
    */
   public <T> Async<T> ifFree(
       SeatRecord record, Activate claim, IfOwned ifOwned, Supplier<Async<T>> serve) {
-    Refusal owned = obstacle(record, Claimant.of(claim), ifOwned);
+    Refusal owned = obstacle(record, Claimant.of(claim), ifOwned, false);
     if (owned == null) {
       return serve.get();
     }
@@ -131,15 +131,22 @@ public final class Owners {
 
   /** What keeps an object from the heir of this retired cluster; null if nothing does. */
   public @Nullable Refusal obstacle(SeatRecord record, IfOwned ifOwned) {
-    return obstacle(record, Claimant.HEIR, ifOwned);
+    return obstacle(record, Claimant.of(Activate.getDefaultInstance()), ifOwned, true);
+  }
+
+  /** The same, for a take that the heir passes on. */
+  public @Nullable Refusal obstacle(SeatRecord record, Activate taker) {
+    return obstacle(record, Claimant.of(taker), IfOwned.TAKE, true);
   }
 
   /**
    * Null if the object is free. Otherwise does what the claimant asks about the owner, a step
    * further at each call, and returns the {@code OWNED} refusal; or {@code OVERLOADED}, if too many
-   * of the owner's objects are being taken.
+   * of the owner's objects are being taken. An heir would turn to the standbys at that, so it
+   * waits.
    */
-  private @Nullable Refusal obstacle(SeatRecord record, Claimant claimant, IfOwned ifOwned) {
+  private @Nullable Refusal obstacle(
+      SeatRecord record, Claimant claimant, IfOwned ifOwned, boolean byHeir) {
     Sessions.Session owner = of(record);
     if (owner == null) {
       return null;
@@ -148,7 +155,7 @@ public final class Owners {
       doubt(tenancy(record));
     } else {
       Refusal full = press(tenancy(record), ifOwned == IfOwned.TAKE ? claimant : null);
-      if (full != null && !claimant.equals(Claimant.HEIR)) {
+      if (full != null && !byHeir) {
         return full;
       }
     }
@@ -196,7 +203,7 @@ public final class Owners {
     if (full != null && now - full.atNanos() < FULL_NANOS) {
       return full.refusal();
     }
-    // The leader counts from the last notice before a revocation, to give a late hearer its time.
+    // The leader counts from when it last heard anything before a revocation, so it hears this.
     if (due || now - dispute.toldNanos >= REMINDER_NANOS) {
       tell(tenancy, dispute, now);
     }

@@ -11,6 +11,7 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Parcel;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
@@ -33,14 +34,14 @@ public final class SeatRecords {
   /**
    * How to inherit a record, if it is missing.
    *
-   * @param ifOwned what to do about an owner that a retired holder still has
+   * @param claim what to do about an owner that a retired holder still has, and for whom
    * @param onward a change that the turn would make next, which can then share the commit
    * @param verdict on a record from before a rebuild
    */
-  public record Terms(IfOwned ifOwned, UnaryOperator<Head> onward, Doubt.Verdict verdict) {
-    public Terms(IfOwned ifOwned, UnaryOperator<Head> onward) {
+  public record Terms(Activate claim, UnaryOperator<Head> onward, Doubt.Verdict verdict) {
+    public Terms(Activate claim, UnaryOperator<Head> onward) {
       this(
-          ifOwned,
+          claim,
           onward,
           _ -> {
             throw Refusals.superseded();
@@ -48,11 +49,11 @@ public final class SeatRecords {
     }
 
     public static Terms of(IfOwned ifOwned) {
-      return new Terms(ifOwned, UnaryOperator.identity());
+      return new Terms(Activate.newBuilder().setIfOwned(ifOwned).build(), UnaryOperator.identity());
     }
 
     private Terms with(Doubt.Verdict reached) {
-      return new Terms(ifOwned, onward, reached);
+      return new Terms(claim, onward, reached);
     }
   }
 

@@ -71,6 +71,12 @@ public final class ClusterSessions implements Sessions {
             SessionResult.getDefaultInstance(),
             SessionSnapshot.getDefaultInstance());
     controller.onLeadership(this::leadershipChanged);
+    table.onRevocation(
+        tenancy -> {
+          if (leases != null) {
+            leases.revoked(tenancy);
+          }
+        });
     messenger.serve(SessionRenewal.class, Scope.CLUSTER, (from, renewal) -> renewHere(renewal));
     messenger.serve(SessionDismissal.class, Scope.CLUSTER, (from, asked) -> dismissHere(asked));
     messenger.on(

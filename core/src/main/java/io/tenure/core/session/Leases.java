@@ -9,6 +9,7 @@ import io.tenure.core.wire.SessionCommand;
 import io.tenure.core.wire.SessionResult;
 import io.tenure.core.wire.SessionWanted;
 import io.tenure.protocol.wire.Lease;
+import io.tenure.protocol.wire.Tenancy;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -82,6 +83,10 @@ final class Leases {
     if (table.get(session) != null && !isEnding(session)) {
       wanted.add(notice, ports.scheduler().nowNanos());
     }
+  }
+
+  void revoked(Tenancy tenancy) {
+    wanted.revoked(tenancy);
   }
 
   /** Adds what the session has to hear of its grants. */

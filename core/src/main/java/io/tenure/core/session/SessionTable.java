@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The live sessions and their revocations. An id is a log position, so it is never used again. */
@@ -36,6 +37,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   private final LongSet dismissed = new LongLinkedOpenHashSet();
   private final List<Runnable> deathListeners = new ArrayList<>();
   private final LastHeard lastHeard;
+  private Consumer<Tenancy> revocationListener = _ -> {};
   private long recoveredAt;
 
   SessionTable(LastHeard lastHeard) {
@@ -73,6 +75,11 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
 
   void onDeath(Runnable listener) {
     deathListeners.add(listener);
+  }
+
+  /** Told as a command first revokes a grant. */
+  void onRevocation(Consumer<Tenancy> listener) {
+    revocationListener = listener;
   }
 
   @Override
@@ -126,7 +133,9 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     ids().forEach(lastHeard::opened);
     before.removeAll(ids());
     before.forEach(lastHeard::ended);
-    snapshot.getRevocationsList().forEach(entry -> revoke(entry.getPosition(), entry.getTenancy()));
+    for (SessionSnapshot.Revocation entry : snapshot.getRevocationsList()) {
+      revocationsOf(entry.getTenancy().getSession()).put(entry.getTenancy(), entry.getPosition());
+    }
     dismissed.addAll(snapshot.getDismissedList());
     recoveredAt = snapshot.getRecoveredAt();
     announceDeaths();
@@ -178,13 +187,18 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     if (!sessions.containsKey(tenancy.getSession())) {
       return DONE;
     }
-    Map<Tenancy, Long> ofSession =
-        revocations.computeIfAbsent(tenancy.getSession(), (long id) -> new LinkedHashMap<>());
+    Map<Tenancy, Long> ofSession = revocationsOf(tenancy.getSession());
     if (ofSession.size() >= MAX_REVOCATIONS && !ofSession.containsKey(tenancy)) {
       return FULL;
     }
-    ofSession.put(tenancy, position);
+    if (ofSession.put(tenancy, position) == null) {
+      revocationListener.accept(tenancy);
+    }
     return DONE;
+  }
+
+  private Map<Tenancy, Long> revocationsOf(long session) {
+    return revocations.computeIfAbsent(session, (long id) -> new LinkedHashMap<>());
   }
 
   private SessionResult forget(long upTo) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * extended past the point at which the revocation will have been outwaited.
  */
 final class WantedNotices {
+  /** The notice of a revoked grant is kept besides, as the table keeps the revocation. */
   private static final int MAX = 100_000;
 
   /** A doubt can wait until it is raised again, so it must not take the place of a claimant. */
@@ -32,7 +33,7 @@ final class WantedNotices {
     boolean due;
     long remindedNanos;
 
-    /** The last time at which this leader saw that the grant had not been revoked. */
+    /** Of a revoked grant: the last time at which this leader saw that it was not. */
     @Nullable Long unrevokedNanos;
 
     @Nullable Long firstToldNanos;
@@ -43,38 +44,48 @@ final class WantedNotices {
   private final Long2ObjectMap<Map<SessionWanted, Notice>> notices = new Long2ObjectOpenHashMap<>();
   private int count;
 
+  /** Read between commands: one that is being applied may have been known elsewhere for long. */
+  private @Nullable Long lookedNanos;
+
   WantedNotices(SessionTable table, long ttlNanos) {
     this.table = table;
     this.ttlNanos = ttlNanos;
   }
 
   void add(SessionWanted wanted, long now) {
-    long session = wanted.getTenancy().getSession();
-    var ofSession = notices.computeIfAbsent(session, (long id) -> new LinkedHashMap<>());
-    Notice notice = ofSession.get(wanted);
-    if (notice == null) {
-      if (count >= (wanted.getOnlyIfStray() ? MAX_BESIDE_DOUBTS : MAX)) {
-        return;
-      }
-      notice = new Notice();
-      ofSession.put(wanted, notice);
-      count++;
+    lookedNanos = now;
+    if (count < (wanted.getOnlyIfStray() ? MAX_BESIDE_DOUBTS : MAX)
+        || notices.getOrDefault(wanted.getTenancy().getSession(), Map.of()).containsKey(wanted)) {
+      remind(wanted).remindedNanos = now;
     }
+  }
+
+  /** The claimant's own notices may have been lost, or have found no room. */
+  void revoked(Tenancy tenancy) {
+    if (lookedNanos != null) {
+      Notice notice = remind(SessionWanted.newBuilder().setTenancy(tenancy).build());
+      notice.remindedNanos = lookedNanos;
+      notice.unrevokedNanos = lookedNanos;
+    }
+  }
+
+  private Notice remind(SessionWanted wanted) {
+    var ofSession =
+        notices.computeIfAbsent(
+            wanted.getTenancy().getSession(), (long id) -> new LinkedHashMap<>());
+    count += ofSession.containsKey(wanted) ? 0 : 1;
+    Notice notice = ofSession.computeIfAbsent(wanted, _ -> new Notice());
     notice.due = true;
-    notice.remindedNanos = now;
-    if (!table.revoked(session).contains(wanted.getTenancy())) {
-      notice.unrevokedNanos = now;
-    }
+    return notice;
   }
 
   /** Puts the session's notices and revocations into its renewal. */
   void handOut(Lease.Builder lease, long now) {
+    lookedNanos = now;
     Map<SessionWanted, Notice> ofSession = notices.getOrDefault(lease.getSession(), Map.of());
     ofSession.entrySet().stream()
         .filter(each -> each.getValue().due)
-        .sorted(
-            Comparator.comparing(
-                each -> each.getKey().getOnlyIfStray() || each.getValue().firstToldNanos != null))
+        .sorted(Comparator.comparingInt(each -> rank(each.getKey(), each.getValue())))
         .limit(MAX_PER_RENEWAL)
         .forEach(each -> tell(lease, each.getKey(), each.getValue(), now));
     for (Tenancy revoked : table.revoked(lease.getSession())) {
@@ -89,6 +100,13 @@ final class WantedNotices {
     }
   }
 
+  private static int rank(SessionWanted wanted, Notice notice) {
+    if (wanted.getOnlyIfStray() || notice.firstToldNanos != null) {
+      return 2;
+    }
+    return notice.unrevokedNanos == null ? 1 : 0;
+  }
+
   private static void tell(Lease.Builder lease, SessionWanted wanted, Notice notice, long now) {
     notice.due = false;
     if (wanted.getOnlyIfStray()) {
@@ -101,6 +119,7 @@ final class WantedNotices {
 
   /** Drops the notices of dead sessions, and those that can no longer hold a revocation back. */
   void forgetOld(long now) {
+    lookedNanos = now;
     notices
         .long2ObjectEntrySet()
         .removeIf(

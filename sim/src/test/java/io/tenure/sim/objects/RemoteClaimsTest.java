@@ -87,6 +87,44 @@ class RemoteClaimsTest {
     assertStillOwns(owner);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "c"})
+  void norIfTheOwnersClusterHasBeenRetired(String cluster) {
+    Hold owner = holdInARetiredCluster();
+    takeAndWithdrawFor(5, cluster);
+
+    assertStillOwns(owner);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "c"})
+  void whereATakeThatStaysIsGranted(String cluster) {
+    holdInARetiredCluster();
+    Async<Response> take = send(cluster, claim(cluster, IfOwned.TAKE));
+    stage.run(16);
+
+    assertThat(take.isDone() && take.now().hasGrant()).isTrue();
+  }
+
+  @Test
+  void andOneWhoseSessionIsClosedEvictsNobody() {
+    Hold owner = holdInARetiredCluster();
+    Activate.Builder take = claim("b", IfOwned.TAKE);
+    send("b", take);
+    stage.run(1);
+    var session = SessionRef.newBuilder().setSession(take.getSession());
+    stage.raw("b", Request.newBuilder().setCloseSession(session));
+
+    assertStillOwns(owner);
+  }
+
+  private Hold holdInARetiredCluster() {
+    Hold owner = stage.holdDeaf("a", "inventory", "p");
+    stage.retire("b", "a", "b");
+    stage.run(3);
+    return owner;
+  }
+
   @Test
   void butTheyDoNotPutOffOneThatStays() {
     stage.holdDeaf("a", "inventory", "p");

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A {@code take} that waits for an owner is not passed by later ones. */
 class RivalTakesTest {
@@ -59,6 +60,36 @@ class RivalTakesTest {
     }
 
     assertThat(take.isDone() && take.now().hasGrant()).isTrue();
+  }
+
+  @Test
+  void aTakeBehindOneWhoseHolderIsDeafTooWaitsForBothLeases() {
+    Async<Response> second = takeBehindADeafTaker();
+    stage.run(11);
+    assertThat(second.isDone()).isFalse();
+    stage.run(2);
+
+    assertThat(second.isDone() && second.now().hasGrant()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "second-take-waits-twice: the first taker is owed its own 2 s and a lease",
+      withExceptions = AssertionError.class)
+  void butIsPromisedItInThirteenSeconds() {
+    assertThat(takeBehindADeafTaker().isDone()).isTrue();
+  }
+
+  /** Returns 14 s after the second take was sent, when the first has been granted. */
+  private Async<Response> takeBehindADeafTaker() {
+    stage.holdDeaf("a", "inventory", "p");
+    long deaf = stage.holdDeaf("a", "inventory", "other").getSession();
+    Async<Response> first = send("a", take("a").setSession(deaf));
+    stage.world.runFor(ofMillis(100));
+    Async<Response> second = send("a", take("a").setWaitMs(60_000));
+    stage.run(14);
+    assertThat(first.now().hasGrant()).isTrue();
+    return second;
   }
 
   @Test

@@ -258,6 +258,39 @@ class SessionsTest {
   }
 
   @Test
+  void anOwnerIsAskedToSaveThoughTheLeaderHadNoRoomForTheNotice() {
+    long crowded = world.await(sessions.open("game-2", "bob")).getSession();
+    Sessions leader = host(true).get().sessions();
+    for (int id = 0; id < 100_000; id++) {
+      leader.tellWanted(tenancy().toBuilder().setSession(crowded).setId("q" + id).build());
+    }
+    world.runFor(ofMillis(500));
+    sessions.tellWanted(tenancy());
+    sessions.revoke(tenancy());
+    world.runFor(ofSeconds(1));
+
+    Lease asked = renew();
+    assertThat(asked.getWantedList()).containsExactly(tenancy());
+    assertThat(asked.getRevokedList()).isEmpty();
+    assertThat(asked.getTtlMs()).isBetween(7_000, 9_000);
+    world.runFor(ofSeconds(2));
+    assertThat(renew().getRevokedList()).containsExactly(tenancy());
+  }
+
+  @Test
+  void aRevocationThatIsRepeatedIsOutwaitedFromTheFirst() {
+    sessions.revoke(tenancy());
+    world.runFor(ofSeconds(2));
+    sessions.tellWanted(tenancy());
+    sessions.revoke(tenancy());
+    world.runFor(ofMillis(100));
+
+    Lease lease = renew();
+    assertThat(lease.getRevokedList()).isEmpty();
+    assertThat(lease.getTtlMs()).isLessThanOrEqualTo(7_900);
+  }
+
+  @Test
   void aRetiredClusterRenewsForAMinute() {
     group.change("deu", new Change.Retire(List.of("use"), false, null));
     keepRenewing(55);
