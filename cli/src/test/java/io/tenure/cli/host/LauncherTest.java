@@ -53,7 +53,7 @@ class LauncherTest {
     launch("ln -s " + holder + " target/run/lock; touch -h -t 209901010000 target/run/lock");
     var said = launcher.inputReader(UTF_8);
     assertThat(said.readLine()).contains("waiting for another command");
-    Files.delete(root.resolve("target/run/lock"));
+    Files.deleteIfExists(root.resolve("target/run/lock"));
     assertThat(said.lines()).anyMatch(line -> line.contains("started"));
   }
 
@@ -68,6 +68,12 @@ class LauncherTest {
   @Test
   void anOldLockThatNamesSomeOtherLiveProcessIsBroken() throws IOException {
     assertThat(hostAfter("ln -s $PPID target/run/lock; touch -h -t 202001010000 target/run/lock"))
+        .contains("started");
+  }
+
+  @Test
+  void soIsOneFromBeforeTheClockWasSetBack() throws IOException {
+    assertThat(hostAfter("ln -s $PPID target/run/lock; touch -h -t 209901010000 target/run/lock"))
         .contains("started");
   }
 
