@@ -27,6 +27,7 @@ import io.tenure.core.wire.RosterSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -100,6 +101,7 @@ public final class ClusterController implements Controller {
   private final LeaderLink link;
   private final Forwarder forwarder;
   private final Census census;
+  private final HostWatch hostWatch;
   private final Formation formation;
   private final Recovery recovery;
   private final RebuildMachine rebuild = new RebuildMachine();
@@ -156,7 +158,7 @@ public final class ClusterController implements Controller {
           }
         });
     var publisher = new LogPublisher(ports, messenger, identity, consensus, machines, roster);
-    var _ =
+    hostWatch =
         new HostWatch(
             ports,
             settings,
@@ -195,6 +197,11 @@ public final class ClusterController implements Controller {
   @Override
   public void vouchFor(ToLongFunction<Address> groupOnceAt) {
     census.vouchFor(groupOnceAt);
+  }
+
+  @Override
+  public void servesAloneIf(Predicate<String> host) {
+    hostWatch.servesAloneIf(host);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,12 @@ public interface Controller {
    * leader's group, such as a retired cluster's, as no sign of being in the wrong place.
    */
   void vouchFor(ToLongFunction<Address> groupOnceAt);
+
+  /**
+   * Says whether a host may be serving something that no other takes part in. Nobody could then
+   * tell it that it was replaced, so a second process waits until it must have stopped by itself.
+   */
+  void servesAloneIf(Predicate<String> host);
 
   RebuildMachine rebuild();
 

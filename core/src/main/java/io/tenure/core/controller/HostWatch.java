@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,7 @@ final class HostWatch {
   private final VoterKeeper voters;
   private final Function<RosterCommand, Async<RosterResult>> commit;
   private final Map<String, Watched> watched = new HashMap<>();
+  private Predicate<String> servesAlone = _ -> false;
   private long beckoned;
   private Scheduler.Timer earlySweep = () -> {};
 
@@ -95,6 +97,10 @@ final class HostWatch {
     messenger.onDisconnect(this::vacated);
     consensus.onLeadership(this::leadershipChanged);
     link.onBeat(this::sweep);
+  }
+
+  void servesAloneIf(Predicate<String> host) {
+    servesAlone = host;
   }
 
   private void leadershipChanged() {
@@ -183,10 +189,14 @@ final class HostWatch {
     if (first.address().equals(second.address())) {
       return false;
     }
-    return silences.nanos(first.name())
-        < (watch(first.name()).gone
-            ? 2 * Timings.BEAT_NANOS
-            : Settings.outwaitNanos(settings.hostLease()));
+    long silence = silences.nanos(first.name());
+    if (watch(first.name()).gone) {
+      return silence < 2 * Timings.BEAT_NANOS;
+    }
+    // It goes on saving for a session's length past its lease, unless a backup stops it.
+    return silence < Settings.outwaitNanos(settings.hostLease())
+        || (silence < Settings.outwaitNanos(settings.hostLease().plus(settings.sessionTtl()))
+            && servesAlone.test(first.name()));
   }
 
   private void heard(Peer from, HostBeat beat) {

@@ -50,6 +50,13 @@ public final class ShardMapMachine
             ShardMapCommand.getDefaultInstance(),
             ShardMapResult.getDefaultInstance(),
             ShardMapSnapshot.getDefaultInstance());
+    controller.servesAloneIf(
+        host ->
+            states.values().stream()
+                .map(ShardState::getOpen)
+                .anyMatch(
+                    term ->
+                        term.getMembersCount() == 1 && term.getMembers(0).getHost().equals(host)));
   }
 
   @Override
