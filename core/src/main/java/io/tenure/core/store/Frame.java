@@ -40,7 +40,10 @@ record Frame(
     ROWS(12),
     /** Every row has been written since the {@link #SNAPSHOT}. */
     SNAPSHOT_END(13),
-    /** The head names the last frame of each replica changed since the address in the position. */
+    /**
+     * The head names the last frame of each replica changed since the address in the position. The
+     * body is lines of the {@link Ledger}.
+     */
     ROLL_CALL(14),
     /** The record at the position goes. Since 0.3.1. */
     FORGO(15);

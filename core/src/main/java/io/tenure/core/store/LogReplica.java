@@ -73,7 +73,10 @@ final class LogReplica implements Store.Replica {
   @Override
   public void commit(long position) {
     require(position <= last(), "commit", position);
-    state.commit(position);
+    if (position > committed()) {
+      state.commit(position);
+      rollCall.ledger.committed(id, state);
+    }
   }
 
   @Override
@@ -266,6 +269,7 @@ final class LogReplica implements Store.Replica {
     var frame = new Frame(op, id, state.lastFrame(), committed(), entry, entry.getBodyLost());
     state.apply(frame, log.append(frame), staged);
     rollCall.changed(id, state.lastFrame());
+    rollCall.ledger.add(frame, state.lastFrame(), state);
   }
 
   private void require(boolean inOrder, String action, long position) {

@@ -146,7 +146,7 @@ public final class LogStore implements Store {
   }
 
   private void recover(@Nullable Mark mark, boolean marksLost) {
-    var recovery = new Recovery(ports.probe(), this::newState);
+    var recovery = new Recovery(ports.probe(), rollCall.ledger, this::newState);
     log.resumeAfter(recovery.replay(segments, log.replayFrom(), mark, marksLost));
     inDoubt = recovery.endsTorn() || segments.foundBadHeader();
     recovery.replicas().forEach(this::add);

@@ -20,12 +20,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Rebuilds the replicas by replaying the log from the start of the last finished compaction. A
  * replica that may have lost a frame is given up: absent, it is copied again, while an older one
- * could be believed.
+ * could be believed. But where the {@link Ledger} knows the frame, only its record is damaged.
  */
 final class Recovery implements SegmentReader.Visitor {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
   private final Probe probe;
+  private final Ledger ledger;
   private final BiFunction<Long, KeyHash, ReplicaState> newState;
   private final Long2ObjectLinkedOpenHashMap<ReplicaState> states =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -36,6 +37,12 @@ final class Recovery implements SegmentReader.Visitor {
   /** Replicas not heard of since a gap, with the address of the first such gap. */
   private final Long2LongLinkedOpenHashMap doubted = new Long2LongLinkedOpenHashMap();
 
+  /** Replicas whose latest metadata was in a ruined frame. */
+  private final LongLinkedOpenHashSet withoutMeta = new LongLinkedOpenHashSet();
+
+  /** Replicas with a ruined entry, which can stand only as a committed record. */
+  private final LongLinkedOpenHashSet withRuins = new LongLinkedOpenHashSet();
+
   private final Set<Long> givenUp = new TreeSet<>();
   private final List<Logged> staged = new ArrayList<>();
   private boolean metDamage;
@@ -45,8 +52,9 @@ final class Recovery implements SegmentReader.Visitor {
   /** The commit mark, until replay has reached its place in the log. */
   private @Nullable Mark mark;
 
-  Recovery(Probe probe, BiFunction<Long, KeyHash, ReplicaState> newState) {
+  Recovery(Probe probe, Ledger ledger, BiFunction<Long, KeyHash, ReplicaState> newState) {
     this.probe = probe;
+    this.ledger = ledger;
     this.newState = newState;
   }
 
@@ -54,7 +62,7 @@ final class Recovery implements SegmentReader.Visitor {
   long replay(Segments segments, long firstSegment, @Nullable Mark commitMark, boolean marksLost) {
     mark = commitMark;
     long markedEnd = commitMark == null ? 0 : commitMark.end();
-    var reader = new SegmentReader(this, commitMark, marksLost);
+    var reader = new SegmentReader(segments, this, commitMark, marksLost);
     long end = 0;
     for (Segment segment : segments.all()) {
       long number = segment.number();
@@ -88,6 +96,10 @@ final class Recovery implements SegmentReader.Visitor {
     reach(end);
     List.copyOf(partial).forEach(this::giveUp);
     List.copyOf(doubted.keySet()).forEach(this::giveUp);
+    List.copyOf(withoutMeta).forEach(this::giveUp);
+    List.copyOf(withRuins).stream()
+        .filter(id -> states.get(id.longValue()).hasRuinInTail())
+        .forEach(this::giveUp);
     return end;
   }
 
@@ -119,6 +131,7 @@ final class Recovery implements SegmentReader.Visitor {
       case ROLL_CALL -> {
         hadMarks |= RollCall.tellsOfMarks(frame);
         rollCall(frame.entry());
+        commitRuins(frame.entry());
       }
       case DROP -> {
         remove(frame.replica());
@@ -127,6 +140,20 @@ final class Recovery implements SegmentReader.Visitor {
       default -> chained(frame, address);
     }
     staged.clear();
+  }
+
+  @Override
+  public void ruined(Listed frame) {
+    reach(frame.address());
+    long id = frame.replica();
+    ReplicaState state = states.get(id);
+    // Otherwise it has lost another frame too, which its next one or a roll call will show.
+    if (state != null && state.lastFrame() == frame.previous()) {
+      probe.count("store_frame_ruined");
+      state.standIn(frame);
+      doubted.remove(id);
+      (frame.what() == Listed.What.META ? withoutMeta : withRuins).add(id);
+    }
   }
 
   @Override
@@ -191,10 +218,27 @@ final class Recovery implements SegmentReader.Visitor {
     }
     doubted.remove(id);
     state.apply(frame, address, staged.subList(staged.size() - taken, staged.size()));
-    if (frame.op() == Frame.Op.ROWS) {
-      state.load(frame.entry().getHead());
-    } else if (frame.op() == Frame.Op.SNAPSHOT_END) {
-      partial.remove(id);
+    ledger.addAgain(frame, address, state);
+    switch (frame.op()) {
+      case ROWS -> state.load(frame.entry().getHead());
+      case SNAPSHOT_END -> partial.remove(id);
+      case META, RESET, SNAPSHOT, DISCARD -> withoutMeta.remove(id);
+      default -> {}
+    }
+  }
+
+  /** Other replicas can do without knowing of their last commits. */
+  private void commitRuins(ShardEntry call) {
+    if (withRuins.isEmpty()) {
+      return;
+    }
+    for (Listed line : Listed.decode(call.getBody())) {
+      if (line.what() == Listed.What.COMMIT && withRuins.contains(line.replica())) {
+        ReplicaState state = states.get(line.replica());
+        if (state.lastFrame() == line.address()) {
+          state.commit(line.committed());
+        }
+      }
     }
   }
 
@@ -225,5 +269,7 @@ final class Recovery implements SegmentReader.Visitor {
     }
     partial.remove(id);
     doubted.remove(id);
+    withoutMeta.remove(id);
+    withRuins.remove(id);
   }
 }

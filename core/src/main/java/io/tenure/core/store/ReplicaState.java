@@ -19,6 +19,7 @@ final class ReplicaState {
   private ByteString meta = ByteString.EMPTY;
   private long committed;
   private long lastFrame;
+  private KeyHash.Digest lastKey = new KeyHash.Digest(0, 0);
 
   /** Whether its heads have been asked for, as a backup's never are. */
   private boolean read;
@@ -57,6 +58,11 @@ final class ReplicaState {
     return lastFrame;
   }
 
+  /** Of the entry that was last appended or merged. */
+  KeyHash.Digest lastKey() {
+    return lastKey;
+  }
+
   int tailSize() {
     return tailSize;
   }
@@ -92,7 +98,7 @@ final class ReplicaState {
     lastFrame = address;
     ShardEntry entry = frame.entry();
     switch (frame.op()) {
-      case APPEND -> addToTail(Logged.of(frame, address));
+      case APPEND -> addToTail(change(Logged.of(frame, address)));
       case MERGE -> index.apply(change(Logged.of(frame, address)));
       case META -> setMeta(entry.getHead());
       case RESET -> reset(entry.getHead(), entry.getPosition(), staged);
@@ -107,6 +113,28 @@ final class ReplicaState {
       case CREATE, ROWS, SNAPSHOT_END -> {}
       case STAGE, MOVED, ROLL_CALL -> throw new IllegalArgumentException(frame.op() + " is loose");
     }
+  }
+
+  /** In a replay, takes what is known of a frame that cannot be read. */
+  void standIn(Listed frame) {
+    commit(frame.committed());
+    lastFrame = frame.address();
+    if (frame.what().hasEntry()) {
+      ShardEntry front =
+          ShardEntry.newBuilder().setKind(frame.kind()).setPosition(frame.position()).build();
+      var change =
+          new Change(new Logged(front, Row.LOST, FrameCodec.HEADER_BYTES, true), frame.key());
+      if (frame.what() == Listed.What.APPEND) {
+        addToTail(change);
+      } else {
+        index.apply(change);
+      }
+    }
+  }
+
+  /** Such an entry has no key, so no other member could be sent it. */
+  boolean hasRuinInTail() {
+    return tail().stream().anyMatch(entry -> entry.address() == Row.LOST);
   }
 
   /**
@@ -136,7 +164,7 @@ final class ReplicaState {
     while (first != null) {
       takeFromTail(first);
     }
-    newTail.forEach(this::addToTail);
+    newTail.forEach(logged -> addToTail(change(logged)));
   }
 
   private void setMeta(ByteString newMeta) {
@@ -144,8 +172,7 @@ final class ReplicaState {
     meta = newMeta;
   }
 
-  private void addToTail(Logged logged) {
-    Change change = change(logged);
+  private void addToTail(Change change) {
     segments.chargeTail(change.bytes);
     if (last == null) {
       first = change;
@@ -168,6 +195,7 @@ final class ReplicaState {
 
   private Change change(Logged logged) {
     KeyHash.Digest key = hash.of(logged.front().getKey());
+    lastKey = key;
     if (read) {
       recent.update(key, logged.address(), logged.front().getHead());
     }

@@ -23,6 +23,7 @@ final class RollCall {
   /** In place of a replica: the log had a mark, so if it has none now, that is damage. */
   private static final long MARKED = 1;
 
+  final Ledger ledger = new Ledger();
   private final Log log;
   private final MarkFiles marks;
 
@@ -74,7 +75,7 @@ final class RollCall {
 
   /** Whether the log has frames that too few calls have followed in batches of their own. */
   boolean isDue() {
-    return log.appendedBytes() != callsEnd || proofsOwed > 0;
+    return log.appendedBytes() != callsEnd || proofsOwed > 0 || ledger.hasCommits();
   }
 
   void write() {
@@ -86,7 +87,7 @@ final class RollCall {
     }
     ShardEntry arguments = take(beforeLast, Integer.MAX_VALUE);
     beforeLast = last;
-    last = log.append(Frame.loose(Frame.Op.ROLL_CALL, marks.hasMark() ? MARKED : 0, arguments));
+    last = append(arguments, true);
     callsEnd = log.appendedBytes();
     changedSinceLast = 0;
   }
@@ -96,6 +97,18 @@ final class RollCall {
     if (changedSinceLast > NAMES_IN_MARK / 2) {
       write();
     }
+  }
+
+  /** In a call that names nobody, and speaks for no stretch of the log. */
+  void writeLedgerIfDue() {
+    if (log.appendedBytes() != callsEnd && ledger.isDueAt(log.end())) {
+      append(Frame.arguments(Long.MAX_VALUE, ByteString.EMPTY, ByteString.EMPTY), false);
+    }
+  }
+
+  private long append(ShardEntry call, boolean resting) {
+    ShardEntry listing = call.toBuilder().setBody(ledger.take(log.end(), resting)).build();
+    return log.append(Frame.loose(Frame.Op.ROLL_CALL, marks.hasMark() ? MARKED : 0, listing));
   }
 
   /** A call at the log's present end, which reaches back as far as a mark has room for. */

@@ -54,6 +54,16 @@ final class Segment {
     return header.salt() + offset;
   }
 
+  /** In a buffer that holds the file: the next sound frame's offset, or one past every end. */
+  int seek(ByteBuffer contents, int from) {
+    for (int at = from; at < contents.limit(); at++) {
+      if (FrameCodec.startsAt(contents, at, tag(at))) {
+        return at;
+      }
+    }
+    return Integer.MAX_VALUE;
+  }
+
   /**
    * Mends a buffer that holds the file, from copies of parts of it and then from the last write's
    * parity. False if nothing was mended.

@@ -18,6 +18,9 @@ final class SegmentReader {
   interface Visitor {
     void frame(Frame frame, long address);
 
+    /** A frame cannot be read, and this is what the {@link Ledger} has of it. A gap follows. */
+    void ruined(Listed frame);
+
     /** Frames of unknown replicas are lost from here to the next one told. */
     void gap(long address);
 
@@ -31,6 +34,7 @@ final class SegmentReader {
     void mended(Segment segment);
   }
 
+  private final Segments segments;
   private final Visitor visitor;
   private final long markedEnd;
   private final boolean marksLost;
@@ -41,8 +45,10 @@ final class SegmentReader {
   /**
    * @param marksLost whether any of the log may have been acknowledged, for all that is known
    */
-  SegmentReader(Visitor visitor, MarkFiles.@Nullable Mark mark, boolean marksLost) {
+  SegmentReader(
+      Segments segments, Visitor visitor, MarkFiles.@Nullable Mark mark, boolean marksLost) {
     this.marksLost = marksLost;
+    this.segments = segments;
     this.visitor = visitor;
     markedEnd = mark == null ? 0 : mark.end();
     markedEnds = SegmentEnds.of(mark);
@@ -62,7 +68,7 @@ final class SegmentReader {
     var frameEnds = IntArrayList.of(SegmentHeader.BYTES);
     int syncedEnd = SegmentHeader.BYTES;
     int lastFrame = 0;
-    for (int at = seek(segment, syncedEnd); at < in.limit(); ) {
+    for (int at = segment.seek(in, syncedEnd); at < in.limit(); ) {
       lastFrame = at;
       if (FrameCodec.opensBatch(in, at)) {
         batches.add(at);
@@ -73,7 +79,7 @@ final class SegmentReader {
         }
       }
       frameEnds.add(at + FrameCodec.bytesAt(in, at));
-      at = seek(segment, frameEnds.topInt());
+      at = segment.seek(in, frameEnds.topInt());
     }
     int marked = markedOffset(segment);
     SegmentEnds ends = endsOf(segment);
@@ -116,6 +122,7 @@ final class SegmentReader {
   }
 
   private int read(Segment segment, int syncedEnd, int end) {
+    LedgerSearch search = null;
     int at = SegmentHeader.BYTES;
     while (at < end) {
       long address = Segment.address(segment.number(), at);
@@ -132,23 +139,16 @@ final class SegmentReader {
         visitor.frame(FrameCodec.decode(in, at, body), address);
         at += FrameCodec.bytesAt(in, at);
       } else {
-        visitor.gap(address);
         // The mark's roll call accounts only for what is lost below it, so a gap ends there.
         int marked = markedOffset(segment);
-        at = Math.min(seek(segment, at), at < marked ? marked : Integer.MAX_VALUE);
+        int next = Math.min(segment.seek(in, at), at < marked ? marked : Integer.MAX_VALUE);
+        search = search == null ? new LedgerSearch(segments, segment, in) : search;
+        search.between(at, Math.min(next, end)).forEach(visitor::ruined);
+        visitor.gap(address);
+        at = next;
       }
     }
     return at;
-  }
-
-  /** The offset of the next sound frame, or one that is past every end. */
-  private int seek(Segment segment, int from) {
-    for (int at = from; at < in.limit(); at++) {
-      if (FrameCodec.startsAt(in, at, segment.tag(at))) {
-        return at;
-      }
-    }
-    return Integer.MAX_VALUE;
   }
 
   private void load(Segment segment) {

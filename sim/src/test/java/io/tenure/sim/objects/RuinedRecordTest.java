@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.record.Key;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -55,9 +59,6 @@ class RuinedRecordTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "unnoticed-ruin-loses-shard: replay drops every replica, so its neighbours are LOST",
-      withExceptions = AssertionError.class)
   void soTheyAreIfEveryReplicaRestartsBeforeItIsNoticed() {
     save("inventory");
     ByteString key = key(Key.Kind.HOME);
@@ -65,12 +66,36 @@ class RuinedRecordTest {
     stage.group.hosts("a").forEach(host -> host.disk().corrupt(key));
     stage.group.hosts("a").forEach(Machine::start);
     stage.run(90);
+    assertThat(claim("inventory")).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(OTHERS).map(id -> stage.shown("a", "inventory", id)).containsOnly("kept");
 
     giveUp();
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
     stage.awaitHandover("a");
 
+    assertThat(claim("inventory")).isEqualTo(ErrorCode.LOST);
     assertThat(OTHERS).map(id -> stage.shown("b", "inventory", id)).containsOnly("kept");
+  }
+
+  @Test
+  void aShardWhoseOwnMarkIsRuinedKeepsItsObjectsWhenThatIsGivenUp() {
+    ruinTheShardsMarks();
+
+    giveUp();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("a");
+
+    assertTheOthersAreKept("inventory");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ruined-mark-closes-shard: its objects are UNAVAILABLE until the give-up",
+      withExceptions = AssertionError.class)
+  void andServesThemMeanwhile() {
+    ruinTheShardsMarks();
+
+    assertThat(OTHERS).map(id -> stage.shown("a", "inventory", id)).containsOnly("kept");
   }
 
   @Test
@@ -184,6 +209,27 @@ class RuinedRecordTest {
     OTHERS.forEach(id -> stage.put("a", className, id, "kept"));
     stage.put("a", className, ID, "an older state");
     stage.put("a", className, ID, "the latest state");
+  }
+
+  /** A restart follows, since a primary that is serving has read its mark already. */
+  private void ruinTheShardsMarks() {
+    save("inventory");
+    ByteString mark =
+        ShardMark.newBuilder()
+            .setVersion(1)
+            .setForgottenRequest(0x123456789abcL)
+            .build()
+            .toByteString();
+    for (Machine<Node> host : stage.group.hosts("a")) {
+      host.get().shards().primaries().stream()
+          .filter(primary -> primary.shard().table() != ShardId.DIRECTORY)
+          .toList()
+          .forEach(primary -> stage.await(primary.mark(ServedShard.seatMark(0).bytes(), mark)));
+    }
+    ruin(mark);
+    stage.group.hosts("a").forEach(Machine::powerOff);
+    stage.group.hosts("a").forEach(Machine::start);
+    stage.run(30);
   }
 
   private ByteString key(Key.Kind kind) {

@@ -19,6 +19,9 @@ class FullDiskTest {
   private static final long BYTES = 8 << 20;
   private static final ByteString LONG_ID = ByteString.copyFrom(new byte[200]);
 
+  /** So many take half of the bytes in a log with no garbage. */
+  private static final int NAMES_IN_HALF = 10_000;
+
   private final Rig rig = new Rig(1, 1L << 30);
   private final SimDisk disk = rig.machine.disk();
 
@@ -74,7 +77,7 @@ class FullDiskTest {
   void recordsWithNoBodyLeaveRoomInAQuotaThatTheyHalfFill() {
     disk.quota(BYTES);
     rig.restart();
-    for (int n = 0; disk.usedBytes() < BYTES / 2; n++) {
+    for (int n = 0; n < NAMES_IN_HALF; n++) {
       change(Kind.PUT, n, 0);
     }
     rig.world.runFor(Duration.ofMinutes(1));

@@ -99,9 +99,10 @@ class LogEndTest {
     disk.spoil("log-1", at, 4, Spoiling.GARBLED);
     rig.restart();
     assertThat(rig.store().replicas())
+        .hasSize(1_001)
+        .filteredOn(replica -> !replica.damaged().isEmpty())
         .extracting(Store.Replica::id)
-        .hasSize(1_000)
-        .doesNotContain(500L);
+        .containsExactly(500L);
   }
 
   /** After a failed sync they can be read though the device lacks them, and look no different. */

@@ -209,10 +209,11 @@ class StoreDamageTest {
   }
 
   @Test
-  void aFrameThatCannotSayWhoseItWasCostsOnlyItsOwnReplica() {
+  void anUncommittedFrameThatCannotSayWhoseItWasCostsOnlyItsOwnReplica() {
     ShardEntry idle = rig.put(1, 7, 100);
     rig.put(2, 7, 100);
-    ShardEntry hit = rig.put(2, 7, 100);
+    ShardEntry hit = rig.entry(ShardEntry.Kind.PUT, 2, Rig.key(7), 100);
+    rig.replica(2).append(hit);
     rig.rest();
     rig.corrupt(hit.getHead());
     for (int life = 0; life < 2; life++) {

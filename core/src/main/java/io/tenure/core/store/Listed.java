@@ -1,0 +1,116 @@
+package io.tenure.core.store;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.tenure.core.store.KeyHash.Digest;
+import io.tenure.core.wire.ShardEntry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A line of the {@link Ledger}: what replay needs of a frame in order to go on without it.
+ *
+ * @param previous as in the {@link Frame}, and so is {@code committed}
+ */
+record Listed(
+    What what,
+    long replica,
+    long address,
+    long previous,
+    long committed,
+    ShardEntry.Kind kind,
+    long position,
+    Digest key) {
+  private static final Digest NO_KEY = new Digest(0, 0);
+
+  enum What {
+    APPEND(0),
+    MERGE(1),
+    META(2),
+    /** Not a frame: the replica has committed further since its frame at the address. */
+    COMMIT(3);
+
+    private static final List<What> BY_CODE = List.of(values());
+
+    private final int code;
+
+    What(int code) {
+      this.code = code;
+    }
+
+    boolean hasEntry() {
+      return this == APPEND || this == MERGE;
+    }
+  }
+
+  static Listed keyless(What what, long replica, long address, long previous, long committed) {
+    return new Listed(what, replica, address, previous, committed, ShardEntry.Kind.PUT, 0, NO_KEY);
+  }
+
+  static ByteString encode(List<Listed> lines) {
+    ByteString.Output bytes = ByteString.newOutput();
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes, 256);
+    try {
+      long before = 0;
+      for (Listed line : lines) {
+        line.writeTo(out, before);
+        before = line.address;
+      }
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteString();
+  }
+
+  static List<Listed> decode(ByteString bytes) {
+    var lines = new ArrayList<Listed>();
+    try {
+      for (CodedInputStream in = bytes.newCodedInput(); !in.isAtEnd(); ) {
+        lines.add(read(in, lines.isEmpty() ? 0 : lines.getLast().address));
+      }
+    } catch (IOException e) {
+      throw new IllegalStateException("A ledger passed its checksum but does not parse", e);
+    }
+    return lines;
+  }
+
+  private void writeTo(CodedOutputStream out, long before) throws IOException {
+    out.writeUInt32NoTag(what.code << 2 | kind.getNumber());
+    out.writeUInt64NoTag(replica);
+    out.writeSInt64NoTag(address - before);
+    out.writeUInt64NoTag(address - previous);
+    out.writeUInt64NoTag(committed);
+    if (what.hasEntry()) {
+      out.writeSInt64NoTag(position - committed);
+      out.writeFixed64NoTag(key.high());
+      out.writeFixed64NoTag(key.low());
+    }
+  }
+
+  private static Listed read(CodedInputStream in, long before) throws IOException {
+    int code = in.readUInt32();
+    What what = What.BY_CODE.get(code >> 2);
+    long replica = in.readUInt64();
+    long address = before + in.readSInt64();
+    long previous = address - in.readUInt64();
+    long committed = in.readUInt64();
+    if (!what.hasEntry()) {
+      return keyless(what, replica, address, previous, committed);
+    }
+    long position = committed + in.readSInt64();
+    var key = new Digest(in.readFixed64(), in.readFixed64());
+    return new Listed(
+        what,
+        replica,
+        address,
+        previous,
+        committed,
+        ShardEntry.Kind.forNumber(code & 3),
+        position,
+        key);
+  }
+}
