@@ -14,4 +14,8 @@
 So that room is not idle. The likely reason is that a compaction must free more than its checkpoint, and among small records it needs more than two checkpoints of room to move enough.
 A refusal of saves is better than a disk on which nothing can be deleted, so the change was taken back. The way out is a larger quota.
 
+**A second attempt** made a small disk's segments 32 KiB, so that a file wastes an eighth of its frames' size and not a half. The test still failed: the names take 34% of the quota, their second heads as much again,
+and three checkpoints 18%. It also left `StoreModelTest` too few of the events that it demands, so it was taken back.
+Not tried: a row that lets go of its empty body at a grant. Release 0.3.0 would copy such a row as a bare head after a rollback, so the store would have to know the cluster's release.
+
 **Test.** `store.FullDiskTest.recordsWithNoBodyLeaveRoomInAQuotaThatTheyHalfFill` is expected to fail.

@@ -20,7 +20,7 @@ class FullDiskTest {
   private static final ByteString LONG_ID = ByteString.copyFrom(new byte[200]);
 
   /** So many take half of the bytes in a log with no garbage. */
-  private static final int NAMES_IN_HALF = 10_000;
+  private static final int NAMES_IN_HALF = 10_240;
 
   private final Rig rig = new Rig(1, 1L << 30);
   private final SimDisk disk = rig.machine.disk();
