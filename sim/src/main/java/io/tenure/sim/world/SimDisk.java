@@ -246,6 +246,11 @@ public final class SimDisk {
     pages.write(offset, one.put(0, (byte) (one.get(0) ^ bits)).clear());
   }
 
+  /** Flips one bit of the first of these bytes, wherever a large file has them. */
+  public void flip(ByteString bytes) {
+    whereverFound(bytes, (name, at) -> flip(name, at, 1));
+  }
+
   /** Spoils a stretch of a large file, as far as the file goes. */
   public void spoil(String name, long offset, int length, Spoiling how) {
     tampered = true;

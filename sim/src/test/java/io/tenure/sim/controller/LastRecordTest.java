@@ -23,7 +23,7 @@ class LastRecordTest {
     rig.write(leader, LAST);
     for (Machine<Host> voter : damaged) {
       voter.kill();
-      voter.disk().corrupt(ByteString.copyFromUtf8(LAST));
+      voter.disk().flip(ByteString.copyFromUtf8(LAST));
     }
     rig.without(List.of()).forEach(Machine::start);
 

@@ -275,7 +275,7 @@ class RestartTest {
     // So long that the last mark has no copy of the log's first page.
     long forgotten = rig.write(only, "lost with the log".repeat(300));
     only.kill();
-    only.disk().corrupt("controller.log", 20);
+    only.disk().flip("controller.log", 20, 1);
     only.start();
     rig.world.runFor(Duration.ofSeconds(10));
     only.restart();

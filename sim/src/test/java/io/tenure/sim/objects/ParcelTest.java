@@ -210,7 +210,7 @@ class ParcelTest {
     List<String> ids = fill("inventory", 600);
     stage.run(2);
     ByteString state = ByteString.copyFromUtf8(Imports.state(ids.getFirst()));
-    stage.group.hosts("a").forEach(host -> host.disk().corrupt(state));
+    stage.group.hosts("a").forEach(host -> host.disk().flip(state));
 
     stage.retire("b", "a", "b");
     stage.run(20);

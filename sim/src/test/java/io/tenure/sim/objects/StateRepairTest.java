@@ -76,6 +76,6 @@ class StateRepairTest {
 
   private void damage() {
     stage.run(2);
-    stage.group.hosts("a").forEach(host -> host.disk().corrupt(ByteString.copyFromUtf8(STATE)));
+    stage.group.hosts("a").forEach(host -> host.disk().flip(ByteString.copyFromUtf8(STATE)));
   }
 }

@@ -39,7 +39,7 @@ class LastWriteTest extends OnSpareHosts {
     }
     for (String name : List.of(a, b, c)) {
       cluster.machine(name).powerOff();
-      cluster.machine(name).disk().corrupt(bytes(LAST));
+      cluster.machine(name).disk().flip(bytes(LAST));
     }
     List.of(a, b, c).forEach(name -> cluster.machine(name).start());
 

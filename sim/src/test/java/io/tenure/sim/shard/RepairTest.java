@@ -205,7 +205,7 @@ class RepairTest extends OnSpareHosts {
       for (int at = contents.indexOf(text);
           at >= 0;
           at = contents.indexOf(text, at + text.length())) {
-        disk.corrupt(file, at + 20);
+        disk.flip(file, at + 20, 1);
       }
     }
   }

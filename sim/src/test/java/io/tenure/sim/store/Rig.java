@@ -87,6 +87,11 @@ final class Rig {
     store().replicas().forEach(replica -> replica.commit(replica.last()));
   }
 
+  /** In one bit, which is enough for a body. */
+  void flip(ByteString bytes) {
+    machine.disk().flip(bytes);
+  }
+
   void corrupt(ByteString bytes) {
     machine.disk().corrupt(bytes);
   }

@@ -30,7 +30,7 @@ class StoreDamageTest {
     var reported = new ArrayList<Long>();
     rig.store().onDamage(replica -> reported.addAll(replica.damaged()));
     rig.rest();
-    rig.corrupt(record.getBody());
+    rig.flip(record.getBody());
 
     rig.world.runUntil(Duration.ofMinutes(2), () -> !reported.isEmpty());
     assertThat(reported).containsExactly(record.getPosition());
@@ -47,7 +47,7 @@ class StoreDamageTest {
   void damageInTheLastChangeIsNotTakenForATornWrite() {
     ShardEntry record = rig.put(1, 7, 100);
     rig.rest();
-    rig.corrupt(record.getBody());
+    rig.flip(record.getBody());
     rig.restart();
     assertThat(rig.replica(1).damaged()).containsExactly(record.getPosition());
   }
@@ -88,7 +88,7 @@ class StoreDamageTest {
       }
       each.sync();
       ShardEntry hit = records.get(writes - 2);
-      each.corrupt(hit.getBody());
+      each.flip(hit.getBody());
       each.restart();
       assertThat(each.replica(1).body(hit.getKey())).isEqualTo(hit.getBody());
     }
@@ -202,7 +202,7 @@ class StoreDamageTest {
       rig.world.runFor(Duration.ofNanos(50_000));
     }
     ShardEntry hit = records.get(50);
-    rig.corrupt(hit.getBody());
+    rig.flip(hit.getBody());
     rig.restart();
     assertThat(rig.replica(1).damaged()).containsExactly(hit.getPosition());
     assertThat(rig.replica(1).last()).isGreaterThanOrEqualTo(synced.getLast().getPosition());
@@ -233,7 +233,7 @@ class StoreDamageTest {
     rig.restart();
     rig.put(1, 9, 100);
     rig.sync();
-    rig.corrupt(record.getBody());
+    rig.flip(record.getBody());
     rig.world.runFor(Duration.ofMinutes(2));
     assertThat(rig.replica(1).damaged()).hasSize(1);
     rig.put(1, 8, 100);
@@ -248,7 +248,7 @@ class StoreDamageTest {
     ShardEntry badHead = small.put(1, 2, 100);
     ShardEntry sound = small.put(1, 3, 100);
     small.sync();
-    small.corrupt(badBody.getBody());
+    small.flip(badBody.getBody());
     small.corrupt(badHead.getHead());
     // So quickly that the scrub does not come first.
     while (small.world.probe("store_swept") < 3) {
@@ -291,7 +291,7 @@ class StoreDamageTest {
     ShardEntry second = rig.put(1, 2, 100);
     rig.put(1, 3, 100);
     rig.sync();
-    rig.corrupt(second.getBody());
+    rig.flip(second.getBody());
     Store.Page page = rig.replica(1).copy(0, 3, 1 << 20);
     assertThat(page.records()).containsExactly(first);
     assertThat(page.through()).isEqualTo(1);
