@@ -1,12 +1,23 @@
-# A rebuild can call a shard lost though the surviving rack has all its writes
+# A rebuild called a shard lost though the surviving rack had all its writes
 
-**Open.** Found by the tester of the rebuild's fixes, a model, twice of two: 4 of 8 shards were lost, and only `give-up` was left. The loss is told, and no answer is older.
+**Found by** the tester of the rebuild's fixes, a model, twice of two: 4 of 8 shards were lost, and only `give-up` was left. The loss was told, and no answer was older.
 
-**How it shows.** A rack of two loses power, and objects are claimed meanwhile. One host is back first, and stands in for the other. Before it has been filled, the other racks are lost.
+**How it showed.** A rack of two lost power, and objects were claimed meanwhile. One host was back first, and stood in for the other. Before it had been filled, the other racks were lost.
 
-**Cause,** from reading. The substitute has the latest term. Its rack-mate fills it up to where the short-handed terms began. The rest holds only grants and releases, which a rebuild may forget,
-but `Replica.slightGaps` lets no substitute forgo them.
+**Cause.** The substitute had the latest term. Its rack-mate could fill it up to where the short-handed terms began. The rest held only grants and releases, which a rebuild may forget,
+but only a disk that had been a member before could forgo such a gap.
 
-No fix has been tried. A recovering shard could forgo any gap that lies wholly in short-handed terms, once every survivor has been asked.
+**Fix.** Each disk keeps the ranges in which it is sure to have every acknowledged whole record (`Replica.unheard` is the rest), in place of one flag. Before its term begins, a rebuild's primary that has gaps
+takes every record of every surviving disk (`copying.Gathering`). If their ranges together leave nothing out, it does without its gaps.
 
-**Test.** `SplitOverARackTest.alsoIfObjectsWereClaimedWhileItWasOff`, expected to fail.
+**Wrong guess.** The first design was to forgo any gap that lies wholly in short-handed terms. That loses objects silently. A page of a copy passes over a record that was granted later, so
+a substitute can cover the position of a write and have the record only in its gap.
+
+**The same mistake elsewhere,** by reading, and with no scenario:
+
+- Another half-filled disk would have counted on the forgotten grant in the same way, and become complete without the record. The horizon now passes the gaps, so it copies everything again.
+- A full term can acknowledge its starting tail and write nothing, and was then left out of the history. It now stays (`HistoryTest.unlessItMayHaveAcknowledged…`).
+
+**Cost.** Such a shard opens after one copy from each surviving disk. A disk that is behind drops its own copy when it next joins. Two optional fields.
+
+**Tests.** `SplitOverARackTest.alsoIf…` and the two `andIf…`. The `disaster` seeds no longer let the operator give up a shard that is lost in this way.

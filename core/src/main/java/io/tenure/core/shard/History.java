@@ -11,20 +11,41 @@ import java.util.List;
  * @param spans oldest first; the last is open-ended
  */
 record History(List<TermSpan> spans) {
-  /** Starts a term after the log's last entry. Terms that wrote nothing are left out. */
-  History begin(long term, long last, boolean shortHanded) {
+  /**
+   * Starts a term after the log's last entry. Terms that wrote nothing are left out, unless one may
+   * have acknowledged more of its starting tail than this one can.
+   */
+  History begin(long term, long committed, long last, boolean shortHanded) {
+    long inherited = shortHanded ? 0 : last - committed;
     var result = new ArrayList<>(spans);
-    result.removeIf(span -> span.getFirst() > last);
+    result.removeIf(
+        span ->
+            span.getFirst() > last
+                && (span.getFirst() > last + 1 || span.getInherited() <= inherited));
     result.add(
-        TermSpan.newBuilder().setTerm(term).setFirst(last + 1).setShortHanded(shortHanded).build());
+        TermSpan.newBuilder()
+            .setTerm(term)
+            .setFirst(last + 1)
+            .setShortHanded(shortHanded)
+            .setInherited(inherited)
+            .build());
     return new History(result);
   }
 
-  /** Whether every term after that one, up to the position, was short-handed. */
-  boolean isShortHandedAfter(long term, long position) {
-    return spans.stream()
-        .filter(span -> span.getTerm() > term && span.getFirst() <= position)
-        .allMatch(TermSpan::getShortHanded);
+  /** The positions at which a term after that one may have acknowledged a whole record. */
+  Ranges savedAfter(long term) {
+    Ranges saved = Ranges.NONE;
+    for (int at = 0; at < spans.size(); at++) {
+      TermSpan span = spans.get(at);
+      if (span.getTerm() > term && at == 0) {
+        // The terms before it are forgotten.
+        saved = saved.plus(0, span.getFirst() - 1);
+      }
+      if (span.getTerm() > term && !span.getShortHanded()) {
+        saved = saved.plus(span.getFirst() - 1 - span.getInherited(), end(at));
+      }
+    }
+    return saved;
   }
 
   /** Forgets the terms that ended before a position. */

@@ -39,6 +39,15 @@ public record Ranges(List<PositionRange> list) {
     return list.isEmpty() ? null : list.getFirst();
   }
 
+  /** The highest position; 0 if there is none. */
+  long last() {
+    return list.isEmpty() ? 0 : list.getLast().getThrough();
+  }
+
+  public Ranges plus(PositionRange range) {
+    return plus(range.getAfter(), range.getThrough());
+  }
+
   public Ranges plus(long after, long through) {
     if (after >= through) {
       return this;

@@ -43,7 +43,7 @@ public final class Replica {
   private Ranges gaps;
   private Ruins ruins;
   private List<Long> soughtInVain = List.of();
-  private boolean slightGaps;
+  private Ranges heard;
   private ShortRecords shortRecords;
   private long horizon;
   private long unvouchedFrom;
@@ -64,7 +64,7 @@ public final class Replica {
     history = new History(meta.getHistoryList());
     ruins = new Ruins(meta.getRuinsList());
     gaps = Ranges.of(meta.getGapsList()).minus(ruins.addTo(Ranges.NONE));
-    slightGaps = meta.getSlightGaps();
+    heard = Ranges.of(meta.getHeardList());
     shortRecords = new ShortRecords(meta.getShortKeys());
     horizon = meta.getHorizon();
     unvouchedFrom = meta.getUnvouchedFrom();
@@ -155,15 +155,37 @@ public final class Replica {
   }
 
   /**
-   * After a rebuild: does without what it missed, if that was only what a short-handed term may
-   * commit. A survivor that never came back lacks the same, and the layers above allow for that.
+   * Where a whole record may have been acknowledged, and this disk has neither it nor a later one
+   * of its key. A position that it covers counts too, since the later change may be in a gap.
    */
-  public void forgoSlightGaps() {
-    if (slightGaps && hasGaps()) {
-      probe.count("shard_gaps_forgone");
-      gaps = Ranges.NONE;
-      disk.setMeta(meta());
-    }
+  public Ranges unheard() {
+    return Ranges.NONE.plus(0, gaps.last()).minus(heard);
+  }
+
+  /**
+   * Where nothing is {@link #unheard}, in a log that goes on from this one by that history. Having
+   * been a member, it has all that its own last term acknowledged.
+   *
+   * @param agreed how far the two logs are the same
+   */
+  private Ranges heardOf(History theirs, long agreed, long committed) {
+    long memberOf = disk.committed() > 0 && !inDoubt ? term : 0;
+    return Ranges.NONE
+        .plus(0, committed)
+        .minus(theirs.savedAfter(memberOf).minus(0, agreed))
+        .minus(unheard());
+  }
+
+  /**
+   * After a rebuild: does without its gaps, once it has what was {@link #unheard}. A survivor that
+   * never came back lacks the same, and the layers above allow for that. The horizon passes them,
+   * so that no other disk counts on a change that is now forgotten.
+   */
+  public void forgoGaps() {
+    probe.count("shard_gaps_forgone");
+    gaps = Ranges.NONE;
+    disk.setMeta(meta());
+    raiseHorizon(disk.committed());
   }
 
   /** Whether the disk durably covers every committed position, with nothing damaged. */
@@ -246,7 +268,7 @@ public final class Replica {
     promised = newTerm;
     term = newTerm;
     inDoubt = false;
-    history = history.begin(newTerm, disk.last(), shortHanded);
+    history = history.begin(newTerm, disk.committed(), disk.last(), shortHanded);
     disk.setMeta(meta());
     TermStart.Builder start = TermStart.newBuilder();
     if (!shortRecords.isEmpty()) {
@@ -287,12 +309,7 @@ public final class Replica {
     history = theirs;
     unvouchedFrom = start.getUnvouchedFrom();
     shortRecords = new ShortRecords(start.getShortKeys());
-    // It has all that its own last term acknowledged, having been a member.
-    slightGaps =
-        (gaps.isEmpty() || slightGaps)
-            && disk.committed() > 0
-            && !inDoubt
-            && theirs.isShortHandedAfter(term, committed);
+    heard = heardOf(theirs, disk.committed(), committed);
     gaps = gaps.plus(disk.committed(), committed);
     expectedBytes = start.getBytes();
     disk.reset(meta(), committed, Math.max(committed, Math.min(agreed, disk.last())));
@@ -324,7 +341,7 @@ public final class Replica {
       if (disk.records() > 0) {
         probe.count("shard_behind_horizon");
       }
-      slightGaps = false;
+      heard = heard.minus(0, position);
       gaps = gaps.plus(0, position);
       ruins.remove(at -> at <= position);
       disk.discard(meta(), position);
@@ -339,6 +356,17 @@ public final class Replica {
         .setHorizon(horizon)
         .addAllMissing(missing().list().stream().limit(MAX_RANGES_ASKED).toList())
         .addAllGaps(gaps.list().stream().limit(MAX_RANGES_ASKED).toList())
+        .build();
+  }
+
+  /** Asks for every record in those ranges, whether or not this disk covers them. */
+  public CopyRequest requestForAll(Ranges wanted) {
+    return copyRequest().toBuilder()
+        .clearMissing()
+        .addAllMissing(wanted.list())
+        .clearGaps()
+        .addAllGaps(wanted.list())
+        .setGathering(true)
         .build();
   }
 
@@ -358,7 +386,8 @@ public final class Replica {
     disk.commit(agreed);
     Ranges withheld = gaps.plus(agreed, Long.MAX_VALUE);
     // A ruin below the horizon was given up, and this disk may still have the record before it.
-    if (!cleanThrough(request.getHorizon()) || ruins.anyThrough(request.getHorizon())) {
+    boolean behind = !cleanThrough(request.getHorizon()) || ruins.anyThrough(request.getHorizon());
+    if (behind) {
       withheld = withheld.plus(0, request.getHorizon());
     }
     Ranges sound = new Ranges(request.getMissingList()).minus(withheld).minus(missing());
@@ -368,7 +397,14 @@ public final class Replica {
         return page(range.getAfter(), page.through(), page.records());
       }
     }
-    return offerDamaged(new Ranges(request.getGapsList()).minus(withheld));
+    CopyPage damaged = offerDamaged(new Ranges(request.getGapsList()).minus(withheld));
+    if (damaged.hasRange() || !request.getGathering() || !allRuins().isEmpty()) {
+      return damaged;
+    }
+    Ranges given =
+        heardOf(new History(request.getHistoryList()), agreed, request.getCommitted())
+            .minus(0, behind ? request.getHorizon() : 0);
+    return CopyPage.newBuilder().addAllHeard(given.list()).build();
   }
 
   /**
@@ -405,10 +441,7 @@ public final class Replica {
 
   /** Merges a page, unless it answers a request that no longer describes this replica. */
   public boolean take(CopyRequest request, CopyPage page, Runnable synced) {
-    if (!page.hasRange()
-        || request.getHorizon() != horizon
-        || page.getHorizon() > disk.committed()
-        || agreement(request) < request.getCommitted()) {
+    if (!fits(request, page)) {
       return false;
     }
     raiseHorizon(page.getHorizon());
@@ -432,6 +465,24 @@ public final class Replica {
           synced.run();
         });
     return true;
+  }
+
+  /** The same for a {@link #requestForAll}, but it closes no gap and takes no ruin. */
+  public boolean takeAll(CopyRequest request, CopyPage page, Runnable synced) {
+    if (!fits(request, page)) {
+      return false;
+    }
+    raiseHorizon(page.getHorizon());
+    page.getRecordsList().forEach(disk::merge);
+    store.sync(synced);
+    return true;
+  }
+
+  private boolean fits(CopyRequest request, CopyPage page) {
+    return page.hasRange()
+        && request.getHorizon() == horizon
+        && page.getHorizon() <= disk.committed()
+        && agreement(request) >= request.getCommitted();
   }
 
   /** Each that the page covers has come with its key, or was replaced, or was given up. */
@@ -478,7 +529,7 @@ public final class Replica {
         .addAllHistory(history.spans())
         .addAllGaps(ruins.addTo(gaps).list())
         .addAllRuins(ruins.list())
-        .setSlightGaps(slightGaps && hasGaps())
+        .addAllHeard(hasGaps() ? heard.list() : List.of())
         .setHorizon(horizon)
         .setUnvouchedFrom(unvouchedFrom)
         .setInDoubt(inDoubt)

@@ -8,16 +8,16 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.wire.CopyRequest;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rack of two loses power and comes back host by host, just before the other racks are lost. */
 class SplitOverARackTest {
@@ -25,31 +25,75 @@ class SplitOverARackTest {
 
   private final World world = new World(1);
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private SimClient game;
+  private boolean rebuilt;
 
   @Test
   void aRebuildFromItHasEveryWrite() {
-    assertThat(grantedAfterARebuild(false)).hasSameSizeAs(IDS).containsOnly("sword");
+    build("sword");
+    standIn(false);
+
+    assertThat(grantedAfterARebuild()).hasSameSizeAs(IDS).containsOnly("sword");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rebuild-loses-shard-split-over-rack: a substitute forgoes no gap of mere grants",
-      withExceptions = AssertionError.class)
   void alsoIfObjectsWereClaimedWhileItWasOff() {
-    assertThat(grantedAfterARebuild(true)).hasSameSizeAs(IDS).containsOnly("sword");
+    build("sword");
+    standIn(true);
+
+    assertThat(grantedAfterARebuild()).hasSameSizeAs(IDS).containsOnly("sword");
   }
 
-  private List<String> grantedAfterARebuild(boolean claimedMeanwhile) {
+  @Test
+  void andIfSomeWereSavedOnTheSubstitute() {
+    build("sword");
+    withholdPagesAfter(0);
+    standIn(true);
+    IDS.subList(0, 8).forEach(id -> save(id, "shield"));
+
+    assertThat(grantedAfterARebuild())
+        .isEqualTo(IDS.stream().map(id -> IDS.indexOf(id) < 8 ? "shield" : "sword").toList());
+  }
+
+  /** The first page passes over where the records were written, since their grants came later. */
+  @Test
+  void andIfTheSubstituteHadBeenFilledInPart() {
+    String large = "s".repeat(150_000);
+    build(large);
+    withholdPagesAfter(1);
+    standIn(true);
+
+    assertThat(grantedAfterARebuild()).map(large::equals).hasSameSizeAs(IDS).containsOnly(true);
+  }
+
+  /** The hosts that will be lost answer only so many requests for each shard. */
+  private void withholdPagesAfter(int pages) {
+    var asked = new HashMap<Long, Integer>();
+    world
+        .network()
+        .drop(
+            flight ->
+                flight.body() instanceof CopyRequest request
+                    && !rebuilt
+                    && asked.merge(request.getShard(), 1, Integer::sum) > pages);
+  }
+
+  private void save(String id, String state) {
+    Holding held = world.await(game.activate("inventory", id, Claim.FAIL.orCreate()));
+    world.await(game.write(held, state));
+    world.await(game.release(held));
+  }
+
+  private void build(String state) {
     List.of("r1", "r2", "r3", "r1").forEach(rack -> group.addHost("a", Map.of("rack", rack)));
     List.of("b", "c").forEach(name -> group.addCluster(name, 3, 3));
     group.init(8);
     group.found(List.of("a", "b", "c"), List.of(SimGroup.INVENTORY));
-    SimClient game = group.client("a");
-    for (String id : IDS) {
-      Holding held = world.await(game.activate("inventory", id, Claim.FAIL.orCreate()));
-      world.await(game.write(held, "sword"));
-      world.await(game.release(held));
-    }
+    game = group.client("a");
+    IDS.forEach(id -> save(id, state));
+  }
+
+  private void standIn(boolean claimedMeanwhile) {
     Machine<Node> first = group.host("a/h1");
     Machine<Node> spare = group.host("a/h4");
     List.of(first, spare).forEach(Machine::powerOff);
@@ -59,22 +103,26 @@ class SplitOverARackTest {
     }
     spare.start();
     world.runFor(ofSeconds(6));
+  }
 
+  private List<String> grantedAfterARebuild() {
+    Machine<Node> first = group.host("a/h1");
     List<String> lost = List.of("h2", "h3");
     lost.forEach(name -> group.host("a/" + name).powerOff());
     first.start();
+    rebuilt = true;
     world.runFor(ofSeconds(5));
     world.await(group.persist(() -> first.get().controller().recover(lost, true)));
     List.of("r2", "r3").forEach(rack -> group.addHost("a", Map.of("rack", rack)).start());
     world.runFor(ofMinutes(2));
 
-    var granted = new ArrayList<String>();
+    var granted = new HashMap<String, String>();
     SimClient next = group.client("a");
     IDS.forEach(
         id ->
             next.activate("inventory", id, Claim.FAIL)
-                .whenDone(held -> granted.add(Stage.text(held)), _ -> {}));
+                .whenDone(held -> granted.put(id, Stage.text(held)), _ -> {}));
     world.runFor(ofSeconds(30));
-    return granted;
+    return IDS.stream().map(id -> granted.getOrDefault(id, "nothing")).toList();
   }
 }

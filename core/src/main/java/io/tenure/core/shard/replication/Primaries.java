@@ -4,6 +4,8 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Probe;
 import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.PrimaryHandle;
@@ -18,7 +20,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,13 @@ public final class Primaries {
   public interface CommitListener {
     void committed(ShardId shard, long term, long position);
   }
+
+  /** After a rebuild, completes once the replica has what it can get for that term. */
+  public interface Preparation {
+    Async<Done> before(long term, Replica replica);
+  }
+
+  private record Gathered(long term, Async<Done> over) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Primaries.class);
   private static final long UNREADABLE_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -46,6 +57,8 @@ public final class Primaries {
   private final Reports reports;
   private final Declines declines;
   private final Loans loans;
+  private final Preparation gathering;
+  private final Map<ShardId, Gathered> gathered = new HashMap<>();
   private final List<Consumer<PrimaryHandle>> listeners = new ArrayList<>();
   private CommitListener commitListener = (_, _, _) -> {};
 
@@ -57,7 +70,8 @@ public final class Primaries {
       Outbox outbox,
       PlacementCheck placementCheck,
       Declines declines,
-      Loans loans) {
+      Loans loans,
+      Preparation gathering) {
     this.ports = ports;
     this.controller = controller;
     this.map = map;
@@ -66,6 +80,7 @@ public final class Primaries {
     this.placementCheck = placementCheck;
     this.declines = declines;
     this.loans = loans;
+    this.gathering = gathering;
     reports = new Reports(ports.scheduler(), map);
   }
 
@@ -111,12 +126,12 @@ public final class Primaries {
         replicas.drop(replica);
         replica = replicas.findOrCreate(shard.packed());
       }
-      if (state.getRecovering() && state.getGivenUpIn() > 0) {
-        replica.forgoSlightGaps();
-      }
       if (state.getRecovering()) {
         // Its tail may be cut, and this host may have led the shard all along.
         resign(shard.packed());
+        if (state.getGivenUpIn() > 0 && isGathering(replica, term.getNumber())) {
+          return;
+        }
         replica.dropUnvouched();
       }
       enter(replica, term);
@@ -128,6 +143,18 @@ public final class Primaries {
       }
       report(primary);
     }
+  }
+
+  private boolean isGathering(Replica replica, long term) {
+    Gathered last = gathered.get(replica.id);
+    if (last == null || last.term() != term) {
+      last = new Gathered(term, gathering.before(term, replica));
+      gathered.put(replica.id, last);
+      if (!last.over().isDone()) {
+        last.over().always(() -> follow(replica.id));
+      }
+    }
+    return !last.over().isDone();
   }
 
   public void resign(long shard) {

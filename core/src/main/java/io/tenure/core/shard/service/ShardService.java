@@ -24,6 +24,7 @@ import io.tenure.core.shard.Terms;
 import io.tenure.core.shard.copying.Copier;
 import io.tenure.core.shard.copying.CopySteps;
 import io.tenure.core.shard.copying.DiskService;
+import io.tenure.core.shard.copying.Gathering;
 import io.tenure.core.shard.health.Judge;
 import io.tenure.core.shard.health.Lookout;
 import io.tenure.core.shard.replication.Backup;
@@ -94,7 +95,8 @@ public final class ShardService implements Shards {
             outbox,
             placementCheck,
             new Declines(ports, controller, map),
-            new Loans(ports.scheduler(), messenger, controller, roster, placementCheck));
+            new Loans(ports.scheduler(), messenger, controller, roster, placementCheck),
+            new Gathering(ports, messenger, roster, map, placementCheck)::before);
     primaries.onCommit(receipts::committed);
     failoverWaits = new FailoverWaits(ports.scheduler());
     primaries.onServe(handle -> failoverWaits.end(handle.shard()));

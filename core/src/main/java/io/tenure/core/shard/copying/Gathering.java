@@ -1,0 +1,123 @@
+package io.tenure.core.shard.copying;
+
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.PlacementCheck;
+import io.tenure.core.shard.Ranges;
+import io.tenure.core.shard.Replica;
+import io.tenure.core.shard.ShardMapMachine;
+import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.CopyPage;
+import io.tenure.core.wire.CopyRequest;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.work.Timings;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * After a rebuild, readies a primary that has gaps. The lost hosts may have had the only record of
+ * a grant or release, so it does without those, if the surviving disks together have every
+ * acknowledged whole record.
+ *
+ * <p>It takes all that each has, whatever its own gaps. An earlier copy may have passed a record
+ * over because that was amended later, at a position that no survivor covers.
+ */
+public record Gathering(
+    Ports ports,
+    Messenger messenger,
+    Roster roster,
+    ShardMapMachine map,
+    PlacementCheck placementCheck) {
+  private static final long RETRY_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Completes when the term may begin, with gaps or without, or has been replaced. */
+  public Async<Done> before(long term, Replica replica) {
+    var over = new Async<Done>();
+    new Round(term, replica, over).next();
+    return over;
+  }
+
+  /** One pass over the other hosts. */
+  private final class Round {
+    private final long term;
+    private final Replica replica;
+    private final Async<Done> over;
+    private final Queue<Roster.Host> sources = new ArrayDeque<>();
+    private final long horizon;
+    private Ranges unheard;
+    private boolean interrupted;
+
+    Round(long term, Replica replica, Async<Done> over) {
+      this.term = term;
+      this.replica = replica;
+      this.over = over;
+      horizon = replica.horizon();
+      unheard = replica.unheard();
+      ShardState state = map.state(replica.id);
+      roster.hosts().stream()
+          .filter(host -> !host.peer().name().equals(ports.self().name()))
+          .filter(host -> state != null && mayHaveACopy(state, host.peer().name()))
+          .forEach(sources::add);
+    }
+
+    void next() {
+      Roster.Host source = sources.poll();
+      if (!isWanted() || !replica.hasGaps()) {
+        over.complete(Done.DONE);
+      } else if (source != null) {
+        fetch(source, Ranges.NONE.plus(0, replica.disk().committed()));
+      } else if (horizon != replica.horizon() || (interrupted && !unheard.isEmpty())) {
+        ports.scheduler().after(RETRY_NANOS, () -> new Round(term, replica, over).next());
+      } else {
+        if (unheard.isEmpty()) {
+          replica.forgoGaps();
+        }
+        over.complete(Done.DONE);
+      }
+    }
+
+    private void fetch(Roster.Host source, Ranges left) {
+      CopyRequest request = replica.requestForAll(left);
+      messenger
+          .call(source.peer().address(), request, CopyPage.class, 2 * Timings.PAGE_PATIENCE_NANOS)
+          .whenDone(page -> take(source, left, request, page), this::passOver);
+    }
+
+    private void take(Roster.Host source, Ranges left, CopyRequest request, CopyPage page) {
+      if (!isWanted()) {
+        next();
+      } else if (!page.hasRange()) {
+        unheard = unheard.minus(Ranges.of(page.getHeardList()));
+        next();
+      } else if (!placementCheck.hasRoom()) {
+        interrupted = true;
+        next();
+      } else {
+        Ranges rest = left.minus(Ranges.NONE.plus(page.getRange()));
+        if (!replica.takeAll(request, page, () -> fetch(source, rest))) {
+          next();
+        }
+      }
+    }
+
+    private void passOver(Refusal silence) {
+      interrupted = true;
+      next();
+    }
+
+    private boolean isWanted() {
+      ShardState state = map.state(replica.id);
+      return state != null && state.getNext().getNumber() == term && replica.promised() < term;
+    }
+  }
+
+  /** The term's issue lists every disk that answered with one among the former members. */
+  private static boolean mayHaveACopy(ShardState state, String host) {
+    return state.getFormerList().contains(host) || Terms.holders(state).contains(host);
+  }
+}
