@@ -15,7 +15,7 @@ and a new one is told everything again. A cluster also logs which witnesses it c
 It now reads `earlier_saving_term` too. That has no test: in the one that was tried, the restarted hosts still knew the term without it.
 
 **Cost.** Survivors that all restarted need `--keep-older` if every other cluster has changed its leader since the loss, or was out of reach when they went down. One commit when a cluster goes dark, and one when it is back.
-A cluster counts as out of reach for up to about 4 s after a cut has ended: 2 of 67 disaster seeds met that, and failed for want of a give-up.
+At first it also [doubted survivors needlessly](bug-rebuild-doubts-witness-after-a-cut.md) after a cut had ended.
 
 **Tests.** `UnknownToTheSurvivorTest.aChangeThatTheOtherClusterWasOffFor` and `aChangeDuringACutThatTheSurvivorKnewOf`.
 `aClusterThatWasOffVouchesAgainOnceItHasBeenTold` guards against needless doubt.

@@ -12,9 +12,19 @@ final class UnreachedMachine implements StateMachine<Unreached, Unreached, Unrea
     return state.getClusterIdsList().contains(witness);
   }
 
+  /** The position as of which the witness was in reach; 0 if it is not. */
+  long reachedAt(long witness) {
+    return includes(witness) ? 0 : state.getPosition();
+  }
+
+  /** Whether it is out of reach, and that was not taken back in a log that went on from this. */
+  boolean includes(long witness, long reachedAt) {
+    return includes(witness) && reachedAt <= state.getPosition();
+  }
+
   @Override
   public Unreached apply(long position, Unreached command) {
-    state = command;
+    state = command.toBuilder().setPosition(position).build();
     return state;
   }
 

@@ -29,7 +29,8 @@ import java.util.function.Function;
  *
  * <p>A cluster saves on while its witnesses are off. So a witness vouches for it only if it has
  * been told during its present watch: the time for which its leader has led without a break. Nor do
- * the survivors believe one that they knew to be out of reach.
+ * the survivors believe one that they knew to be out of reach, unless it has heard that the lost
+ * hosts took that back.
  */
 public final class Witnesses {
   private static final long GATHER_NANOS = Duration.ofMillis(100).toNanos();
@@ -47,7 +48,7 @@ public final class Witnesses {
   }
 
   /** A witness that was rebuilt must be told again, and a rebuild makes a version. */
-  private record Told(long version, long watch, List<Long> byTable) {}
+  private record Told(long version, long watch, long reachedAt, List<Long> byTable) {}
 
   /** A witness's last answer to a request for standing. */
   private record Contact(long watch, long atNanos) {}
@@ -62,7 +63,10 @@ public final class Witnesses {
   private final Map<Long, Told> told = new HashMap<>();
   private final Set<Long> telling = new HashSet<>();
   private final Map<Long, Contact> contacts = new HashMap<>();
-  private final Set<Long> heardOnThisWatch = new HashSet<>();
+
+  /** The clusters that have told this one on its present watch, each with its `reached_at`. */
+  private final Map<Long, Long> heardOnThisWatch = new HashMap<>();
+
   private long watch;
   private long watchLapsesNanos;
 
@@ -102,7 +106,11 @@ public final class Witnesses {
             .map(
                 seat ->
                     call(seat, WitnessRequest.newBuilder())
-                        .map(said -> unreached.includes(seat.getClusterId()) ? unsure(said) : said)
+                        .map(
+                            said ->
+                                unreached.includes(seat.getClusterId(), said.getReachedAt())
+                                    ? unsure(said)
+                                    : said)
                         .map(Optional::of)
                         .recover(silence -> Async.of(Optional.empty())))
             .toList();
@@ -123,9 +131,6 @@ public final class Witnesses {
   void tick() {
     keepWatch();
     review();
-    if (mayTell()) {
-      noteUnreached();
-    }
   }
 
   /** On the leader: names its present watch. */
@@ -137,7 +142,7 @@ public final class Witnesses {
   /** A witness has named its watch. */
   void heardOfWatch(long witness, long its) {
     Contact last = contacts.put(witness, new Contact(its, parts.nowNanos()));
-    if (last == null || last.watch() != its) {
+    if (last == null || last.watch() != its || unreached.includes(witness)) {
       tell.request();
     }
   }
@@ -163,8 +168,8 @@ public final class Witnesses {
         .map(Seat::getClusterId)
         .filter(this::isUnreached)
         .forEach(now::addClusterIds);
-    if (!now.build().equals(unreached.snapshot())) {
-      var _ = commitUnreached.apply(now.build());
+    if (!now.getClusterIdsList().equals(unreached.snapshot().getClusterIdsList())) {
+      commitUnreached.apply(now.build()).whenDone(logged -> tell.request(), triedAtNextTick -> {});
     }
   }
 
@@ -180,7 +185,11 @@ public final class Witnesses {
 
   private Told due(long witness) {
     Contact last = contacts.get(witness);
-    return new Told(parts.held().version(), last == null ? 0 : last.watch(), List.copyOf(latest));
+    return new Told(
+        parts.held().version(),
+        last == null ? 0 : last.watch(),
+        unreached.reachedAt(witness),
+        List.copyOf(latest));
   }
 
   private boolean mayTell() {
@@ -189,17 +198,20 @@ public final class Witnesses {
         && parts.controller().rebuild().pending() == null;
   }
 
-  /** On the leader: tells each witness what it has yet to acknowledge. */
+  /**
+   * On the leader: tells each witness what it has yet to acknowledge, and logs who is out of reach.
+   */
   private void review() {
     if (!mayTell()) {
       return;
     }
+    keepWatch();
     var news = SavingTerms.newBuilder().setClusterId(parts.clusterId()).addAllLatest(latest);
     for (Seat seat : parts.witnesses(parts.held().get())) {
       long witness = seat.getClusterId();
       Told now = due(witness);
       if (!now.equals(told.get(witness)) && telling.add(witness)) {
-        call(seat, WitnessRequest.newBuilder().setNews(news))
+        call(seat, WitnessRequest.newBuilder().setNews(news).setReachedAt(now.reachedAt()))
             .whenDone(
                 kept -> {
                   telling.remove(witness);
@@ -209,6 +221,7 @@ public final class Witnesses {
                 triedAtNextTick -> telling.remove(witness));
       }
     }
+    noteUnreached();
   }
 
   private Async<SavingTerms> call(Seat seat, WitnessRequest.Builder request) {
@@ -223,12 +236,14 @@ public final class Witnesses {
       return keep(request.getNews())
           .map(
               kept -> {
-                heardOnThisWatch.add(from);
+                heardOnThisWatch.merge(from, request.getReachedAt(), Math::max);
                 return kept;
               });
     }
     SavingTerms kept = machine.of(from);
-    return Async.of(heardOnThisWatch.contains(from) ? kept : unsure(kept));
+    Long reachedAt = heardOnThisWatch.get(from);
+    return Async.of(
+        reachedAt == null ? unsure(kept) : kept.toBuilder().setReachedAt(reachedAt).build());
   }
 
   private static SavingTerms unsure(SavingTerms terms) {

@@ -151,6 +151,38 @@ class UnknownToTheSurvivorTest {
   }
 
   @Test
+  void soDoesOneWhoseCutEndedAfterTheSurvivorWentDown() {
+    var stage = Stage.of("a", "b");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    stage.put("a", "inventory", "p", "sword");
+    SimNetwork.Fault cut = stage.group.isolate(stage.group.site("b"));
+    stage.run(20);
+    survivor.powerOff();
+    cut.heal();
+    stage.run(10);
+
+    rebuildFrom(stage, survivor);
+
+    assertThat(shown(stage)).isEqualTo("sword");
+  }
+
+  @Test
+  void andTellsOfAChangeDuringThatCut() {
+    var stage = Stage.of("a", "b");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    stage.put("a", "inventory", "p", "old");
+    SimNetwork.Fault cut = stage.group.isolate(stage.group.site("b"));
+    stage.run(20);
+    saveWithout(stage, survivor);
+    cut.heal();
+    stage.run(10);
+
+    rebuildFrom(stage, survivor);
+
+    assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
+  }
+
+  @Test
   void aChangeDuringACutThatTheSurvivorKnewOf() {
     var stage = Stage.of("a", "b");
     Machine<Node> survivor = stage.group.host("a/h3");
