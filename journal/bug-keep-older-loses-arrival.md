@@ -9,6 +9,6 @@ been written, but that is what the operator has agreed to.
 
 **Fix.** Where older copies were kept and no seat's records are gone, `Salvage` installs a state that is still carried, in the new era. A look-up shows it.
 
-**Left.** That happens at the first claim. A backup that is taken before then [records the object as `LOST`](bug-backup-loses-kept-arrival.md): it cannot tell whether the object had gone on to a third cluster.
+**Left.** That happens at the first claim. A backup that was taken before then [recorded the object as `LOST`](bug-backup-loses-kept-arrival.md).
 
 **Test.** `KeptArrivalTest`.

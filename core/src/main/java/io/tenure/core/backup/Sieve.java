@@ -88,11 +88,27 @@ final class Sieve {
     }
     String id = record.getObject().getId();
     // What a seat has lost may have been a later state.
-    if (mayHaveBeenLostAt(receiver, id)) {
-      return Async.of(false);
+    if (!mayHaveBeenLostAt(receiver, id)) {
+      return latest(holders(receiver), id, 0)
+          .map(there -> there.head.getGeneration() < record.getGeneration());
     }
-    return latest(holders(receiver), id, 0)
-        .map(there -> there.head.getGeneration() < record.getGeneration());
+    // It is an older copy that an operator has kept, unless it came and went on.
+    return configView.losses().keepsCarried(table, receiver, id)
+        ? latestAnywhere(id)
+            .map(last -> isKept(last, id) && last.getGeneration() == record.getGeneration())
+        : Async.of(false);
+  }
+
+  /** Whether it is a pointer whose state stands for the object, as a claim would find. */
+  private boolean isKept(Head latest, String id) {
+    return latest.getKind() == Head.Kind.MOVED
+        && latest.getCarrying() != Head.Kind.NONE
+        && configView.losses().keepsCarried(table, latest.getMovedTo(), id);
+  }
+
+  private Async<Head> latestAnywhere(String id) {
+    return Async.all(bySeat.values().stream().map(holders -> latest(holders, id, 0)).toList())
+        .map(found -> Collections.max(found.stream().map(Found::head).toList(), LATEST));
   }
 
   private boolean mayHaveBeenLostAt(int seat, String id) {
@@ -105,10 +121,9 @@ final class Sieve {
   /** Only the latest of all seats' records speaks for the id; the directory, if none has any. */
   private Async<Optional<Absence>> judge(Absence supposed) {
     String id = supposed.getId();
-    return Async.all(bySeat.values().stream().map(holders -> latest(holders, id, 0)).toList())
+    return latestAnywhere(id)
         .map(
-            found -> {
-              Head latest = Collections.max(found.stream().map(Found::head).toList(), LATEST);
+            latest -> {
               if (latest.getGeneration() != supposed.getGeneration()) {
                 return Optional.empty();
               }
@@ -116,7 +131,8 @@ final class Sieve {
                   latest.getKind() == Head.Kind.NONE
                       || latest.getLost()
                       || (latest.getKind() == Head.Kind.MOVED
-                          && mayHaveBeenLostAt(latest.getMovedTo(), id));
+                          && mayHaveBeenLostAt(latest.getMovedTo(), id)
+                          && !isKept(latest, id));
               boolean exists =
                   latest.getKind() == Head.Kind.HELD || latest.getCarrying() == Head.Kind.HELD;
               return lost || (!exists && configView.losses().isLostUnlessRecorded(table, id))

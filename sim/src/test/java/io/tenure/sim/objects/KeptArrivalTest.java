@@ -5,60 +5,80 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Claim;
 import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Objects are on their way to a cluster that is then rebuilt, and whose older copies are kept. */
 class KeptArrivalTest {
-  private final Stage stage = new Stage(4, List.of("a", "b"));
+  private final Stage stage = new Stage(4, List.of("a", "b", "c"));
   private final List<String> ids = IntStream.range(0, 4).mapToObj(n -> "p" + n).toList();
 
   @Test
   void theStateThatItsSenderStillHasIsKeptToo() {
+    rebuildWhileTheyTravel();
+
     assertThat(ids).map(id -> stage.shown("b", "inventory", id)).doesNotContain("LOST");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "backup-loses-kept-arrival: it records them as lost",
-      withExceptions = AssertionError.class)
   void aBackupBeforeTheirFirstClaimHasThem() {
-    // No backup is taken while the escrow's shards, which are not kept, are lost.
-    stage.await(stage.group.node("a").giveUps().giveUp(null, "", "test", false));
-    stage.run(Forgetting.OWNERS_STOP_SECONDS);
-    stage.awaitHandover("a");
-    Keeper.Backup backup =
-        new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE).backup();
+    rebuildWhileTheyTravel();
+    Keeper.Backup backup = backup();
 
     assertThat(ids).map(id -> stage.shown("b", "inventory", id)).containsOnly("sword");
     assertThat(backup.objects().keySet())
         .as("saved, while these are absent: %s", backup.absences())
         .map(Keeper.Name::id)
         .containsAll(ids);
+    assertThat(backup.absences()).isEmpty();
   }
 
-  @BeforeEach
-  void rebuildWhileTheyTravel() {
+  @Test
+  void butNotWhatTheSenderStillHasOfOneThatWentOn() {
+    ids.forEach(id -> stage.put("b", "inventory", id, "sword"));
+    stage.drop(ClusterRequest.KindCase.RECEIVED, (from, to) -> to.equals("b"));
+    ids.forEach(id -> stage.get("a", "inventory", id));
+    ids.forEach(id -> stage.put("c", "inventory", id, "shield"));
+    rebuildAndKeepOlder(() -> {});
+
+    assertThat(backup().objects().values())
+        .map(saved -> saved.getState().toStringUtf8())
+        .hasSameSizeAs(ids)
+        .containsOnly("shield");
+  }
+
+  private Keeper.Backup backup() {
+    // No backup is taken while the escrow's shards, which are not kept, are lost.
+    stage.await(stage.group.node("a").giveUps().giveUp(null, "", "test", false));
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("a");
+    return new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE)
+        .backup();
+  }
+
+  private void rebuildWhileTheyTravel() {
     ids.forEach(id -> stage.put("b", "inventory", id, "sword"));
     SimNetwork.Fault unheard =
         stage.world.network().cutOneWay(stage.group.hosts("b"), stage.group.hosts("a"));
     ids.forEach(id -> stage.client("a").activate("inventory", id, Claim.FAIL));
     stage.run(2);
-    stage.killClient("a");
+    rebuildAndKeepOlder(unheard::heal);
+  }
 
+  private void rebuildAndKeepOlder(Runnable heal) {
+    stage.killClient("a");
     Machine<Node> survivor =
         stage.group.host("a/" + stage.group.node("a").roster().voters().getFirst());
     var lost = stage.group.hosts("a").stream().filter(host -> !host.equals(survivor)).toList();
     lost.forEach(Machine::powerOff);
     lost.forEach(host -> host.disk().wipe());
     stage.run(20);
-    unheard.heal();
+    heal.run();
     var controller = survivor.get().controller();
     stage.await(controller.recover(lost.stream().map(Machine::name).toList(), true));
     lost.forEach(Machine::start);
