@@ -3,9 +3,10 @@ package io.tenure.sim.run;
 import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Outage;
-import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ShardBatch;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.BrokenInvariant;
 import io.tenure.sim.group.ConfigurationWatch;
 import io.tenure.sim.group.SimGroup;
@@ -82,41 +83,61 @@ final class Disaster {
         });
     world.runFor(dice.millis(100, 10_000));
     lost.forEach(Machine::start);
-    // Keeping the older copies leaves the classes that have standbys to be given up.
-    if (vouchIfNobodyElseCan(survivor) || !calm || mayBeReplacing) {
-      giveUpWhatIsLost(survivor);
+    world.pollWithin(Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null);
+    // Amid faults the other clusters may have lost track, or the rack have missed news of a term.
+    if ((wasAlone(cluster) || !calm || mayBeReplacing) && isInDoubt()) {
+      world.count("operator_keep_older");
+      keepOlder(survivor);
+      giveUpWhatHasStandbys(survivor);
     }
   }
 
-  /**
-   * Amid faults the surviving rack may have been replacing a member, or have missed the news of a
-   * term that it was in. Either is a loss that is told, and that an operator can give up.
-   */
-  private void giveUpWhatIsLost(Machine<Node> survivor) {
-    world.runFor(Duration.ofSeconds(10));
-    if (survivor.get().shards().unavailable().stream().anyMatch(Outage::lost)) {
-      world.count("operator_give_up_after_disaster");
-      world.await(group.persist(() -> survivor.get().giveUps().giveUp(null, "", "test", false)));
-      world.runFor(ShardLosses.OWNERS_STOP);
+  /** A colleague's change may come first. */
+  private void keepOlder(Machine<Node> survivor) {
+    var change = new Change.KeepOlder(survivor.cluster(), survivor.get().controller().clusterId());
+    while (true) {
+      try {
+        group.change(survivor.cluster(), change);
+        return;
+      } catch (Refusal refusal) {
+        if (refusal.code() != ErrorCode.CONFLICT) {
+          throw refusal;
+        }
+      }
     }
   }
 
   /** With no other cluster joined, only the operator knows that the lost racks saved nothing. */
-  private boolean vouchIfNobodyElseCan(Machine<Node> survivor) {
-    world.pollWithin(Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null);
-    Configuration latest = group.configurations().latest();
-    boolean wasAlone =
-        group.configurations().decided().stream()
-            .anyMatch(each -> ConfigurationWatch.joined(each).equals(List.of(survivor.cluster())));
-    if (wasAlone
-        && latest.getRebuildsList().stream().anyMatch(each -> each.getOlderTablesCount() > 0)) {
-      world.count("operator_keep_older");
-      group.change(
-          survivor.cluster(),
-          new Change.KeepOlder(survivor.cluster(), survivor.get().controller().clusterId()));
-      return true;
+  private boolean wasAlone(String cluster) {
+    return group.configurations().decided().stream()
+        .anyMatch(each -> ConfigurationWatch.joined(each).equals(List.of(cluster)));
+  }
+
+  private boolean isInDoubt() {
+    return !doubtedTables().isEmpty();
+  }
+
+  private List<Integer> doubtedTables() {
+    return group.configurations().latest().getRebuildsList().stream()
+        .flatMap(rebuild -> rebuild.getOlderTablesList().stream())
+        .toList();
+  }
+
+  /** The rack has every write, so nothing else is lost once the older copies have been kept. */
+  private void giveUpWhatHasStandbys(Machine<Node> survivor) {
+    world.runFor(Duration.ofSeconds(10));
+    List<Outage> lost =
+        survivor.get().shards().unavailable().stream().filter(Outage::lost).toList();
+    for (Outage outage : lost) {
+      if (!doubtedTables().contains(outage.shard().table())) {
+        throw new BrokenInvariant("ONE_RACK_HAS_EVERY_WRITE", outage.toString());
+      }
     }
-    return false;
+    if (!lost.isEmpty()) {
+      world.count("operator_give_up_after_disaster");
+      world.await(group.persist(() -> survivor.get().giveUps().giveUp(null, "", "test", false)));
+      world.runFor(ShardLosses.OWNERS_STOP);
+    }
   }
 
   private static boolean isWhole(Node host) {

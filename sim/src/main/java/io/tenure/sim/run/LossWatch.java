@@ -2,6 +2,7 @@ package io.tenure.sim.run;
 
 import io.tenure.check.Call;
 import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
@@ -130,7 +131,11 @@ final class LossWatch {
     return IntStream.iterate(seat, id -> id != 0, id -> latest.getSeats(id - 1).getHeir())
         .anyMatch(
             id ->
-                gone.isAbandoned(id) || (gone.forgot(id, type.getTable(), hash) && !copySurvives));
+                gone.isAbandoned(id)
+                    || (gone.forgot(id, type.getTable(), hash)
+                        && !copySurvives
+                        // The rack that outlives a disaster has every object.
+                        && Rebuilds.of(latest, id) == null));
   }
 
   private boolean alwaysHadStandbys(ObjectClass type) {
