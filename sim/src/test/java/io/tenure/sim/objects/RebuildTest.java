@@ -20,6 +20,7 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.PageRequest;
 import io.tenure.core.wire.ShardBatch;
+import io.tenure.core.wire.WitnessRequest;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
@@ -124,19 +125,7 @@ class RebuildTest {
 
   @Test
   void anObjectThatArrivedAsItLeftAndThenWentOnLivesOnce() {
-    begin(3, "a", "b", "c");
-    IDS.forEach(id -> stage.put("b", "inventory", id, "old"));
-    // The state stays at b for whoever comes to collect it, and no hint leads past the rebuilt
-    // seat.
-    stage
-        .world
-        .network()
-        .drop(
-            flight ->
-                flight.body() instanceof ClusterRequest request
-                    && request.getDirectory().getEntry().getHintSeat() != 0);
-    stage.drop(ClusterRequest.KindCase.SCOUT, (from, to) -> true);
-    stage.drop(ClusterRequest.KindCase.COLLECT_FROM, (from, to) -> true);
+    beginWithObjectsThatOnlyPointersLeadTo();
     deafenTheSurvivor();
     List<Async<Holding>> claims = IDS.stream().map(id -> claim("a", "inventory", id)).toList();
     stage.world.runFor(Duration.ofMillis(200));
@@ -152,6 +141,41 @@ class RebuildTest {
 
     assertThat(arrived)
         .allMatch(each -> stage.refusal(claim("b", "inventory", each.id())) == ErrorCode.OWNED);
+  }
+
+  @Test
+  void soDoesOneThatCameAndWentInATermThatNoOtherClusterHeardOf() {
+    beginWithObjectsThatOnlyPointersLeadTo();
+    stage.drop(ClusterRequest.KindCase.RECEIVED, (from, to) -> to.equals("b"));
+    List<Machine<Node>> known = others();
+    stage.world.network().drop(f -> f.body() instanceof WitnessRequest told && told.hasNews());
+    goAway();
+    stage.group.addHost("a", stage.group.tags(survivor)).start();
+    stage.run(30);
+    for (String id : IDS) {
+      stage.get("a", "inventory", id);
+      stage.await(stage.client("c").write(stage.hold("c", "inventory", id), "new"));
+    }
+    destroyTheOthers();
+    survivor.start();
+    recoverWithout(known);
+
+    assertThat(IDS).map(id -> stage.shown("b", "inventory", id)).containsOnly("OWNED");
+  }
+
+  /** The states stay at b for whoever comes to collect them, and no hint leads past a. */
+  private void beginWithObjectsThatOnlyPointersLeadTo() {
+    begin(3, "a", "b", "c");
+    IDS.forEach(id -> stage.put("b", "inventory", id, "old"));
+    stage
+        .world
+        .network()
+        .drop(
+            flight ->
+                flight.body() instanceof ClusterRequest request
+                    && request.getDirectory().getEntry().getHintSeat() != 0);
+    stage.drop(ClusterRequest.KindCase.SCOUT, (from, to) -> true);
+    stage.drop(ClusterRequest.KindCase.COLLECT_FROM, (from, to) -> true);
   }
 
   @Test
@@ -717,10 +741,14 @@ class RebuildTest {
   }
 
   private void recover() {
+    recoverWithout(others());
+  }
+
+  private void recoverWithout(List<Machine<Node>> named) {
     stage.run(3);
-    List<String> lost = names(others());
+    List<String> lost = names(named);
     stage.await(stage.group.persist(() -> survivor.get().controller().recover(lost, true)));
-    others().forEach(Machine::start);
+    named.forEach(Machine::start);
     stage.killClient("a");
     stage.run(20);
   }
