@@ -60,14 +60,15 @@ class SplitOverARackTest {
   void andIfTheSubstituteHadBeenFilledInPart() {
     String large = "s".repeat(150_000);
     build(large);
-    withholdPagesAfter(1);
+    Map<Long, Integer> asked = withholdPagesAfter(1);
     standIn(true);
+    world.runUntil(() -> asked.values().stream().filter(times -> times > 1).count() >= 4);
 
     assertThat(grantedAfterARebuild()).map(large::equals).hasSameSizeAs(IDS).containsOnly(true);
   }
 
-  /** The hosts that will be lost answer only so many requests for each shard. */
-  private void withholdPagesAfter(int pages) {
+  /** The hosts that will be lost answer only so many requests for each shard. Counts them. */
+  private Map<Long, Integer> withholdPagesAfter(int pages) {
     var asked = new HashMap<Long, Integer>();
     world
         .network()
@@ -76,6 +77,7 @@ class SplitOverARackTest {
                 flight.body() instanceof CopyRequest request
                     && !rebuilt
                     && asked.merge(request.getShard(), 1, Integer::sum) > pages);
+    return asked;
   }
 
   private void save(String id, String state) {
