@@ -1,15 +1,24 @@
 # After its cluster is added again, a live session's claims are told that it has expired
 
-**Open. Found by** the core tester, a model.
+**Found by** the core tester, a model.
 
-**How it shows.** A cluster is retired, and added again within the minute that its sessions have left. An older session still renews and saves, but its claims get
-`SESSION_EXPIRED`, which is promised only for a session that has ended. The Java client believes it, and ends the session with all that it holds.
+**How it showed.** A cluster was retired, and added again within the minute that its sessions had left. An older session still renewed and saved, but its claims got
+`SESSION_EXPIRED`, which is promised only for a session that has ended. The Java client believed it, and ended the session with all that it held. The same happened after a give-up.
 
-**Cause.** The cluster has a new seat, and a session's id names the old one. `Grants.admit` refuses a session of another seat as expired, while `ClusterSessions.requireSeat`
-renews it for the rest of the minute.
+**Cause.** The cluster has a new seat, and a session's id names the old one. `Grants.admit` refused a session of any other seat as expired, even of a later one that its host had yet to hear of.
 
-**Way out.** Save, and open a new session.
+**Fix.** A claim is told `SESSION_EXPIRED` only if its session is dead. `OlderSessions` answers a live one of an earlier seat:
 
-**Attempts.** No fix was written. The tester saw the same answer after a give-up and after a rebuild; those were not traced, and have no test.
+| The seat | The claim | The session |
+|---|---|---|
+| Was retired, and may still have owners | `NOT_JOINED`, as before the cluster was added again | Keeps its minute |
+| Has handed everything over, or was ended by a give-up or a rebuild | `UNAVAILABLE`, until the session has ended | Is dismissed. It can save until its lease ends, and its next renewal tells its client to open another |
 
-**Tests.** `AddedAgainTest.itsClaimsAreNotToldThatItHasExpired` is expected to fail. `itStillRenewsAndSaves` shows that the session lives.
+| Not taken | Why |
+|---|---|
+| Refuse the claim and leave the session alone in every case | Released clients open a new session only when the old one ends, so a give-up would refuse every claim for a minute |
+| Grant at the new seat | The session ends within the minute, and would lose what it was just granted |
+
+**Cost.** In the first row a game server's claims are refused for the rest of the minute, where it used to drop everything and go on. In the second its first claim waits for its next renewal, up to 3.3 s.
+
+**Tests.** `AddedAgainTest`. No test has the rebuild, which ends all sessions and opens none before the new seat.

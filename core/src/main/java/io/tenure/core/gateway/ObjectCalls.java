@@ -26,6 +26,7 @@ import io.tenure.protocol.wire.Response;
 record ObjectCalls(
     ConfigView configView,
     Sessions sessions,
+    OlderSessions olderSessions,
     Owners owners,
     Grants grants,
     Mints mints,
@@ -44,6 +45,9 @@ record ObjectCalls(
     }
     if (caller.connected()) {
       owners.reachable(session.id(), caller::tellWanted);
+    }
+    if (olderSessions.includes(session.id()) && isClaim(request)) {
+      return olderSessions.refuseClaim(session.id());
     }
     return switch (request.getCallCase()) {
       case ACTIVATE -> granted(activate(served, request.getActivate()), objectClass, session);
@@ -68,6 +72,13 @@ record ObjectCalls(
 
   static Response.Builder done(Done unused) {
     return Response.newBuilder().setDone(Empty.getDefaultInstance());
+  }
+
+  private static boolean isClaim(Request request) {
+    return request.hasActivate()
+        || request.hasMint()
+        || request.hasReserve()
+        || request.hasPrefetch();
   }
 
   private Async<Grant.Builder> activate(ServedShard served, Activate call) {

@@ -185,6 +185,7 @@ public final class ObjectService {
             new ObjectCalls(
                 configView,
                 callers,
+                new OlderSessions(configView, sessions),
                 owners,
                 grants,
                 new Mints(records, grants),

@@ -59,8 +59,11 @@ public final class Grants {
   /** Checks a claim against the configuration, and returns the seat under which it is made. */
   public int admit(long session) {
     int seat = configView.ownSeat();
-    if (Ids.seatOf(session) != seat || sessions.live(session) == null) {
+    if (sessions.live(session) == null) {
       throw Refusals.sessionExpired();
+    }
+    if (Ids.seatOf(session) != seat) {
+      throw Refusals.superseded();
     }
     if (!configView.group().active()) {
       throw Refusals.unavailable(

@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import static io.tenure.sim.objects.Forgetting.INVENTORY;
+import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.config.change.Change;
@@ -10,45 +12,71 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.SessionRef;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A session whose cluster is retired, and added again within the minute that it has left. */
+/** A session whose cluster takes a new seat within the minute that it has left. */
 class AddedAgainTest {
   private final Stage stage = Stage.of("a", "b", "c");
-  private final Hold held = stage.holdDeaf("a", "inventory", "ann");
+  private final Hold held = stage.holdDeaf("a", "inventory", idIn(INVENTORY, 1, "ann"));
 
-  @BeforeEach
-  void retireAndAddAgain() {
+  @Test
+  void itStillRenewsAndSaves() {
+    retireAndAddAgain();
+
+    assertThat(renew().hasLease()).isTrue();
+    assertThat(stage.raw("a", Stage.write(held, 1, "sword")).hasWritten()).isTrue();
+  }
+
+  @Test
+  void itsClaimsAreNotToldThatItHasExpired() {
+    retireAndAddAgain();
+
+    assertThat(claim()).isEqualTo(ErrorCode.NOT_JOINED);
+
+    stage.run(15);
+    assertThat(renew().hasLease()).isTrue();
+    assertThat(stage.raw("a", Stage.write(held, 1, "sword")).hasWritten()).isTrue();
+  }
+
+  @Test
+  void onceAllIsHandedOverAClaimEndsIt() {
+    stage.raw("a", Request.newBuilder().setRelease(held));
+    retireAndAddAgain();
+
+    assertThatAClaimEndsIt();
+  }
+
+  @Test
+  void soItDoesAfterAGiveUp() {
+    new Forgetting(stage).giveUp("a", INVENTORY, 0);
+
+    assertThatAClaimEndsIt();
+  }
+
+  private void assertThatAClaimEndsIt() {
+    assertThat(claim()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(renew().getFailure().getCode()).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    stage.run(12);
+    assertThat(claim()).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(stage.group.node("a").sessions().live(held.getSession())).isNull();
+  }
+
+  private void retireAndAddAgain() {
     stage.group.change("b", new Change.Retire(List.of("a"), false, "b"));
     stage.run(5);
     stage.group.change("b", new Change.Add(List.of("a")));
     stage.run(15);
   }
 
-  @Test
-  void itStillRenewsAndSaves() {
-    assertThat(renew().hasLease()).isTrue();
-    assertThat(stage.raw("a", Stage.write(held, 1, "sword")).hasWritten()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "added-again-refuses-claims: a session that still renews is told that it has expired",
-      withExceptions = AssertionError.class)
-  void itsClaimsAreNotToldThatItHasExpired() {
+  private ErrorCode claim() {
     var claim =
         Activate.newBuilder()
             .setClassName("inventory")
-            .setId("bob")
+            .setId(idIn(INVENTORY, 1, "bob"))
             .setSession(held.getSession())
             .setRequest(1_001)
             .setCreate(true);
-
-    Response answer = stage.raw("a", Request.newBuilder().setActivate(claim));
-
-    assertThat(answer.getFailure().getCode()).isNotEqualTo(ErrorCode.SESSION_EXPIRED);
+    return stage.raw("a", Request.newBuilder().setActivate(claim)).getFailure().getCode();
   }
 
   private Response renew() {

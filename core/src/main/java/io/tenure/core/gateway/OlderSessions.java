@@ -1,0 +1,53 @@
+package io.tenure.core.gateway;
+
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.session.ClusterSessions;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Seat;
+import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
+
+/**
+ * Refuses the claims of a live session whose cluster has taken a new seat. A client drops all that
+ * it holds at {@code SESSION_EXPIRED}, so that is said only once it is true.
+ */
+record OlderSessions(ConfigView configView, ClusterSessions sessions) {
+  boolean includes(long session) {
+    Seat own = configView.group().seat();
+    return own != null && Ids.seatOf(session) < own.getId();
+  }
+
+  /** Unless it has its minute to save, the session is ended, so that its client opens another. */
+  <T> Async<T> refuseClaim(long session) {
+    Seat seat = configView.seat(Ids.seatOf(session));
+    if (!configView.isOurs(seat.getHeir()) && mayStillOwn(seat)) {
+      throw new Refusal(
+          ErrorCode.NOT_JOINED,
+          "cluster %s was retired after this session was opened; save, and open a new session"
+              .formatted(seat.getCluster()));
+    }
+    return Refusals.harmless(sessions.dismiss(session))
+        .map(
+            ended -> {
+              throw ended
+                  ? Refusals.sessionExpired()
+                  : new Refusal(
+                      ErrorCode.UNAVAILABLE,
+                      "this session is from before a change to its cluster, and is ending; save, and"
+                          + " open a new session",
+                      500);
+            });
+  }
+
+  private boolean mayStillOwn(Seat seat) {
+    return configView.unfinishedOfOurs().stream()
+        .anyMatch(
+            each ->
+                each.chain().getTable() != ShardId.DIRECTORY
+                    && each.chain().getSubject() == seat.getId()
+                    && each.list().getHolderSince() == 0);
+  }
+}
