@@ -67,6 +67,9 @@ public interface Group {
   /** The same for its owners, who have longer if the seat was retired while it answered. */
   long owningLeftNanos(int seat);
 
+  /** Whether that longer time is known to be over, in the retired seat's own cluster too. */
+  boolean hasParted(int seat);
+
   /** The classes whose owners need standing, for a lease to list. */
   List<ObjectClass> standingClasses();
 

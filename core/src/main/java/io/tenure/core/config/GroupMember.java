@@ -48,6 +48,7 @@ public final class GroupMember implements Group {
   private final Protections protections;
   private final LeaseGrantor grantor;
   private final HostLease lease;
+  private final PartingLeases partings;
   private final Settlement settlement;
   private final Denials denials;
   private final Surveyor surveyor;
@@ -84,8 +85,9 @@ public final class GroupMember implements Group {
     standing =
         new Standing(
             parts, acceptor, new Finisher(parts, acceptor, proposer), otherEras, witnesses);
-    grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), envoy);
     lease = new HostLease(parts, roster, acceptor, contacts);
+    partings = new PartingLeases(parts, acceptor, lease);
+    grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), partings, envoy);
     settlement = new Settlement(parts, acceptor, grantor);
     surveyor = new Surveyor(parts, roster, contacts, acceptor, grantor, standing.lease());
     denials = new Denials(parts, contacts, lease, surveyor);
@@ -203,6 +205,11 @@ public final class GroupMember implements Group {
   }
 
   @Override
+  public boolean hasParted(int seat) {
+    return lease.hasParted(seat);
+  }
+
+  @Override
   public List<ObjectClass> standingClasses() {
     return protections.classes();
   }
@@ -270,6 +277,7 @@ public final class GroupMember implements Group {
       acceptor.keepUp();
       relearning.review();
       standing.renew();
+      partings.tick();
       witnesses.tick();
       settlement.review();
       grantor.forgetExpired();

@@ -17,6 +17,8 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +41,10 @@ final class HostLease {
   /** The same, or as another host knows it. That is enough for owners, but not for granting. */
   private final SeatLease ownersStanding = new SeatLease();
 
+  /** What the owners have after it, if the seat was retired while it answered. */
+  private final SeatLease parting = new SeatLease();
+
+  private final Set<Integer> partedSeats = new HashSet<>();
   private final PastStanding pastStanding;
   private Scheduler.@Nullable Timer next;
   private @Nullable Seat seat;
@@ -83,6 +89,16 @@ final class HostLease {
   }
 
   long owningLeftNanos(int seat) {
+    long now = parts.nowNanos();
+    return Math.max(ownersStanding.leftNanos(seat, now), parting.leftNanos(seat, now));
+  }
+
+  boolean hasParted(int seat) {
+    return partedSeats.contains(seat);
+  }
+
+  /** Until the time after which an heir waits no longer, whatever it has heard. */
+  long longestPartingNanos(int seat) {
     Configuration held = parts.held().get();
     if (seat == 0 || seat != ownersStanding.seat() || seat > held.getSeatsCount()) {
       return 0;
@@ -157,6 +173,10 @@ final class HostLease {
       standing.extend(reply.getSeat(), end);
       ownersStanding.extend(reply.getSeat(), end);
     }
+    if (reply.getPartingLeftNanos() > 0) {
+      parting.extend(reply.getPartingSeat(), sentNanos + reply.getPartingLeftNanos());
+    }
+    partedSeats.addAll(reply.getPartedSeatsList());
     pastStanding.learn();
     if (sentNanos + leaseNanos - endNanos > 0) {
       endNanos = sentNanos + leaseNanos;

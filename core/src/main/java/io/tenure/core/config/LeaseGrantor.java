@@ -30,15 +30,23 @@ final class LeaseGrantor {
   private final Roster roster;
   private final Acceptor acceptor;
   private final SeatLease standing;
+  private final PartingLeases partings;
   private final Envoy envoy;
   private final Map<Peer, Given> given = new LinkedHashMap<>();
   private long leadingSinceNanos;
 
-  LeaseGrantor(Parts parts, Roster roster, Acceptor acceptor, SeatLease standing, Envoy envoy) {
+  LeaseGrantor(
+      Parts parts,
+      Roster roster,
+      Acceptor acceptor,
+      SeatLease standing,
+      PartingLeases partings,
+      Envoy envoy) {
     this.parts = parts;
     this.roster = roster;
     this.acceptor = acceptor;
     this.standing = standing;
+    this.partings = partings;
     this.envoy = envoy;
     leadingSinceNanos = parts.nowNanos();
     parts.controller().onLeadership(() -> leadingSinceNanos = parts.nowNanos());
@@ -102,7 +110,11 @@ final class LeaseGrantor {
         host.peer(),
         new Given(request.getVersion(), now),
         (old, next) -> new Given(Math.max(old.version(), next.version()), now));
+    SeatLease parting = partings.won();
     return reply
+        .setPartingSeat(parting.seat())
+        .setPartingLeftNanos(parting.leftNanos(parting.seat(), now))
+        .addAllPartedSeats(partings.parted())
         .setSeat(standing.seat())
         .setStandingLeftNanos(standing.leftNanos(standing.seat(), now))
         .setSoonerNanos(soonerNanos(from, now))

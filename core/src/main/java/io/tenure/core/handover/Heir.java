@@ -61,6 +61,9 @@ public final class Heir implements SeatRecords.Inheritance {
    * How much longer the owners that need a retired holder's standing may last; 0 once outwaited.
    */
   static long standingLeftNanos(ConfigView configView, Settings settings, Seat retired) {
+    if (configView.group().hasParted(retired.getId())) {
+      return 0;
+    }
     long waited =
         configView.group().heldForNanos(retired.getRemovedVersion())
             - Settings.outwaitNanos(Parting.extraTime(retired, settings));
@@ -297,7 +300,7 @@ public final class Heir implements SeatRecords.Inheritance {
     long leftMs = TimeUnit.NANOSECONDS.toMillis(leftNanos) + 1;
     return new Refusal(
         ErrorCode.UNAVAILABLE,
-        "the object waits "
+        "the object waits up to "
             + leftMs
             + " ms more for the standing of retired cluster "
             + holder.getCluster()

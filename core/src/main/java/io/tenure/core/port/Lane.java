@@ -15,6 +15,8 @@ import io.tenure.core.wire.HostLeaseRequest;
 import io.tenure.core.wire.HostQuery;
 import io.tenure.core.wire.HostReport;
 import io.tenure.core.wire.LargeAnswer;
+import io.tenure.core.wire.PartingReply;
+import io.tenure.core.wire.PartingRequest;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.core.wire.RelayedPacket;
@@ -52,6 +54,8 @@ public enum Lane {
           SessionTestimony.class,
           StandingRequest.class,
           StandingReply.class,
+          PartingRequest.class,
+          PartingReply.class,
           LargeAnswer.class,
           PeerComplaint.class,
           ContactProbe.class,

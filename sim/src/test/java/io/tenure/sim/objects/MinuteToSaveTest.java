@@ -11,6 +11,7 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.rpc.Async;
+import io.tenure.protocol.Ids;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owners in a live cluster have a minute to save once it is retired. */
 class MinuteToSaveTest {
@@ -56,6 +56,15 @@ class MinuteToSaveTest {
 
   @Test
   void soDoesOneWhoseClusterIsRebuiltWithoutIt() {
+    rebuildWithoutTheOwner(false);
+  }
+
+  @Test
+  void evenIfItsHostsStillReachTheOtherClusters() {
+    rebuildWithoutTheOwner(true);
+  }
+
+  private static void rebuildWithoutTheOwner(boolean reachesOthers) {
     var group = new SimGroup(new World(1), Settings.DEFAULTS);
     World world = group.world();
     List.of("r1", "r1", "r2", "r3", "r3").forEach(r -> group.addHost("a", Map.of("rack", r)));
@@ -73,19 +82,25 @@ class MinuteToSaveTest {
 
     // Two racks, with most voters, are cut off with the game server and go on renewing it.
     List<Machine<Node>> lost = group.hosts("a").subList(0, 3);
-    group.isolate(Stream.<Machine<?>>concat(lost.stream(), Stream.of(owner.machine())).toList());
+    var side = Stream.<Machine<?>>concat(lost.stream(), Stream.of(owner.machine())).toList();
+    if (reachesOthers) {
+      world.network().cut(side, group.hosts("a").subList(3, 5));
+    } else {
+      group.isolate(side);
+    }
     world.runFor(ofSeconds(4));
     List<String> names = lost.stream().map(Machine::name).toList();
     world.await(group.persist(() -> group.host("a/h4").get().controller().recover(names, true)));
 
     SimClient rival = group.client("b", ofMinutes(2));
-    var claims = ids.stream().map(id -> rival.activate("escrow", id, Claim.FAIL)).toList();
+    assertThat(held).allMatch(Holding::isOwned);
+    List<Async<Boolean>> besideTheOwner =
+        held.stream()
+            .map(old -> rival.activate("escrow", old.id(), Claim.FAIL).map(_ -> old.isOwned()))
+            .toList();
     world.runFor(ofSeconds(35));
 
-    assertThat(held).allMatch(Holding::isOwned);
-    assertThat(claims).as("claims beside the owner").noneMatch(Async::isDone);
-    claims.forEach(world::await);
-    assertThat(held).noneMatch(Holding::isOwned);
+    assertThat(besideTheOwner).allMatch(Async::isDone).noneMatch(Async::now);
     group.check();
   }
 
@@ -127,9 +142,6 @@ class MinuteToSaveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "parting-wait-too-long: the heir outwaits a minute that may never have been given",
-      withExceptions = AssertionError.class)
   void norIsOneThatIsLostJustAfterIt() {
     var stage = Stage.of("a", "b", "c");
     stage.hold("a", "escrow", "x");
@@ -140,6 +152,57 @@ class MinuteToSaveTest {
     stage.run(30);
 
     assertThat(claim.isDone()).isTrue();
+  }
+
+  @Test
+  void norIsOneThatGivesUpAShardInItsMinute() {
+    var stage = Stage.of("a", "b", "c");
+    String id = Forgetting.idIn(Forgetting.ESCROW, 0, "x");
+    Holding held = stage.hold("a", "escrow", id);
+    stage.await(stage.client("a").write(held, "offered"));
+    stage.group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    new Forgetting(stage).giveUp("a", Forgetting.ESCROW, 0);
+
+    var claim = stage.group.client("b", ofSeconds(28)).activate("escrow", id, Claim.FAIL);
+
+    assertThat(Stage.text(stage.await(claim))).isEqualTo("offered");
+    assertThat(held.isOwned()).isFalse();
+  }
+
+  @Test
+  void theMinuteOutlastsADarkHeirAndAChangeOfLeader() {
+    var stage = Stage.of("a", "b", "c");
+    Holding held = stage.hold("a", "escrow", "x");
+    stage.group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    stage.darken("b");
+    stage.run(17);
+    for (String cluster : List.of("a", "c")) {
+      stage.group.hosts(cluster).stream()
+          .filter(host -> host.get().controller().leading())
+          .toList()
+          .forEach(Machine::kill);
+    }
+    stage.run(30);
+
+    assertThat(held.isOwned()).isTrue();
+  }
+
+  @Test
+  void standingThatRanOutInTheMinuteIsNotGivenAgain() {
+    var stage = Stage.of("a", "b", "c");
+    stage.hold("a", "escrow", "x");
+    int seat = Ids.seatOf(stage.await(stage.client("a").session()));
+    stage.group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    stage.run(3);
+    SimNetwork.Fault cut = stage.darken("a");
+    stage.run(20);
+    assertThat(stage.group.node("b").group().hasParted(seat)).isTrue();
+
+    cut.heal();
+    stage.run(10);
+
+    assertThat(stage.group.hosts("a"))
+        .allMatch(host -> host.get().group().owningLeftNanos(seat) == 0);
   }
 
   private static void savesLateInTheMinute(String className) {

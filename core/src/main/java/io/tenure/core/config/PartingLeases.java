@@ -1,0 +1,161 @@
+package io.tenure.core.config;
+
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.Parting;
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.PartingReply;
+import io.tenure.core.wire.PartingRequest;
+import io.tenure.core.wire.Seat;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The leaders' side of a {@link Parting}. The retired cluster has its owners' standing renewed by
+ * half of the clusters that stayed, and never once it has run out. So if more than half have given
+ * none for a whole lease, it is over for good, and nobody need wait for the rest of the minute.
+ */
+final class PartingLeases {
+  private final Parts parts;
+  private final Acceptor acceptor;
+  private final HostLease hostLease;
+  private final SeatLease won = new SeatLease();
+  private final Map<Integer, Long> grantedAtNanos = new HashMap<>();
+  private final Set<Integer> parted = new TreeSet<>();
+  private long leadingSinceNanos;
+
+  PartingLeases(Parts parts, Acceptor acceptor, HostLease hostLease) {
+    this.parts = parts;
+    this.acceptor = acceptor;
+    this.hostLease = hostLease;
+    leadingSinceNanos = parts.nowNanos();
+    parts.controller().onLeadership(() -> leadingSinceNanos = parts.nowNanos());
+    parts
+        .calls()
+        .serveAtLeader(
+            PartingRequest.class, PartingReply.class, PartingRequest::getTo, this::answer);
+  }
+
+  /** What this host has won as the leader of a retired cluster. */
+  SeatLease won() {
+    return won;
+  }
+
+  /** The seats that have records to hand over, and whose parting this leader knows to be over. */
+  Set<Integer> parted() {
+    return parted;
+  }
+
+  /** On the leader, at each renewal of standing. */
+  void tick() {
+    Configuration configuration = parts.held().get();
+    List<Seat> seats = Parting.unfinished(configuration);
+    parted.retainAll(seats.stream().map(Seat::getId).collect(Collectors.toSet()));
+    for (Seat seat : seats) {
+      if (seat.getClusterId() == parts.clusterId()) {
+        renew(configuration, seat);
+      }
+      if (!parted.contains(seat.getId())) {
+        findOutIfOver(configuration, seat);
+      }
+    }
+  }
+
+  private void renew(Configuration configuration, Seat seat) {
+    int id = seat.getId();
+    long leftNanos = Math.min(standing().toNanos(), hostLease.longestPartingNanos(id));
+    if (leftNanos == 0 || hostLease.owningLeftNanos(id) == 0 || acceptor.abstains()) {
+      return;
+    }
+    long end = parts.nowNanos() + leftNanos;
+    var request = PartingRequest.newBuilder().setRenew(true);
+    List<Async<PartingReply>> grants = ask(configuration, seat, request, PartingReply::getGranted);
+    Async.first(half(grants), grants)
+        .whenDone(
+            enough -> {
+              if (hostLease.owningLeftNanos(id) > 0) {
+                won.extend(id, end);
+              }
+            },
+            askedAgainAtTheNextTick -> {});
+  }
+
+  private void findOutIfOver(Configuration configuration, Seat seat) {
+    long outwaitNanos = Settings.outwaitNanos(standing());
+    long pastStanding = parts.held().heldForNanos(seat.getRemovedVersion()) - outwaitNanos;
+    if (pastStanding >= Settings.outwaitNanos(Parting.extraTime(seat, parts.settings()))) {
+      parted.add(seat.getId());
+    } else if (pastStanding >= 0) {
+      long sent = parts.nowNanos();
+      // Each answers at its own time, and all must have been quiet for a lease before this one.
+      Predicate<PartingReply> quiet =
+          reply ->
+              reply.getQuietNanos()
+                  >= Settings.outwaitNanos(standing().plusNanos(parts.nowNanos() - sent));
+      List<Async<PartingReply>> answers =
+          ask(configuration, seat, PartingRequest.newBuilder(), quiet);
+      Async.first(answers.size() - half(answers) + 1, answers)
+          .whenDone(
+              enough -> {
+                parts.count("parting_ended_early");
+                parted.add(seat.getId());
+              },
+              askedAgainAtTheNextTick -> {});
+    }
+  }
+
+  private List<Async<PartingReply>> ask(
+      Configuration configuration,
+      Seat seat,
+      PartingRequest.Builder request,
+      Predicate<PartingReply> counts) {
+    request.setSeat(seat.getId());
+    return Seats.joinedIn(configuration, seat.getRemovedVersion()).stream()
+        .map(
+            stayed ->
+                parts
+                    .calls()
+                    .call(
+                        stayed.getClusterId(),
+                        request.setTo(stayed.getClusterId()).build(),
+                        PartingReply.class)
+                    .map(
+                        reply -> {
+                          if (!counts.test(reply)) {
+                            throw Round.objection(stayed, "does not agree");
+                          }
+                          return reply;
+                        }))
+        .toList();
+  }
+
+  /** An earlier leader may have granted until this one was elected. */
+  private Async<PartingReply> answer(PartingRequest request) {
+    long now = parts.nowNanos();
+    int seat = request.getSeat();
+    boolean granted = request.getRenew() && Parting.goesOn(parts.held().get(), seat);
+    if (granted) {
+      grantedAtNanos.put(seat, now);
+    }
+    long quietNanos =
+        Math.min(
+            now - leadingSinceNanos, now - grantedAtNanos.getOrDefault(seat, leadingSinceNanos));
+    return Async.of(
+        PartingReply.newBuilder().setGranted(granted).setQuietNanos(quietNanos).build());
+  }
+
+  private Duration standing() {
+    return LeaseSettings.standing(parts.held().get());
+  }
+
+  private static int half(List<?> clusters) {
+    return (clusters.size() + 1) / 2;
+  }
+}
