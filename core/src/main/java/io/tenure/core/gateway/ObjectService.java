@@ -21,6 +21,7 @@ import io.tenure.core.handover.Chores;
 import io.tenure.core.handover.HandoverTally;
 import io.tenure.core.handover.Heir;
 import io.tenure.core.handover.Housekeeper;
+import io.tenure.core.handover.Lending;
 import io.tenure.core.handover.LooseEnds;
 import io.tenure.core.handover.Notices;
 import io.tenure.core.handover.Predecessor;
@@ -91,7 +92,8 @@ public final class ObjectService {
     var unopened = new UnopenedShards(messenger, controller, group, configView, shards, map);
     var rpc =
         new ClusterRpc(ports, messenger, configView, servedShards, unopened, work, intake::admit);
-    var heir = new Heir(ports.probe(), settings, configView, rpc);
+    var lending = new Lending(ports.probe(), configView, rpc);
+    var heir = new Heir(ports.probe(), settings, configView, rpc, lending);
     var records = new SeatRecords(configView, rpc, heir);
     new Standby(configView).serve(rpc);
     new StateRepair(ports, configView, servedShards, rpc).serve(shards);
@@ -137,7 +139,7 @@ public final class ObjectService {
     var recopier = new Recopier(ports, configView, rpc, records);
     var carrier = new Carrier(configView, rpc, directory);
     var shipper = new Shipper(ports.probe(), configView, rpc, directory);
-    var bequests = new Bequests(settings, configView, rpc, records, owners, heir);
+    var bequests = new Bequests(settings, configView, rpc, records, owners, heir, lending);
     var chores =
         new Chores(
             configView, rpc, bequests, sessions, records, carrier, shipper, recopier, looseEnds);

@@ -44,10 +44,12 @@ public final class Bequests {
   private final SeatRecords records;
   private final Owners owners;
   private final Heir heir;
+  private final Lending lending;
 
   /**
-   * The lists whose holder took the last parcel that it was offered. A record that was sent cannot
-   * be trusted again if that holder is abandoned, so any other is sent an empty parcel first.
+   * The lists whose holder took the last parcel that it was offered. A record that was sent, and
+   * not just lent, cannot be trusted again if that holder is abandoned. So any other is sent an
+   * empty parcel first.
    */
   private final Set<Taker> taking = new HashSet<>();
 
@@ -57,13 +59,15 @@ public final class Bequests {
       ClusterRpc rpc,
       SeatRecords records,
       Owners owners,
-      Heir heir) {
+      Heir heir,
+      Lending lending) {
     this.settings = settings;
     this.configView = configView;
     this.rpc = rpc;
     this.records = records;
     this.owners = owners;
     this.heir = heir;
+    this.lending = lending;
     configView
         .group()
         .onChange(
@@ -131,22 +135,29 @@ public final class Bequests {
       throw Refusals.superseded();
     }
     configView.losses().requireMemory(duty.member(), from, served);
+    boolean lends = lending.applies(configView.chain(taker.table, taker.seat), from);
     return records.inBatch(
         served,
         batch -> {
-          lot.forEach(each -> batch.offer(each.key(), record -> pack(batch, record, parcel)));
+          lot.forEach(
+              each -> batch.offer(each.key(), record -> pack(batch, record, lends, parcel)));
           return batch.commit();
         });
   }
 
-  private boolean pack(RecordBatch batch, SeatRecord record, Parcel.Builder parcel) {
+  private boolean pack(RecordBatch batch, SeatRecord record, boolean lends, Parcel.Builder parcel) {
     if (record.head().getKind() == Head.Kind.NONE || owners.of(record) != null) {
       return false;
     }
     Parcel.Item.Builder item = Parcel.Item.newBuilder().setId(record.id());
-    Head given = Predecessor.given(record);
+    Head head = record.head();
+    int reader = ConfigView.current(record.chain()).getHolderSince();
     // An heir that has read the record most likely has it, so its state is not sent again.
-    if (given.getReadByCount() > record.head().getReadByCount()) {
+    if (!head.getReadByList().contains(reader) && !head.getLentToList().contains(reader)) {
+      Head given =
+          lends
+              ? head.toBuilder().clearOwned().addLentTo(reader).build()
+              : Predecessor.given(record);
       item.setHead(given).setBody(record.body(Memory.Use.LEAVING));
       batch.changeAtHome(record, given);
     }

@@ -238,15 +238,27 @@ public final class BulkHandover {
           current ->
               current
                   .run()
-                  .map(
+                  .then(
                       through -> {
-                        pass = through ? null : current;
-                        if (through) {
-                          progressed = true;
-                          passCohorts.forEach(cohort -> cohort.noteSwept(served));
-                        }
-                        return Done.DONE;
+                        pass = current;
+                        return through ? end(served) : Async.DONE;
                       }));
+    }
+
+    private Async<Done> end(ServedShard served) {
+      List<Async<Done>> given =
+          passCohorts.stream()
+              .flatMap(cohort -> cohort.duties().stream())
+              .map(duty -> Lending.giveForGood(configView, served, duty))
+              .toList();
+      return Async.all(given)
+          .map(
+              done -> {
+                pass = null;
+                progressed = true;
+                passCohorts.forEach(cohort -> cohort.noteSwept(served));
+                return Done.DONE;
+              });
     }
 
     /** Closes the lists to new records first, so that the scan meets all that there will be. */

@@ -24,6 +24,7 @@ import java.util.List;
  * @param readFrom for a stand-in, the list's members, whom the heir needs; otherwise empty
  * @param partial whether it ends without the shards that the member has given up
  * @param alone whether the list has no other member
+ * @param era if it {@link #mayLend}, the group's: what a lost heir had taken is offered again
  */
 record Duty(
     Role role,
@@ -34,7 +35,8 @@ record Duty(
     int member,
     List<Integer> readFrom,
     boolean partial,
-    boolean alone) {
+    boolean alone,
+    int era) {
   enum Role {
     /** The holder stays, and commits its records again with the new standbys. */
     RECOMMIT,
@@ -86,7 +88,10 @@ record Duty(
                   member,
                   role == Role.STAND_IN ? list.getMembersList() : List.of(),
                   partial,
-                  list.getMembersCount() == 1));
+                  list.getMembersCount() == 1,
+                  mayLend(role, list.getMembersCount() == 1)
+                      ? configView.group().configuration().getEra()
+                      : 0));
         }
       }
     }
@@ -99,6 +104,15 @@ record Duty(
         && configView.unfinished(configView.chain(table, subject)).stream()
             .flatMap(list -> list.getMembersList().stream())
             .allMatch(keeper -> configView.seat(keeper).getRemovedVersion() == 0);
+  }
+
+  /** Whether its records may go to the heir as a {@link Lending}. */
+  boolean mayLend() {
+    return mayLend(role, alone);
+  }
+
+  private static boolean mayLend(Role role, boolean alone) {
+    return role == Role.BEQUEATH && alone;
   }
 
   boolean covers(Key key) {

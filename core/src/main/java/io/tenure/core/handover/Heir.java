@@ -32,11 +32,14 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,12 +52,15 @@ public final class Heir implements SeatRecords.Inheritance {
   private final Settings settings;
   private final ConfigView configView;
   private final ClusterRpc rpc;
+  private final Lending lending;
 
-  public Heir(Probe probe, Settings settings, ConfigView configView, ClusterRpc rpc) {
+  public Heir(
+      Probe probe, Settings settings, ConfigView configView, ClusterRpc rpc, Lending lending) {
     this.probe = probe;
     this.settings = settings;
     this.configView = configView;
     this.rpc = rpc;
+    this.lending = lending;
   }
 
   /**
@@ -75,6 +81,16 @@ public final class Heir implements SeatRecords.Inheritance {
     return new Reading(missing, terms).next();
   }
 
+  @Override
+  public boolean isOnLoan(SeatRecord record) {
+    return lending.isOnLoan(record);
+  }
+
+  @Override
+  public Async<Done> beforeUse(SeatRecord borrowed) {
+    return lending.beforeUse(borrowed);
+  }
+
   /**
    * Takes a record that an earlier holder has sent unasked, if that is the first whom it would ask.
    *
@@ -89,14 +105,24 @@ public final class Heir implements SeatRecords.Inheritance {
         || !reading.rebuildsSince(ConfigView.holder(first)).isEmpty()) {
       return false;
     }
-    batch.change(missing, inherited(sent.getHead()), sent.getBody());
+    Head.Builder taken = inherited(sent.getHead());
+    if (sent.getHead().getLentToList().contains(missing.list().getHolderSince())) {
+      taken.setBorrowedFrom(first.getIndex());
+    }
+    batch.change(missing, taken, sent.getBody());
     probe.count("handover_bequest_taken");
     probe.count("handover_inherited");
     return true;
   }
 
   private static Head.Builder inherited(Head found) {
-    Head.Builder inherited = found.toBuilder().clearOwned().clearSession().clearRequest();
+    Head.Builder inherited =
+        found.toBuilder()
+            .clearOwned()
+            .clearSession()
+            .clearRequest()
+            .clearLentTo()
+            .clearBorrowedFrom();
     if (found.getKind() == Head.Kind.HELD) {
       inherited.setGeneration(found.getGeneration() + 1).clearGrant().clearCreated();
     }
@@ -113,8 +139,10 @@ public final class Heir implements SeatRecords.Inheritance {
     /** Holders, by their first lists, that have said that they have no record. */
     private final Set<Integer> without = new HashSet<>();
 
+    /** The holders, likewise, that may have had a record and lost it. Each with a list of its. */
+    private final Map<Integer, KeeperList> lost = new HashMap<>();
+
     private int finishedBelow;
-    private boolean skippedLost;
 
     Reading(SeatRecord record, SeatRecords.Terms terms) {
       this.record = record;
@@ -142,8 +170,8 @@ public final class Heir implements SeatRecords.Inheritance {
           break;
         }
         if (isWrittenOff(list) && !isStillRead(list)) {
-          skippedLost = true;
-        } else if (skippedLost && list.getMembersCount() > 1 && unfinished.contains(list)) {
+          lost.put(list.getHolderSince(), list);
+        } else if (!lost.isEmpty() && list.getMembersCount() > 1 && unfinished.contains(list)) {
           // Standbys keep no note of who read them, so what they have may be outdated.
           break;
         } else if (unfinished.contains(list) && !without.contains(list.getHolderSince())) {
@@ -175,7 +203,7 @@ public final class Heir implements SeatRecords.Inheritance {
       ShardLoss loss =
           configView.losses().ofOnlyCopy(record.served().table(), record.seat(), record.id());
       long retiredIn = configView.seat(ConfigView.holder(list)).getRemovedVersion();
-      return skippedLost || (loss != null && loss.getVersion() > retiredIn);
+      return !lost.isEmpty() || (loss != null && loss.getVersion() > retiredIn);
     }
 
     List<Rebuild> rebuildsSince(int holder) {
@@ -251,17 +279,47 @@ public final class Heir implements SeatRecords.Inheritance {
       finishedBelow = Math.max(finishedBelow, answer.getFinishedBelow());
       Head found = answer.getHead();
       if (found.getKind() == Head.Kind.NONE) {
-        skippedLost |= isWrittenOff(list);
+        if (isWrittenOff(list)) {
+          lost.put(list.getHolderSince(), list);
+        }
         return next();
       }
-      // What was copied to the standbys of a later list may have been read there, without a note.
-      boolean mayHaveBeenRead =
-          !without.containsAll(found.getReadByList()) || found.getList() > list.getIndex();
-      if (mayHaveBeenRead && followsLoss(list)) {
-        probe.count("handover_outdated_by_abandoned_list");
-        return Async.DONE;
+      return isStillGood(list, found)
+          .then(
+              good -> {
+                if (good) {
+                  return adopt(ConfigView.holder(list), answer);
+                }
+                probe.count("handover_outdated_by_abandoned_list");
+                return Async.DONE;
+              });
+    }
+
+    /** False if a later holder may have changed the record and lost it. */
+    private Async<Boolean> isStillGood(KeeperList list, Head found) {
+      if (!followsLoss(list)) {
+        return Async.of(true);
       }
-      return adopt(ConfigView.holder(list), answer);
+      // What was copied to the standbys of a later list may have been read there, without a note.
+      if (!mayHaveHadIt(found.getReadByList()).isEmpty() || found.getList() > list.getIndex()) {
+        return Async.of(false);
+      }
+      Set<Integer> borrowers = mayHaveHadIt(found.getLentToList());
+      if (borrowers.isEmpty()) {
+        return Async.of(true);
+      }
+      // A borrower may have passed it on to another that is lost, and a rebuilt lender forgets.
+      return lost.size() == 1
+              && lost.keySet().equals(borrowers)
+              && Rebuilds.of(configView.group().configuration(), ConfigView.holder(list)) == null
+          ? lending.wentUnused(record, list, lost.values().iterator().next())
+          : Async.of(false);
+    }
+
+    private Set<Integer> mayHaveHadIt(List<Integer> holders) {
+      return holders.stream()
+          .filter(holder -> !without.contains(holder) || lost.containsKey(holder))
+          .collect(Collectors.toSet());
     }
 
     /**

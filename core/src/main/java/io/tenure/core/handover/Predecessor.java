@@ -20,6 +20,7 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Recall;
+import io.tenure.core.wire.ShardMark;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.IfOwned;
@@ -70,7 +71,11 @@ public final class Predecessor {
                                         served,
                                         request,
                                         record.head(),
-                                        served.primary().body(key.bytes(), Permit.WITHIN_STEP)))));
+                                        recall.getHasState()
+                                            ? ByteString.EMPTY
+                                            : served
+                                                .primary()
+                                                .body(key.bytes(), Permit.WITHIN_STEP)))));
   }
 
   private Async<Done> giveUp(SeatRecord record, ClusterRequest request, Recall recall) {
@@ -136,11 +141,11 @@ public final class Predecessor {
 
   private static ClusterAnswer answer(
       ServedShard served, ClusterRequest request, Head head, ByteString body) {
+    ShardMark mark = served.mark(ServedShard.seatMark(request.getSubject()));
     return ClusterAnswer.newBuilder()
-        .setHead(head)
+        .setHead(Lending.shown(head, mark))
         .setBody(body)
-        .setFinishedBelow(
-            served.mark(ServedShard.seatMark(request.getSubject())).getFinishedBelow())
+        .setFinishedBelow(mark.getFinishedBelow())
         .build();
   }
 }

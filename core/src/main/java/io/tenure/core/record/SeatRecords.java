@@ -29,6 +29,12 @@ public final class SeatRecords {
   /** Fills a missing record from the seat's earlier lists. */
   public interface Inheritance {
     Async<Done> inherit(SeatRecord missing, Terms terms);
+
+    /** Whether an earlier holder has only lent the record. */
+    boolean isOnLoan(SeatRecord record);
+
+    /** Completes once such a record may be shown and changed. */
+    Async<Done> beforeUse(SeatRecord borrowed);
   }
 
   /**
@@ -254,13 +260,29 @@ public final class SeatRecords {
           Async<Done> ready =
               missing && since > 0
                   ? Refusals.harmless(inheritance.inherit(record, terms))
-                  : settled(record, purpose);
+                  : settled(record, purpose).then(_ -> madeOurs(record, purpose));
           return ready.then(
               done -> {
                 record.list();
                 return work.apply(record);
               });
         });
+  }
+
+  /** A restore's record may be damaged, which cannot be amended. */
+  private Async<Done> madeOurs(SeatRecord record, Purpose purpose) {
+    if (!inheritance.isOnLoan(record)) {
+      return Async.DONE;
+    }
+    return Refusals.harmless(
+        inheritance
+            .beforeUse(record)
+            .then(
+                _ ->
+                    purpose == Purpose.RESTORE
+                        ? Async.DONE
+                        : record.changeAtHome(
+                            record.head().toBuilder().clearBorrowedFrom().build())));
   }
 
   /** A restore replaces any object that it meets, or commits it again. */

@@ -96,7 +96,7 @@ class MinuteToSaveTest {
     assertThat(held).allMatch(Holding::isOwned);
     List<Async<Boolean>> besideTheOwner =
         held.stream()
-            .map(old -> rival.activate("escrow", old.id(), Claim.FAIL).map(_ -> old.isOwned()))
+            .map(old -> rival.activate("escrow", old.id(), Claim.WAIT).map(_ -> old.isOwned()))
             .toList();
     world.runFor(ofSeconds(35));
 
@@ -171,18 +171,18 @@ class MinuteToSaveTest {
 
   @Test
   void theMinuteOutlastsADarkHeirAndAChangeOfLeader() {
-    var stage = Stage.of("a", "b", "c");
-    Holding held = stage.hold("a", "escrow", "x");
-    stage.group.change("b", new Change.Retire(List.of("a"), false, "b"));
-    stage.darken("b");
-    stage.run(17);
-    for (String cluster : List.of("a", "c")) {
-      stage.group.hosts(cluster).stream()
-          .filter(host -> host.get().controller().leading())
-          .toList()
-          .forEach(Machine::kill);
-    }
-    stage.run(30);
+    SimGroup group = SimGroup.serving(1, List.of("a", "b", "c"));
+    World world = group.world();
+    Holding held = world.await(group.client("a").activate("escrow", "x", Claim.FAIL.orCreate()));
+    group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    group.isolate(group.site("b"));
+    world.runFor(ofSeconds(25));
+    Stream.of("a", "c")
+        .flatMap(cluster -> group.hosts(cluster).stream())
+        .filter(host -> host.get().controller().leading())
+        .toList()
+        .forEach(Machine::kill);
+    world.runFor(ofSeconds(34));
 
     assertThat(held.isOwned()).isTrue();
   }

@@ -6,15 +6,12 @@ import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.Ids;
-import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +21,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OpenLossesTest {
   private final Stage stage = Stage.of("a", "b", "c", "d");
   private final Forgetting forgetting = new Forgetting(stage);
-  private boolean arrived;
 
   @Test
   @ExpectedToFail(
@@ -37,48 +33,6 @@ class OpenLossesTest {
     stage.run(OWNERS_STOP_SECONDS);
 
     assertThat(stage.group.node("a").sessions().live(owner.getSession())).isNotNull();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "sent-to-an-abandoned-heir: a record that never arrived is written off with the heir",
-      withExceptions = AssertionError.class)
-  void aRecordThatNeverReachedItsHeirOutlivesIt() {
-    stage.put("a", "inventory", "p", "sword");
-    forgetting.drop(request -> request.hasAdopt() && request.getParcel().getItemsCount() > 0);
-    stage.retire("c", "a", "b");
-    stage.run(2);
-
-    forgetting.lose("b", "c");
-
-    assertThat(catchThrowable(() -> stage.get("c", "inventory", "p"))).isNull();
-  }
-
-  /** Why the case above stays open: its sender has seen the same as this one's. */
-  @Test
-  void aRecordWhoseHeirChangedItUnheardIsNotServedOlder() {
-    stage.put("a", "inventory", "p", "sword");
-    stage
-        .world
-        .network()
-        .drop(
-            flight -> {
-              arrived |=
-                  flight.body() instanceof ClusterRequest request
-                      && request.hasAdopt()
-                      && request.getParcel().getItemsCount() > 0;
-              return arrived
-                  && flight.from().cluster().equals("b")
-                  && List.of("a", "c", "d").contains(flight.to().cluster());
-            });
-    stage.retire("c", "a", "b");
-    stage.run(2);
-    stage.put("b", "inventory", "p", "shield");
-
-    forgetting.lose("b", "c");
-
-    assertThat(stage.refusal(stage.client("c").activate("inventory", "p", Claim.FAIL)))
-        .isEqualTo(ErrorCode.LOST);
   }
 
   @Test
