@@ -14,6 +14,7 @@ from hosts import Hosts, Name
 from link import PING_SECONDS
 
 PASSING = (wire.UNKNOWN, wire.UNAVAILABLE, wire.OVERLOADED)
+SAVE_SECONDS = 2
 ATTEMPT_SECONDS = 2.0
 
 
@@ -83,6 +84,7 @@ class Slot:
     revoked_epoch: int = 0
     letting_go: bool = False
     unattended: bool = False  # The game has made no call since a write ended UNKNOWN.
+    saving_until: float = 0  # The game was told that it is wanted, and may save until then.
     unclaimed: bool = False  # A mint whose id the game has not learned, and so cannot delete.
     wanted: asyncio.Event = field(default_factory=asyncio.Event)
     vacated: asyncio.Event = field(default_factory=asyncio.Event)
@@ -155,15 +157,17 @@ class Session:
         name = tenancy.class_name, tenancy.id
         if name not in self.slots:
             self.slots[name] = Slot(wire.Grant(epoch=tenancy.epoch), unattended=True)
-        if self.slots[name].unattended:
-            self.let_go(name, self.slots[name])
+        slot = self.slots[name]
+        if slot.unattended and lease_clock() >= slot.saving_until:
+            self.let_go(name, slot)
 
     def note_wanted(self, tenancy: wire.Tenancy) -> None:
+        if slot := self.slots.get((tenancy.class_name, tenancy.id)):
+            slot.wanted_epoch = max(slot.wanted_epoch, tenancy.epoch)
+            if slot.grant and slot.grant.epoch == tenancy.epoch and not slot.wanted.is_set():
+                slot.saving_until = lease_clock() + SAVE_SECONDS
+                slot.wanted.set()
         self.release_if_stray(tenancy)
-        slot = self.slots[tenancy.class_name, tenancy.id]
-        slot.wanted_epoch = max(slot.wanted_epoch, tenancy.epoch)
-        if slot.grant and slot.grant.epoch == tenancy.epoch:
-            slot.wanted.set()
 
     def let_go(self, name: Name, slot: Slot, undo: wire.Activate | None = None) -> None:
         """Frees the object in the background. `undo` is an activation that may have succeeded."""

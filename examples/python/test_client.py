@@ -10,6 +10,7 @@ from unittest import mock
 
 import client_pb2 as wire
 
+from clock import lease_clock
 from tenure import Tenure, TenureError
 
 
@@ -212,6 +213,18 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 if claim.cancel():
                     await asyncio.wait([claim])
                     self.assertTrue(claim.cancelled())
+
+    async def test_an_owner_whose_write_is_unknown_still_has_its_time_to_save(self) -> None:
+        async with Tenure(*self.seeds) as tenure:
+            owned = await tenure.activate("c", "p")
+            owned._slot.unattended = True
+            wanted = wire.Tenancy(class_name="c", id="p", epoch=owned.epoch)
+            now = lease_clock()
+            for later, held in (0, True), (1.9, True), (2.1, False):
+                with mock.patch("session.lease_clock", return_value=now + later):
+                    owned._session.note_wanted(wanted)
+                    self.assertEqual(owned.is_owned(), held)
+            self.assertTrue(owned.wanted.is_set())
 
     @unittest.skipUnless(sys.platform == "linux", "only Linux has a boot clock")
     async def test_a_lease_runs_out_while_the_machine_is_suspended(self) -> None:

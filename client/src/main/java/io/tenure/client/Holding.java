@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * getters; the rest belongs to the client's thread.
  */
 public final class Holding {
+  static final long SAVE_NANOS = 2_000_000_000L;
   private static final int MAX_QUEUED_CALLS = 1024;
   private static final long TIME_TO_ATTEND_NANOS = 1_000_000_000L;
 
@@ -44,6 +45,10 @@ public final class Holding {
   private boolean unattended;
 
   private boolean wanted;
+
+  /** The application was just told that the object is wanted, and may be about to save. */
+  private boolean inTimeToSave;
+
   private boolean busy;
   private boolean advancing;
   private boolean ceased;
@@ -89,7 +94,7 @@ public final class Holding {
   public void onWanted(Runnable listener) {
     onWanted = listener;
     if (wanted && isOwned()) {
-      listener.run();
+      announce(listener);
     }
   }
 
@@ -161,21 +166,32 @@ public final class Holding {
    * object is kept from others only while there is a sign that the application still uses it.
    */
   void giveWayIfUnattended() {
-    if (unattended) {
+    if (unattended && !inTimeToSave) {
       lose(Loss.WRITE_UNKNOWN);
     }
   }
 
   void wanted() {
-    if (wanted || onWanted == null) {
-      giveWayIfUnattended();
+    boolean news = !wanted;
+    wanted = true;
+    if (news && onWanted != null && isOwned()) {
+      announce(onWanted);
     }
-    if (!wanted) {
-      wanted = true;
-      if (onWanted != null && isOwned()) {
-        onWanted.run();
-      }
-    }
+    giveWayIfUnattended();
+  }
+
+  private void announce(Runnable listener) {
+    inTimeToSave = true;
+    session
+        .context()
+        .ports()
+        .after(
+            SAVE_NANOS,
+            () -> {
+              inTimeToSave = false;
+              giveWayIfUnattended();
+            });
+    listener.run();
   }
 
   void lose(Loss why) {

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * claimants within it take turns here: one at a time activates, holds and lets go.
  */
 final class Slot {
-  private static final long SAVE_NANOS = 2_000_000_000L;
-
   private final Session session;
   private final ObjectName name;
   private final List<Claimant> queue = new ArrayList<>();
@@ -50,7 +48,7 @@ final class Slot {
   }
 
   void admit(Claimant claimant) {
-    if (holding != null) {
+    if (holding != null && !claimant.waits()) {
       holding.giveWayIfUnattended();
     }
     if (vacant()) {
@@ -60,7 +58,7 @@ final class Slot {
     } else if (queue.size() >= Limits.WAITERS) {
       claimant.failed(Failures.of(ErrorCode.OVERLOADED, "too many claimants wait for " + name));
     } else {
-      enqueue(claimant, claimant.takes() ? 0 : queue.size());
+      enqueue(claimant, claimant.takes() ? takers() : queue.size());
       if (holding != null && claimant.waits()) {
         press(holding, claimant);
       } else if (activation != null && claimant.takes()) {
@@ -84,6 +82,11 @@ final class Slot {
     queue.forEach(claimant -> claimant.waitedUntil(nanos));
   }
 
+  /** They stand first, in the order in which they came. */
+  private int takers() {
+    return (int) queue.stream().filter(Claimant::takes).count();
+  }
+
   private void enqueue(Claimant claimant, int place) {
     queue.add(place, claimant);
     claimant.noteQueued();
@@ -94,7 +97,7 @@ final class Slot {
   private void overtake(Activation underWay) {
     Claimant waiter = underWay.claimant();
     if (waiter.waits() && !waiter.takes()) {
-      enqueue(waiter, (int) queue.stream().filter(Claimant::takes).count());
+      enqueue(waiter, takers());
       waitedUntil(session.context().now());
       underWay.yieldToTaker();
     }
@@ -237,7 +240,7 @@ final class Slot {
   private void press(Holding owner, Claimant claimant) {
     if (claimant.takes()) {
       after(
-          SAVE_NANOS,
+          Holding.SAVE_NANOS,
           () -> {
             if (queue.contains(claimant)) {
               owner.lose(Loss.TAKEN_HERE);

@@ -16,9 +16,12 @@ import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepeatTest {
   private final Rig rig = new Rig();
@@ -152,6 +155,30 @@ class RepeatTest {
     writeUntilUnknown(again.value);
     rig.lease.addDoubted(rig.tenancy("p", 2));
     assertThat(rig.next(RELEASE).request().getRelease().getEpoch()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butAnOwnerThatListensIsFirstGivenItsTimeToSave(boolean claimedHere) {
+    Holding owner = rig.hold("p", 1);
+    var told = new ArrayList<String>();
+    owner.onWanted(() -> told.add("wanted"));
+    owner.onLost(loss -> told.add(loss.name()));
+    writeUntilUnknown(owner);
+
+    if (claimedHere) {
+      rig.activate("p", Claim.WAIT);
+    } else {
+      rig.lease.addWanted(rig.tenancy("p", 1)).addDoubted(rig.tenancy("p", 1));
+      for (int waited = 0; told.isEmpty() && waited < 5_000; waited++) {
+        rig.pass(1);
+      }
+    }
+    rig.pass(1_990);
+    assertThat(told).containsExactly("wanted");
+
+    rig.pass(20);
+    assertThat(told).containsExactly("wanted", "WRITE_UNKNOWN");
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TurnsTest {
@@ -39,6 +40,21 @@ class TurnsTest {
     assertThat(owner.isOwned()).isTrue();
     rig.pass(1);
     assertThat(losses).containsExactly(Loss.TAKEN_HERE);
+  }
+
+  @Test
+  void takesAreServedInOrderAndBeforeAnyWait() {
+    Holding owner = rig.hold("p", 1);
+    var wait = rig.activate("p", Claim.WAIT);
+    var takes = Stream.generate(() -> rig.activate("p", Claim.TAKE)).limit(3).toList();
+
+    for (var next : Stream.concat(takes.stream(), Stream.of(wait)).toList()) {
+      owner.release(new Rig.Result<>());
+      rig.next(RELEASE).succeed();
+      rig.next(ACTIVATE).grant(owner.epoch() + 1);
+      assertThat(next.value).isNotNull();
+      owner = next.value;
+    }
   }
 
   @Test
