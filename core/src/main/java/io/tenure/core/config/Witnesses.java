@@ -130,7 +130,18 @@ public final class Witnesses {
   /** On the leader, at each renewal of standing. */
   void tick() {
     keepWatch();
+    if (isRetired()) {
+      told.clear();
+    }
     review();
+  }
+
+  /** It may still have records, but asks for no standing. So it keeps in touch by telling. */
+  private boolean isRetired() {
+    Configuration configuration = parts.held().get();
+    return Seats.of(configuration, parts.clusterId()) == null
+        && configuration.getSeatsList().stream()
+            .anyMatch(seat -> seat.getClusterId() == parts.clusterId());
   }
 
   /** On the leader: names its present watch. */
@@ -216,6 +227,9 @@ public final class Witnesses {
                 kept -> {
                   telling.remove(witness);
                   told.put(witness, now);
+                  if (isRetired()) {
+                    contacts.put(witness, new Contact(now.watch(), parts.nowNanos()));
+                  }
                   tell.request();
                 },
                 triedAtNextTick -> telling.remove(witness));

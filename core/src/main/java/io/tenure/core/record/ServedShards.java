@@ -111,10 +111,10 @@ public final class ServedShards {
   <R extends Message> Async<R> forwardUnwatched(
       ShardId shard, boolean forwarded, Message request, Class<R> replyType, int timeoutMs) {
     Address address = shards.primaryAddress(shard);
-    if (address == null) {
+    if (address == null || address.equals(ports.self().address())) {
       throw Refusals.unavailable(shards.whyUnavailable(shard));
     }
-    if (forwarded || address.equals(ports.self().address())) {
+    if (forwarded) {
       throw Refusals.unavailable("shard " + shard + " is changing its primary");
     }
     return messenger.call(address, request, replyType, TimeUnit.MILLISECONDS.toNanos(timeoutMs));

@@ -8,11 +8,13 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Change;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +69,29 @@ class SplitOverARackTest {
     assertThat(grantedAfterARebuild()).map(large::equals).hasSameSizeAs(IDS).containsOnly(true);
   }
 
+  @Test
+  void withoutItsRackMateASubstituteIsLostAndAClaimIsToldSo() {
+    build("sword");
+    withholdPagesAfter(0);
+    standIn(true);
+    group.host("a/h1").disk().wipe();
+    rebuild();
+    group.change("a", new Change.KeepOlder("a", group.host("a/h4").get().controller().clusterId()));
+    world.runFor(ofSeconds(10));
+
+    var reasons = new ArrayList<String>();
+    SimClient next = group.client("a");
+    IDS.forEach(
+        id ->
+            next.activate("inventory", id, Claim.FAIL)
+                .whenDone(
+                    held -> assertThat(Stage.text(held)).isEqualTo("sword"),
+                    refusal -> reasons.add(refusal.reason())));
+    world.runFor(ofSeconds(30));
+
+    assertThat(reasons).isNotEmpty().allMatch(reason -> reason.contains("LOST: no surviving disk"));
+  }
+
   /** The hosts that will be lost answer only so many requests for each shard. Counts them. */
   private Map<Long, Integer> withholdPagesAfter(int pages) {
     var asked = new HashMap<Long, Integer>();
@@ -107,7 +132,7 @@ class SplitOverARackTest {
     world.runFor(ofSeconds(6));
   }
 
-  private List<String> grantedAfterARebuild() {
+  private void rebuild() {
     Machine<Node> first = group.host("a/h1");
     List<String> lost = List.of("h2", "h3");
     lost.forEach(name -> group.host("a/" + name).powerOff());
@@ -117,7 +142,10 @@ class SplitOverARackTest {
     world.await(group.persist(() -> first.get().controller().recover(lost, true)));
     List.of("r2", "r3").forEach(rack -> group.addHost("a", Map.of("rack", rack)).start());
     world.runFor(ofMinutes(2));
+  }
 
+  private List<String> grantedAfterARebuild() {
+    rebuild();
     var granted = new HashMap<String, String>();
     SimClient next = group.client("a");
     IDS.forEach(

@@ -167,6 +167,19 @@ class UnknownToTheSurvivorTest {
   }
 
   @Test
+  void theOthersKeepTrackOfARetiredClusterToo() {
+    var stage = Stage.of("a", "b", "c");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    stage.retire("b", "a", "b");
+    stage.run(30);
+
+    rebuildFrom(stage, survivor);
+
+    assertThat(stage.group.configurations().latest().getRebuilds(0).getOlderTablesList()).isEmpty();
+    assertThat(survivor.get().shards().unavailable()).isEmpty();
+  }
+
+  @Test
   void andTellsOfAChangeDuringThatCut() {
     var stage = Stage.of("a", "b");
     Machine<Node> survivor = stage.group.host("a/h3");

@@ -12,6 +12,7 @@ import io.tenure.sim.world.Machine;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster a is rebuilt beside one that has no hosts for a class. */
 class UnopenedShardTest {
@@ -26,11 +27,38 @@ class UnopenedShardTest {
   void aShardThatNeverOpenedHoldsNothingUp() {
     addClassThatOnlyACanPlace();
     stage.put("a", "mail", "p", "letter");
-    rebuild();
+    rebuild("a");
 
     assertThat(stage.get("a", "mail", "p")).isEqualTo("letter");
     stage.put("a", "mail", "fresh", "card");
     stage.awaitHandover("a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rebuild-waits-for-small-heir: nobody answers for the seat that it inherited",
+      withExceptions = AssertionError.class)
+  void norDoesOneWhoseClusterHasInheritedASeat() {
+    addClassThatOnlyACanPlace();
+    stage.put("a", "mail", "p", "letter");
+    stage.retire("a", "c", "b");
+    stage.run(30);
+    rebuild("a");
+
+    assertThat(stage.shown("a", "mail", "p")).isEqualTo("letter");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rebuild-waits-for-small-heir: it may have forgotten a term",
+      withExceptions = AssertionError.class)
+  void norOneWhoseClusterWasRebuiltItself() {
+    addClassThatOnlyACanPlace();
+    stage.put("a", "mail", "p", "letter");
+    rebuild("b");
+    rebuild("a");
+
+    assertThat(stage.shown("a", "mail", "p")).isEqualTo("letter");
   }
 
   @Test
@@ -42,7 +70,7 @@ class UnopenedShardTest {
     stage.group.hosts("b").forEach(Machine::powerOff);
     stage.group.hosts("b").forEach(Machine::start);
     stage.run(10);
-    rebuild();
+    rebuild("a");
 
     assertThat(stage.refusal(stage.client("a").activate("inventory", "p", Claim.FAIL)))
         .isIn(ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN);
@@ -60,18 +88,18 @@ class UnopenedShardTest {
     stage.run(10);
   }
 
-  private void rebuild() {
-    Machine<Node> survivor = stage.group.host("a/h3");
-    List<Machine<Node>> lost = List.of(stage.group.host("a/h1"), stage.group.host("a/h2"));
-    stage.group.hosts("a").forEach(Machine::powerOff);
+  private void rebuild(String cluster) {
+    Machine<Node> survivor = stage.group.host(cluster + "/h3");
+    List<Machine<Node>> lost = stage.group.hosts(cluster).subList(0, 2);
+    stage.group.hosts(cluster).forEach(Machine::powerOff);
     lost.forEach(host -> host.disk().wipe());
     survivor.start();
     stage.run(3);
     stage.await(
         stage.group.persist(() -> survivor.get().controller().recover(List.of("h1", "h2"), true)));
     lost.forEach(Machine::start);
-    stage.killClient("a");
-    stage.client("a");
+    stage.killClient(cluster);
+    stage.client(cluster);
     stage.run(40);
   }
 }
