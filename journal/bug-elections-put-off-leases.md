@@ -9,7 +9,7 @@ Known as K27, from the model that listed the promises.
 **Fix.** A majority of the voters notes each renewal, and the leader asks a majority before an expiry. The same change mends
 [starved-rack-evicts](bug-starved-rack-evicts.md).
 
-**Left.** The clocks are in memory. A voter counts from its own start or appointment, so [a session lasts](bug-restarting-voters-keep-dead-session.md) while most voters keep restarting within each 11 s.
+The clocks are in memory, so [restarts did the same](bug-restarting-voters-keep-dead-session.md) until that was mended too.
 
 **Cost.** See that entry.
 

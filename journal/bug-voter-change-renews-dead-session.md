@@ -6,7 +6,7 @@
 
 **Cause.** Every voter began its clocks again at any change of voters, lest a majority of the new set miss the majority that had noted a renewal.
 
-**Fix.** A voter does so only if that can happen. Three of five always meet a majority of six, and two of three one of four, so a replacement moves nothing. Shrinking from five voters to three still does.
+**Fix.** A voter does so only if that can happen. Three of five always meet a majority of six, and two of three one of four, so a replacement moves nothing. Shrinking from five voters to three [needed more](bug-shrink-renews-dead-session.md).
 A new voter counts from when it knows its appointment to be committed.
 
 **Cost.** None.

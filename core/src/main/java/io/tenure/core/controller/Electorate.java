@@ -9,6 +9,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.VoterId;
+import io.tenure.core.wire.VoterRun;
 import io.tenure.core.wire.VoterView;
 import io.tenure.core.work.Timings;
 import java.util.HashMap;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +35,34 @@ public final class Electorate {
   private final Roster roster;
   private int starts;
   private List<VoterId> voters = List.of();
-  private long sinceNanos;
+  private final Overlap ofMajority = new Overlap(Electorate::majorityOf);
+  private final Overlap ofAll = new Overlap(count -> count);
+  private long unchangedSinceNanos;
+  private Runnable startListener = () -> {};
 
   /** Whether this voter's appointment is known to be committed. */
   private boolean seated;
 
-  /** The most voters that there may have been since {@link #sinceNanos}. */
-  private int most;
+  /** Since when a quorum of the present voters meets every majority that there has been. */
+  private static final class Overlap {
+    final IntUnaryOperator quorumOf;
+    long sinceNanos;
+
+    /** The most voters that there may have been since then. */
+    int most;
+
+    Overlap(IntUnaryOperator quorumOf) {
+      this.quorumOf = quorumOf;
+    }
+
+    void follow(int atMost, int current, boolean afresh, long now) {
+      most = Math.max(most, atMost);
+      if (afresh || majorityOf(most) + quorumOf.applyAsInt(current) <= most) {
+        most = current;
+        sinceNanos = now;
+      }
+    }
+  }
 
   Electorate(Scheduler scheduler, Messenger messenger, Consensus consensus, Roster roster) {
     this.scheduler = scheduler;
@@ -62,25 +86,51 @@ public final class Electorate {
    * it could miss a majority of the last {@link #view}. So replacing a voter does not move it.
    */
   public long sinceNanos() {
-    return sinceNanos;
+    return ofMajority.sinceNanos;
+  }
+
+  /** The same for the word of all voters, which going from five to three does not move either. */
+  public long sinceIfAllNanos() {
+    return ofAll.sinceNanos;
+  }
+
+  /** From when this voter has voted with just those of the last {@link #view}. */
+  public long unchangedSinceNanos() {
+    return unchangedSinceNanos;
+  }
+
+  /** Told when this host has begun to vote, and has a {@link #view}. */
+  public void onStart(Runnable listener) {
+    startListener = listener;
   }
 
   private void follow(List<VoterId> current) {
     long added = current.stream().filter(voter -> !voters.contains(voter)).count();
     // If several changes have come at once, the additions may all have been first.
-    most = Math.max(most, voters.size() + (int) added);
-    voters = current;
+    int atMost = voters.size() + (int) added;
+    long now = scheduler.nowNanos();
     boolean restarted = consensus.starts() != starts;
-    if (restarted || !seated || majorityOf(most) + majorityOf(current.size()) <= most) {
-      starts = consensus.starts();
-      seated = (seated && !restarted) || !consensus.changingVoters();
-      most = current.size();
-      sinceNanos = scheduler.nowNanos();
+    boolean afresh = restarted || !seated;
+    ofMajority.follow(atMost, current.size(), afresh, now);
+    ofAll.follow(atMost, current.size(), afresh, now);
+    if (afresh || !current.equals(voters)) {
+      unchangedSinceNanos = now;
+    }
+    voters = current;
+    starts = consensus.starts();
+    seated = !afresh || !consensus.changingVoters();
+    if (restarted) {
+      startListener.run();
     }
   }
 
   private static int majorityOf(int count) {
     return count / 2 + 1;
+  }
+
+  /** The latest run that this host knows of each voter that has restarted. It needs no log. */
+  public List<VoterRun> runs() {
+    return consensus.runs();
   }
 
   /** Whether this voter leads, or has just heard from a leader that has taken office. */
@@ -107,13 +157,11 @@ public final class Electorate {
     Function<A, Async<Done>> count =
         answer -> {
           VoterView view = viewOf.apply(answer);
-          Map<Long, A> bySerial =
-              alike.computeIfAbsent(
-                  view.toBuilder().clearSerial().build(), _ -> new LinkedHashMap<>());
+          VoterView shared = view.toBuilder().clearSerial().build();
+          Map<Long, A> bySerial = alike.computeIfAbsent(shared, _ -> new LinkedHashMap<>());
           bySerial.put(view.getSerial(), answer);
-          int needed = majorityOf(view.getVotersCount());
-          if (bySerial.size() >= needed) {
-            onMajority.accept(new Majority<>(List.copyOf(bySerial.values()), needed));
+          if (bySerial.size() >= majorityOf(view.getVotersCount())) {
+            onMajority.accept(new Majority<>(shared, List.copyOf(bySerial.values())));
           }
           return Async.DONE;
         };
@@ -125,8 +173,21 @@ public final class Electorate {
         .map(_ -> Done.DONE);
   }
 
-  /** Answers of voters that agree on who votes, of which any {@code needed} are a majority. */
-  public record Majority<A>(List<A> answers, int needed) {}
+  /** Answers of voters that agree on who votes, and are a majority or more. */
+  public record Majority<A>(VoterView view, List<A> answers) {
+    /** The most that a majority of the voters have each said. */
+    public long atLeast(ToLongFunction<A> figure) {
+      long[] rising = answers.stream().mapToLong(figure).sorted().toArray();
+      return rising[rising.length - majorityOf(view.getVotersCount())];
+    }
+
+    /** The most that every voter has said; 0 if one has not answered. */
+    public long allAtLeast(ToLongFunction<A> figure) {
+      return answers.size() < view.getVotersCount()
+          ? 0
+          : answers.stream().mapToLong(figure).min().orElseThrow();
+    }
+  }
 
   private List<Address> addresses() {
     return consensus.serial() != 0

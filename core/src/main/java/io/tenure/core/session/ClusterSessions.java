@@ -60,7 +60,7 @@ public final class ClusterSessions implements Sessions {
     this.messenger = messenger;
     this.controller = controller;
     this.group = group;
-    lastHeard = new LastHeard(ports.scheduler());
+    lastHeard = new LastHeard(ports.scheduler(), controller::position);
     table = new SessionTable(lastHeard);
     witnesses = new Witnesses(ports, settings, messenger, controller, lastHeard, this::ownLease);
     commit =

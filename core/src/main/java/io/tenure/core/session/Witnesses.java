@@ -47,6 +47,7 @@ final class Witnesses {
   private final LastHeard lastHeard;
   private final Function<SessionRenewal, Lease> ownLease;
   private final long outwaitNanos;
+  private final Recollection recollection;
   private final Paced notes;
   private SessionPoll.Builder toNote = SessionPoll.newBuilder();
   private Async<Done> noted = new Async<>();
@@ -69,6 +70,9 @@ final class Witnesses {
     this.ownLease = ownLease;
     electorate = controller.electorate();
     outwaitNanos = Settings.outwaitNanos(settings.sessionTtl());
+    recollection =
+        new Recollection(ports.scheduler(), electorate, lastHeard, outwaitNanos, this::inForce);
+    electorate.onStart(recollection::begin);
     notes = new Paced(ports.scheduler(), this::sendNotes);
     controller.onUpgrade(this::inForce);
     messenger.serve(
@@ -125,14 +129,16 @@ final class Witnesses {
               long enough = outwaitNanos + ports.scheduler().nowNanos() - askedNanos;
               onLapsed.accept(
                   IntStream.range(0, sessions.size())
-                      .filter(at -> agreeing(majority.answers(), at, enough) >= majority.needed())
+                      .filter(at -> silentNanos(majority, at) >= enough)
                       .mapToObj(sessions::get)
                       .toList());
             });
   }
 
-  private static long agreeing(List<SessionTestimony> answers, int at, long silentNanos) {
-    return answers.stream().filter(answer -> answer.getSilentNanos(at) >= silentNanos).count();
+  private static long silentNanos(Electorate.Majority<SessionTestimony> majority, int at) {
+    return Math.max(
+        majority.atLeast(answer -> answer.getSilentNanos(at)),
+        majority.allAtLeast(answer -> answer.getSilentIfAllNanos(at)));
   }
 
   private void sendNotes() {
@@ -151,7 +157,8 @@ final class Witnesses {
 
   /**
    * The leader proves by Raft that its view is current. So a voter needs no log for this, and
-   * counts while it is still catching up.
+   * counts while it is still catching up. It gives the runs that it knows itself, on which a {@link
+   * Recollection} relies.
    */
   private SessionTestimony takeNotes(SessionPoll poll) {
     VoterId self =
@@ -161,7 +168,11 @@ final class Witnesses {
             .orElseThrow(this::noVoter);
     poll.getRenewedList().forEach(lastHeard::renewed);
     return SessionTestimony.newBuilder()
-        .setView(poll.getView().toBuilder().setSerial(self.getSerial()))
+        .setView(
+            poll.getView().toBuilder()
+                .setSerial(self.getSerial())
+                .clearRuns()
+                .addAllRuns(electorate.runs()))
         .build();
   }
 
@@ -200,12 +211,20 @@ final class Witnesses {
       lastHeard.renewed(session);
     }
     for (long session : poll.getOverdueList()) {
-      testimony.addSilentNanos(
-          Math.min(
-              lastHeard.silentNanos(session, electorate.sinceNanos()),
-              lastHeard.silentNanos(session, inForceSinceNanos)));
+      testimony
+          .addSilentNanos(silentNanos(session, electorate.sinceNanos()))
+          .addSilentIfAllNanos(silentNanos(session, electorate.sinceIfAllNanos()))
+          .addSilentAmongTheseNanos(silentNanos(session, electorate.unchangedSinceNanos()));
     }
     return testimony.build();
+  }
+
+  private long silentNanos(long session, long sinceNanos) {
+    long witnessed =
+        Math.min(
+            lastHeard.silentNanos(session, sinceNanos),
+            lastHeard.silentNanos(session, inForceSinceNanos));
+    return Math.max(witnessed, recollection.silentNanos(session));
   }
 
   /** A lease depends on the session, its revocations and the configuration. */

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.sim.group.SimClient;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the leader waits for, while the leader keeps changing. */
 class ElectionsTest {
@@ -59,9 +58,6 @@ class ElectionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "restarting-voters-keep-dead-session: each counts the lease from its own start",
-      withExceptions = AssertionError.class)
   void soItDoesThoughTheVotersKeepRestarting() {
     Rig rig = Rig.of(3, 3, 8, BY_RACK);
     SimClient client = rig.group.client("use");

@@ -29,7 +29,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionsTest {
   private final SimGroup group = SimGroup.serving(1, List.of("use", "deu", "jpn"), "aus");
@@ -155,9 +154,6 @@ class SessionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "shrink-renews-dead-session: going from five voters to three restarts every lease",
-      withExceptions = AssertionError.class)
   void norDoesLosingTwoOfFive() {
     growTo(5);
     renew();
@@ -167,7 +163,53 @@ class SessionsTest {
         .toList()
         .forEach(Machine::powerOff);
 
-    world.runFor(ofSeconds(13));
+    world.runFor(ofMillis(10_900));
+    assertThat(sessions.live(session)).isNotNull();
+    world.runFor(ofMillis(2_100));
+    assertThat(sessions.live(session)).isNull();
+  }
+
+  @Test
+  void aRenewalThatOneOfTheThreeWhoAreLeftNotedIsOutwaited() {
+    growTo(5);
+    Machine<Node> leader = host(true);
+    List<Machine<Node>> others =
+        group.hosts("use").stream().filter(h -> !h.equals(follower) && !h.equals(leader)).toList();
+    world.runFor(ofSeconds(4));
+    var unheard =
+        world
+            .network()
+            .drop(
+                flight ->
+                    flight.body() instanceof SessionPoll
+                        && (flight.to().equals(follower) || flight.to().equals(others.get(2))));
+    renew();
+    unheard.heal();
+    leader.powerOff();
+    others.getFirst().powerOff();
+
+    world.runFor(ofMillis(10_900));
+    assertThat(sessions.live(session)).isNotNull();
+    world.runFor(ofMillis(2_100));
+    assertThat(sessions.live(session)).isNull();
+  }
+
+  @Test
+  void aVoterThatRestartsLearnsOfARenewalThatItForgot() {
+    Machine<Node> leader = host(true);
+    Machine<Node> forgetful = anotherVoter();
+    world.runFor(ofSeconds(6));
+    var unheard =
+        world.network().drop(f -> f.body() instanceof SessionPoll && f.to().equals(follower));
+    renew();
+    unheard.heal();
+    forgetful.restart();
+    world.runFor(ofSeconds(3));
+    leader.powerOff();
+
+    world.runFor(ofMillis(7_900));
+    assertThat(sessions.live(session)).isNotNull();
+    world.runFor(ofMillis(500));
     assertThat(sessions.live(session)).isNull();
   }
 

@@ -163,6 +163,10 @@ public final class Consensus {
     return member == null || member.changingVoters();
   }
 
+  public List<VoterRun> runs() {
+    return runs.all();
+  }
+
   /** How often this process has begun to vote. A clone may have had its place in between. */
   public int starts() {
     return starts;
