@@ -10,8 +10,10 @@ import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Head;
 import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.IfOwned;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ record Home(
         served,
         seat,
         claim,
+        () -> ending(served, claim),
         (ifOwned, waited) ->
             records.current(
                 served,
@@ -67,6 +70,19 @@ record Home(
                   return outcome(
                       record, grant(record, claim, ifOwned, firstHome, transfer), waited);
                 }));
+  }
+
+  /** Whether it was withdrawn, or its session has ended. Any other refusal may pass. */
+  private @Nullable Refusal ending(ServedShard served, Activate claim) {
+    try {
+      if (!Announcements.isPrefetch(claim)) {
+        grants.requireOpen(served, claim);
+        grants.admit(claim.getSession());
+      }
+      return null;
+    } catch (Refusal refusal) {
+      return refusal.code() == ErrorCode.UNAVAILABLE ? null : refusal;
+    }
   }
 
   private static Async<Visit> outcome(
@@ -103,6 +119,7 @@ record Home(
     Head head = record.head();
     if (waiters.hasClaimant(record.served(), record.seat(), record.id())
         && owners.of(record) == null) {
+      grants.requireOpen(record.served(), claim);
       waiters.requireTurn(record.served(), record.seat(), claim);
     }
     return head.getKind() == Head.Kind.HELD

@@ -22,14 +22,15 @@ import org.jspecify.annotations.Nullable;
  * The claimants that wait for owned objects, in a line for each. Only the first in a line tries
  * again: when the owner lets go, and now and then, to remind the owner and to notice its death.
  *
- * <p>A new {@code take} goes to the front, but passes no take that has met an owner. One that has
- * only met kept places is passed, or withdrawn takes could keep a free object from all who follow.
+ * <p>A new {@code take} goes to the front, but passes no take that has met an owner.
  *
  * <p>A prefetch stands behind every claimant. All prefetches look alike, so the latest takes the
  * place of the one before, as a repeat does.
  *
  * <p>Nothing here can see that a claimant at another seat has withdrawn or died. So it is sent away
- * after a short stint, or once the object is free, and its place is kept while it asks again.
+ * after a short stint, or once the object is free, and its place is kept while it asks again. That
+ * is only for one that has met an owner: claims that are withdrawn one after another would
+ * otherwise each wait behind the place of the last, and keep a free object from everyone.
  *
  * <p>The line moves with its object. Were those who follow to queue again, the farthest would
  * always come last, or after the object had left once more.
@@ -64,6 +65,11 @@ public final class Waiters {
     Async<T> run(IfOwned ifOwned, boolean waited);
   }
 
+  /** Why a claim is over, though nobody has told the line; null while it is not. */
+  public interface Ending {
+    @Nullable Refusal reason();
+  }
+
   private record Name(int table, int seat, String id) {}
 
   public Waiters(Scheduler scheduler) {
@@ -71,8 +77,9 @@ public final class Waiters {
   }
 
   /** Tries at once, and then as the claim's {@code ifOwned} and {@code waitMs} say. */
-  public <T> Async<T> claim(ServedShard served, int seat, Activate claim, Attempt<T> attempt) {
-    return claim(served, seat, claim, attempt, null);
+  public <T> Async<T> claim(
+      ServedShard served, int seat, Activate claim, Ending ending, Attempt<T> attempt) {
+    return claim(served, seat, claim, attempt, null, ending);
   }
 
   /**
@@ -83,6 +90,16 @@ public final class Waiters {
    */
   public <T> Async<T> claim(
       ServedShard served, int seat, Activate claim, Attempt<T> attempt, @Nullable T askAgain) {
+    return claim(served, seat, claim, attempt, askAgain, () -> null);
+  }
+
+  private <T> Async<T> claim(
+      ServedShard served,
+      int seat,
+      Activate claim,
+      Attempt<T> attempt,
+      @Nullable T askAgain,
+      Ending ending) {
     var name = new Name(served.table(), seat, claim.getId());
     if (claim.getIfOwned() == IfOwned.FAIL) {
       return lastTry(attempt, false);
@@ -98,7 +115,7 @@ public final class Waiters {
             },
             refusal -> {
               if (refusal.code() == ErrorCode.OWNED) {
-                return join(name, claim, attempt, askAgain, refusal);
+                return join(name, claim, attempt, askAgain, ending, refusal);
               }
               vacate(name, claim);
               throw refusal;
@@ -212,7 +229,12 @@ public final class Waiters {
   }
 
   private <T> Async<T> join(
-      Name name, Activate claim, Attempt<T> attempt, @Nullable T askAgain, Refusal owned) {
+      Name name,
+      Activate claim,
+      Attempt<T> attempt,
+      @Nullable T askAgain,
+      Ending ending,
+      Refusal owned) {
     Line line = lines.computeIfAbsent(name, Line::new);
     // A repeat takes the place of the call that it repeats.
     Waiter<?> earlier = line.placeOf(claim);
@@ -221,6 +243,7 @@ public final class Waiters {
       throw new Refusal(ErrorCode.OVERLOADED, "too many claimants are waiting already", 1_000);
     }
     var waiter = new Waiter<>(line, claim, attempt, askAgain);
+    waiter.ending = ending;
     waiter.metOwner = !owned.equals(behind) || (earlier != null && earlier.metOwner);
     waiting++;
     if (earlier != null) {
@@ -274,6 +297,7 @@ public final class Waiters {
         return;
       }
       poll.cancel();
+      List.copyOf(waiters).forEach(Waiter::leaveIfOver);
       if (waiters.isEmpty()) {
         lines.remove(name, this);
         return;
@@ -305,6 +329,7 @@ public final class Waiters {
     Scheduler.Timer deadline;
     Scheduler.Timer nudge = () -> {};
     @Nullable Async<T> trying;
+    Ending ending = () -> null;
     boolean outOfTime;
     boolean displaced;
     boolean metOwner;
@@ -378,9 +403,18 @@ public final class Waiters {
         finish(Async.refused(refusal));
         return;
       }
-      metOwner |= !refusal.equals(behind);
+      if (!refusal.equals(behind) && !Announcements.isPrefetch(claim)) {
+        line.waiters.forEach(each -> each.metOwner = true);
+      }
       if (outOfTime) {
         giveUp();
+      }
+    }
+
+    void leaveIfOver() {
+      Refusal reason = trying == null ? ending.reason() : null;
+      if (reason != null) {
+        finish(Async.refused(reason));
       }
     }
 
@@ -403,7 +437,7 @@ public final class Waiters {
     private void sendAway(T answer) {
       away = true;
       deadline.cancel();
-      deadline = scheduler.after(PLACE_KEPT_NANOS, this::lapse);
+      deadline = scheduler.after(metOwner ? PLACE_KEPT_NANOS : 0, this::lapse);
       result.complete(answer);
     }
 

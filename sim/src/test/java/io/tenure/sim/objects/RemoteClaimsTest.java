@@ -6,6 +6,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -17,6 +18,9 @@ import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -195,6 +199,51 @@ class RemoteClaimsTest {
     stage.await(stage.client("b").release(first.now()));
     stage.await(second);
     stage.group.check();
+  }
+
+  @Test
+  void waitsThatKeepBeingWithdrawnDoNotLockAFreeObject() {
+    Holding owner = stage.hold("a", "inventory", "p");
+    List<Response> answers = new ArrayList<>();
+    for (int second = 0; second < 8; second++) {
+      Activate.Builder wait = claim("b", IfOwned.WAIT).setRequest(3_000 + second);
+      send("b", wait);
+      stage.world.runFor(Duration.ofMillis(900));
+      answers.add(stage.await(send("b", wait.setWithdraw(true))));
+      if (second == 2) {
+        stage.await(stage.client("a").release(owner));
+      }
+    }
+
+    assertThat(answers).anyMatch(Response::hasGrant);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void waitsThatAreOverLeaveRoomInTheLine(boolean withdrawn) {
+    long patient = stage.holdDeaf("a", "inventory", "other").getSession();
+    long taker = stage.holdDeaf("a", "inventory", "another").getSession();
+    stage.holdDeaf("a", "inventory", "p");
+    send("a", claim("a", IfOwned.WAIT).setSession(patient));
+    stage.run(1);
+    List<Activate.Builder> waits =
+        IntStream.range(1, Limits.WAITERS)
+            .mapToObj(n -> claim("a", IfOwned.WAIT).setRequest(3_000 + n))
+            .toList();
+    waits.forEach(wait -> send("a", wait));
+    stage.run(1);
+    if (withdrawn) {
+      waits.forEach(wait -> stage.await(send("a", wait.setWithdraw(true))));
+    } else {
+      var session = SessionRef.newBuilder().setSession(waits.getFirst().getSession());
+      stage.raw("a", Request.newBuilder().setCloseSession(session));
+    }
+    stage.world.runFor(Duration.ofMillis(300));
+
+    Async<Response> take =
+        send("a", waits.getFirst().setWithdraw(false).setSession(taker).setIfOwned(IfOwned.TAKE));
+    stage.run(14);
+    assertThat(take.now().hasGrant()).isTrue();
   }
 
   private void assertStillOwns(Hold owner) {
