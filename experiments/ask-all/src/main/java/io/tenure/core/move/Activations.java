@@ -74,6 +74,7 @@ public record Activations(
         served,
         seat,
         claim,
+        () -> null,
         (ifOwned, waited) ->
             records
                 .current(
