@@ -6,8 +6,8 @@
 
 **Fix.** `RaftLoop` runs a task's body itself, through `Internals`, so an exception stops the host with 70 like any other. A wrapped one is thrown again.
 
-**Left.** The library starts a pre-vote or an election from inside another task, and those two small bodies still have its own catch. A failure of the disk there is fatal, as before.
+The library starts a pre-vote or an election from inside another task, and those two bodies keep its own catch. Each first notes its round and last sets a timer, so after every task `RaftLoop` stops the host if a round has no timer. The library has logged the cause.
 
 **Cost.** One use of reflection, which fails at start if the library changes.
 
-**Test.** `RaftMemberTest.anExceptionInOneOfTheLibrarysHandlersStopsTheHost`.
+**Test.** `RaftMemberTest.anExceptionInOneOfTheLibrarysHandlersStopsTheHost` and `soDoesOneAsAnElectionBegins`.

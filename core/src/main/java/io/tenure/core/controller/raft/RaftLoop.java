@@ -1,9 +1,11 @@
 package io.tenure.core.controller.raft;
 
-import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.CandidateState;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.PreVoteTimeoutTask;
 import io.microraft.impl.task.RaftNodeStatusAwareTask;
 import io.tenure.core.port.Ports;
 import io.tenure.core.work.Timings;
@@ -17,6 +19,8 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * MicroRaft's executor and clock, on the host's one thread. What the library's tasks cause runs
@@ -32,6 +36,10 @@ final class RaftLoop implements RaftNodeExecutor {
   private final Queue<Runnable> effects = new ArrayDeque<>();
   private final LongSupplier graceNanos;
   private BooleanSupplier nodeRuns = () -> false;
+  private Supplier<@Nullable CandidateState> preVote = () -> null;
+  private Supplier<@Nullable CandidateState> vote = () -> null;
+  private @Nullable CandidateState timedPreVote;
+  private @Nullable CandidateState timedVote;
 
   /** The library takes time zero for "long ago". */
   private long clockNanos = Duration.ofHours(1).toNanos();
@@ -47,7 +55,9 @@ final class RaftLoop implements RaftNodeExecutor {
   }
 
   /** Must come before the node's first task. */
-  void serve(RaftNode node) {
+  void serve(RaftNodeImpl node) {
+    preVote = () -> node.state().preCandidateState();
+    vote = () -> node.state().candidateState();
     nodeRuns =
         () ->
             node.getStatus() != RaftNodeStatus.INITIAL
@@ -103,8 +113,10 @@ final class RaftLoop implements RaftNodeExecutor {
       int term = log.ballot().getTerm();
       // The candidate's requests leave only then.
       emitAfterSync(() -> timeElection(term, nanos, task));
+      timedVote = vote.get();
     } else {
       ports.scheduler().after(nanos, () -> execute(task));
+      timedPreVote = task instanceof PreVoteTimeoutTask ? preVote.get() : timedPreVote;
     }
   }
 
@@ -137,6 +149,16 @@ final class RaftLoop implements RaftNodeExecutor {
     return graceNanos.getAsLong();
   }
 
+  /**
+   * The library begins a pre-vote or a vote inside a catch of its own. Each first notes the round
+   * and last sets its timer, so a round with no timer is one that failed.
+   */
+  private static void requireTimed(@Nullable CandidateState round, @Nullable CandidateState timed) {
+    if (round != null && !round.equals(timed)) {
+      throw new IllegalStateException("Raft failed as it began an election, and has logged why");
+    }
+  }
+
   private void run() {
     if (!running) {
       running = true;
@@ -147,6 +169,8 @@ final class RaftLoop implements RaftNodeExecutor {
         } else {
           next.run();
         }
+        requireTimed(preVote.get(), timedPreVote);
+        requireTimed(vote.get(), timedVote);
       }
       running = false;
     }

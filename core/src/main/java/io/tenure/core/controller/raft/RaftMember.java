@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One running MicroRaft node. Stepping down and calling an election early are not in the library's
- * interface, so this class, alone, uses its implementation.
+ * interface, so this class uses its implementation.
  */
 final class RaftMember {
   /** Snapshots must fall on multiples of this, or the library mislays the start of its log. */

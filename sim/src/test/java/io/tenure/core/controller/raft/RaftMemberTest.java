@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.microraft.impl.RaftNodeImpl;
 import io.tenure.core.port.Ports;
 import io.tenure.core.wire.ControlBatch;
 import io.tenure.core.wire.ControlEntry;
@@ -11,11 +12,15 @@ import io.tenure.core.wire.ControlImage;
 import io.tenure.core.wire.ControlMark;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.sim.world.World;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One new voter, and what its leader sends it. */
 final class RaftMemberTest {
@@ -88,6 +93,39 @@ final class RaftMemberTest {
 
     assertThatThrownBy(() -> receive(member, RaftEnvelope.newBuilder().setAppend(append)))
         .hasMessageContaining("AppendEntriesRequestHandler");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"preCandidate", "toCandidate"})
+  void soDoesOneAsAnElectionBegins(String step) throws ReflectiveOperationException {
+    RaftMember member = appoint();
+    Field node = RaftMember.class.getDeclaredField("node");
+    node.setAccessible(true);
+    Field dice = RaftNodeImpl.class.getDeclaredField("random");
+    dice.setAccessible(true);
+    dice.set(node.get(member), failingIn(step));
+    var granted = RaftEnvelope.newBuilder().setPreVoteGranted(true);
+
+    assertThatThrownBy(
+            () -> {
+              world.runFor(Duration.ofSeconds(3));
+              receive(member, granted);
+            })
+        .hasStackTraceContaining("as it began an election");
+  }
+
+  /** The library draws the timeout of an election as it begins one. */
+  private static Random failingIn(String method) {
+    return new Random(1) {
+      @Override
+      protected int next(int bits) {
+        if (StackWalker.getInstance()
+            .walk(all -> all.anyMatch(at -> at.getMethodName().equals(method)))) {
+          throw new IllegalStateException("a bug");
+        }
+        return super.next(bits);
+      }
+    };
   }
 
   private RaftMember appoint() {
