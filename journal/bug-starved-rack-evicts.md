@@ -17,9 +17,13 @@ the leader had added a voter, four of six were needed, and the newcomer had no l
 **A second cause.** That newcomer took minutes to get its log, and nothing could be committed meanwhile, so 26 seeds of 200 could not write. MicroRaft steps
 back by one entry for each refused append. A refusal now says where the log ends, and the leader goes straight there.
 
-**Still open.** The second tester of this fix, a model, stalled six real hosts for 1.3 s at a time and then stopped the leader's rack. The leases of 24, 20 and 24 of 24 owners ran out, on a crowded machine.
-With stalls of 0.9 s none did. That was not traced. A guess is that each poll takes two stalls, and all three voters that are left must agree in one.
+**Longer stalls.** The second tester of this fix, a model, stalled six real hosts for 1.3 s at a time and then stopped the leader's rack. The leases of 24, 20 and 24 of 24 owners ran out, on a crowded machine.
+With stalls of 0.9 s none did. The guess was that polls were too slow. In the simulator 7 seeds of 20 failed, all about 20 s after the loss, and their traces showed two other causes.
 
-**Cost.** A renewal sends each voter one more message, shared among all that come within 5 ms. A session expires about 0.1 s later.
+- The election took up to 17 s, and after 10 s the voters refused to renew. Another fix had made a host stop saving one session lease after its own lease ends, and renewals used the same check.
+  They need only the isolation limit: a majority of the voters is not cut from its controller. That left 1 seed of 20.
+- With a leader back, the voters abstained, but its answers took over 5 s and were thrown away. A renewal that has waited 1.5 s is now granted by the voters whether or not they hear a leader. None of 60 seeds then failed.
 
-**Tests.** `StarvedHostsTest.soItDoesWhateverTheTiming`, and in `SessionsTest` those that name the voters. `andWithTheLongestStallsThatArePromised` is expected to fail.
+**Cost.** A renewal sends each voter one more message, shared among all that come within 5 ms. A session expires about 0.1 s later. In a starved cluster more renewals come from the voters, and so without `wanted`.
+
+**Tests.** `StarvedHostsTest.soItDoesWhateverTheTiming`, and in `SessionsTest` those that name the voters. `andWithTheLongestStallsThatArePromised` failed before the last two changes.

@@ -190,7 +190,9 @@ public final class ClusterSessions implements Sessions {
     var renewal = SessionRenewal.newBuilder().setSession(session).setPrincipal(principal).build();
     Supplier<Async<Lease>> byLeader = () -> askLeader(renewal, Lease.class, this::renewHere);
     return witnesses.inForce()
-        ? new Renewal(ports.scheduler(), controller, byLeader, () -> witnesses.renew(renewal)).run()
+        ? new Renewal(
+                ports.scheduler(), controller, byLeader, urgent -> witnesses.renew(renewal, urgent))
+            .run()
         : byLeader.get();
   }
 
@@ -370,7 +372,8 @@ public final class ClusterSessions implements Sessions {
     }
     requirePrincipal(session, renewal.getPrincipal());
     requireSeat(session);
-    if (!group.maySave()) {
+    // A majority of the voters stands behind it, so this host's own lease may wait for an election.
+    if (group.savingLeftNanos() <= 0) {
       throw isolated();
     }
   }

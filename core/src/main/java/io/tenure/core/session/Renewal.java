@@ -21,10 +21,22 @@ final class Renewal {
   /** Besides any grace. If this host is cut off, its game server should soon try another. */
   private static final long WITHOUT_LEADER_NANOS = MILLISECONDS.toNanos(200);
 
+  /**
+   * Only grace lets a renewal last so long. The way through a leader then has too many stalls on
+   * it.
+   */
+  private static final long URGENT_NANOS =
+      Timings.RENEWAL_FORWARD_NANOS + Timings.RENEWAL_PATIENCE_NANOS;
+
+  interface Voters {
+    Async<Lease> renew(boolean urgent);
+  }
+
   private final Scheduler scheduler;
+  private final long beganNanos;
   private final Controller controller;
   private final Supplier<Async<Lease>> byLeader;
-  private final Supplier<Async<Lease>> byVoters;
+  private final Voters byVoters;
   private final Async<Lease> result = new Async<>();
   private @Nullable Address asked;
   private Scheduler.Timer nextPoll = () -> {};
@@ -36,11 +48,12 @@ final class Renewal {
       Scheduler scheduler,
       Controller controller,
       Supplier<Async<Lease>> byLeader,
-      Supplier<Async<Lease>> byVoters) {
+      Voters byVoters) {
     this.scheduler = scheduler;
     this.controller = controller;
     this.byLeader = byLeader;
     this.byVoters = byVoters;
+    beganNanos = scheduler.nowNanos();
   }
 
   Async<Lease> run() {
@@ -65,11 +78,16 @@ final class Renewal {
     }
   }
 
-  /** Voters abstain until they miss the leader themselves, and again once there is another. */
+  /**
+   * Unless it is urgent, voters abstain until they miss the leader themselves, and again once there
+   * is another.
+   */
   private void poll() {
     nextPoll.cancel();
     nextPoll = scheduler.after(Timings.RENEWAL_PATIENCE_NANOS, this::poll);
-    byVoters.get().whenDone(result::complete, abstained -> {});
+    byVoters
+        .renew(scheduler.nowNanos() - beganNanos >= URGENT_NANOS)
+        .whenDone(result::complete, abstained -> {});
     Address leader = controller.leader();
     if (givingUp != null && leader != null && !leader.equals(asked)) {
       givingUp.cancel();

@@ -105,8 +105,8 @@ final class Witnesses {
    * Renews with no leader. A voter whose log may change the answer gives none, so the one that has
    * applied most has missed nothing.
    */
-  Async<Lease> renew(SessionRenewal renewal) {
-    return firstMajority(SessionPoll.newBuilder().setRenewal(renewal).build())
+  Async<Lease> renew(SessionRenewal renewal, boolean urgent) {
+    return firstMajority(SessionPoll.newBuilder().setRenewal(renewal).setUrgent(urgent).build())
         .map(
             answers -> {
               ports.probe().count("session_renewed_by_voters");
@@ -195,7 +195,7 @@ final class Witnesses {
     }
     var testimony = SessionTestimony.newBuilder().setView(view).setPosition(controller.position());
     if (poll.hasRenewal()) {
-      if (electorate.hearsLeader()) {
+      if (electorate.hearsLeader() && !poll.getUrgent()) {
         // Only the leader knows of claimants, so the game server had better try another host.
         throw unavailable("the controller has a leader, which the host that asks does not reach");
       }

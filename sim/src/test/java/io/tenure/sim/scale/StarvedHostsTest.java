@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A starved host gets the processor only now and then, and then does all that was waiting. */
 class StarvedHostsTest {
@@ -106,9 +105,6 @@ class StarvedHostsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "starved-rack-evicts: with stalls of over a second, renewals still come too late",
-      withExceptions = AssertionError.class)
   void andWithTheLongestStallsThatArePromised() {
     for (long seed = 1; seed <= 20; seed++) {
       found(seed);
