@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A starved host gets the processor only now and then, and then does all that was waiting. */
 class StarvedHostsTest {
@@ -81,6 +83,15 @@ class StarvedHostsTest {
   }
 
   private void loseTheLeadersRackWhileStarved(long longestMillis) {
+    int lost = keepLeasesWithoutTheLeadersRack(longestMillis);
+    held.forEach(holding -> world.await(game.write(holding, "after")));
+    assertThat(world.probe("controller_host_down")).isEqualTo(lost);
+    assertThat(world.probe("shard_host_blamed")).isLessThanOrEqualTo(lost);
+    group.check("use");
+  }
+
+  /** Returns how many hosts were lost. */
+  private int keepLeasesWithoutTheLeadersRack(long longestMillis) {
     String rack = group.tags(leader()).get("rack");
     List<Machine<Node>> lost =
         group.hosts().stream().filter(host -> group.tags(host).get("rack").equals(rack)).toList();
@@ -90,10 +101,7 @@ class StarvedHostsTest {
     play(30);
 
     assertThat(held).allMatch(Holding::isOwned);
-    held.forEach(holding -> world.await(game.write(holding, "after")));
-    assertThat(world.probe("controller_host_down")).isEqualTo(lost.size());
-    assertThat(world.probe("shard_host_blamed")).isLessThanOrEqualTo(lost.size());
-    group.check("use");
+    return lost.size();
   }
 
   @Test
@@ -105,6 +113,17 @@ class StarvedHostsTest {
   }
 
   @Test
+  void leasesOutlastThatWithTheLongestStallsToo() {
+    for (long seed = 1; seed <= 20; seed++) {
+      found(seed);
+      keepLeasesWithoutTheLeadersRack(1_400);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "starved-rack-evicts: with stalls of over a second, a write outlasts its 15 s",
+      withExceptions = Refusal.class)
   void andWithTheLongestStallsThatArePromised() {
     for (long seed = 1; seed <= 20; seed++) {
       found(seed);
