@@ -220,10 +220,16 @@ class DecidingTest {
   @ValueSource(strings = {"a", "ab", "abc"})
   void aRecoveredControllerDoesNotStopTheGroup(String joined) {
     Rig rig = Rig.of(joined, "z");
+    long lostNanos = rig.world.nowNanos();
     recover(rig, "a");
     rig.converge();
-    // It first outwaits the standing that its lost hosts last asked for.
-    rig.world.runUntil(ofSeconds(25), () -> !rig.group("a").abstains());
+    if (joined.length() > 1) {
+      // Its lost hosts may only be cut off, so their last standing is outwaited first.
+      Duration sinceLost = Duration.ofNanos(rig.world.nowNanos() - lostNanos);
+      Duration left = ofSeconds(22).minus(sinceLost);
+      rig.world.runFor(left.isNegative() ? Duration.ZERO : left);
+    }
+    rig.world.runFor(ofSeconds(3));
     assertThat(rig.world.probe("configuration_vote_relearned")).isPositive();
     rig.change("z", add("z"));
     rig.converge();
