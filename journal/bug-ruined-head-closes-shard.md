@@ -15,6 +15,6 @@ On the disk the position stays among the gaps, so a host that is rolled back to 
 **Cost.** One hash for each ruin at each read of that shard. Past 1,024 ruins in a shard, the rest stay gaps.
 
 **What is left.** A replay that meets the damage has no digest, so it [drops the replica](bug-K12-one-bit-loses-shard.md). If all do so at once, [the shard is lost](bug-unnoticed-ruin-loses-shard.md).
-A ruined mark of the shard's own closes it until that record is [given up](bug-damaged-head-blocks-handover.md).
+A ruined mark of the shard's own [closed it](bug-ruined-mark-closes-shard.md).
 
 **Tests.** `DamagedStateTest.soIsOneWhoseHeadNoReplicaCanRead`, which was expected to fail, and `aMemberThatMissedARuinedRecord…`.

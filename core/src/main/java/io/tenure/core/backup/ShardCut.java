@@ -44,7 +44,15 @@ final class ShardCut implements ServedShard.Witness {
 
   /** The cut that an earlier primary left the shard keeping; zero if there is none. */
   static long inherited(ServedShard served) {
-    return served.read(MARK, CutMark.getDefaultInstance()).getCut();
+    try {
+      return served.read(MARK, CutMark.getDefaultInstance()).getCut();
+    } catch (Refusal damaged) {
+      // The backup fails, and never the game. No replica's sound mark may outlast that.
+      if (served.primary().remove(MARK).isDone()) {
+        throw damaged;
+      }
+      return 0;
+    }
   }
 
   /** Commits the mark, and so completes after every change that was begun before. */

@@ -26,6 +26,7 @@ public final class ServedShards {
   private final Controller controller;
   private final Group group;
   private final Shards shards;
+  private final RuinedPins ruinedPins;
   private final Long2ObjectMap<ServedShard> servedShards = new Long2ObjectOpenHashMap<>();
   private Consumer<ServedShard> openListener = _ -> {};
 
@@ -36,6 +37,7 @@ public final class ServedShards {
     this.controller = controller;
     this.group = group;
     this.shards = shards;
+    ruinedPins = new RuinedPins(new ConfigView(group, controller, ports.self().cluster()));
   }
 
   /** Told of each shard before anything is done with it here. It may refuse, as a read may. */
@@ -78,6 +80,7 @@ public final class ServedShards {
       if (primary == null) {
         return null;
       }
+      ruinedPins.requireSound(primary);
       var opened = new ServedShard(primary, ports.scheduler(), shards.givenUpIn(shard));
       openListener.accept(opened);
       servedShards.put(shard.packed(), opened);

@@ -11,8 +11,6 @@ import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.record.Key;
-import io.tenure.core.record.ServedShard;
-import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimGroup;
@@ -24,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that is damaged on every replica of cluster a is given up, and costs nothing else. */
 class RuinedRecordTest {
@@ -77,25 +74,37 @@ class RuinedRecordTest {
     assertThat(OTHERS).map(id -> stage.shown("b", "inventory", id)).containsOnly("kept");
   }
 
-  @Test
-  void aShardWhoseOwnMarkIsRuinedKeepsItsObjectsWhenThatIsGivenUp() {
-    ruinTheShardsMarks();
+  /** List 0 is the pin of the configuration, and list 1 that of a backup's cut. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aShardWhoseOwnMarkIsRuinedNeedsNoOperator(int list) {
+    save("inventory");
+    ruinMarks(list);
+    restartAll();
 
-    giveUp();
-    stage.run(Forgetting.OWNERS_STOP_SECONDS);
-    stage.awaitHandover("a");
-
+    assertThat(OTHERS).map(id -> stage.shown("a", "inventory", id)).containsOnly("kept");
+    stage.put("a", "inventory", "new", "made since");
+    stage.retire("b", "a", "b");
+    stage.awaitHandover("b");
+    stage.darken("a");
     assertTheOthersAreKept("inventory");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ruined-mark-closes-shard: its objects are UNAVAILABLE until the give-up",
-      withExceptions = AssertionError.class)
-  void andServesThemMeanwhile() {
-    ruinTheShardsMarks();
+  void inARetiredClusterThatMarkIsGivenUpAndItsObjectsAreKept() {
+    save("inventory");
+    SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
+    stage.retire("b", "a", "b");
+    stage.run(5);
+    ruinMarks(0);
+    restartAll();
 
-    assertThat(OTHERS).map(id -> stage.shown("a", "inventory", id)).containsOnly("kept");
+    giveUp();
+    stalled.heal();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("b");
+
+    assertTheOthersAreKept("inventory");
   }
 
   @Test
@@ -211,22 +220,19 @@ class RuinedRecordTest {
     stage.put("a", className, ID, "the latest state");
   }
 
-  /** A restart follows, since a primary that is serving has read its mark already. */
-  private void ruinTheShardsMarks() {
-    save("inventory");
+  /** Of every shard. The request's number is only there to be found on the disk. */
+  private void ruinMarks(int list) {
+    ByteString key = new Key(Key.Kind.MARK, 0, list, "").bytes();
     ByteString mark =
-        ShardMark.newBuilder()
-            .setVersion(1)
-            .setForgottenRequest(0x123456789abcL)
-            .build()
-            .toByteString();
+        ShardMark.newBuilder().setForgottenRequest(0x123456789abcL).build().toByteString();
     for (Machine<Node> host : stage.group.hosts("a")) {
-      host.get().shards().primaries().stream()
-          .filter(primary -> primary.shard().table() != ShardId.DIRECTORY)
-          .toList()
-          .forEach(primary -> stage.await(primary.mark(ServedShard.seatMark(0).bytes(), mark)));
+      List.copyOf(host.get().shards().primaries())
+          .forEach(primary -> stage.await(primary.mark(key, mark)));
     }
     ruin(mark);
+  }
+
+  private void restartAll() {
     stage.group.hosts("a").forEach(Machine::powerOff);
     stage.group.hosts("a").forEach(Machine::start);
     stage.run(30);
