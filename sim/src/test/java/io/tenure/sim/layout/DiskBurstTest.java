@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,40 @@ class DiskBurstTest {
                 .map(each -> each.recover(refusal -> Async.of(refusal.reason())))
                 .toList()));
 
+    assertThat(free.getMin()).isGreaterThan(BOUND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "copies-pass-freedisk: a new member takes its starting tail whatever its room",
+      withExceptions = AssertionError.class)
+  void andSoDoesOneThatIsUnderWayWhenASubstituteJoins() {
+    Rig spared = Rig.of(4, 4, 4, BY_RACK, RULE);
+    var small = spared.host("h4");
+    small.disk().capacity(512 * MIB);
+    small.disk().fillUntilFree(BOUND / 2);
+    small.restart();
+    spared.world.runFor(ofSeconds(30));
+    spared.settle().populate(60, 10);
+    assertThat(spared.loads()).doesNotContainKey("h4");
+    var held = new LinkedHashMap<Holding, SimClient>();
+    for (int object = 0; object < 60; object++) {
+      SimClient client = spared.group.client("use");
+      held.put(
+          spared.world.await(client.activate(Rig.CLASS, spared.id(object), Claim.WAIT)), client);
+    }
+    small.disk().fillUntilFree(BOUND + 30 * MIB);
+    spared.world.runFor(ofSeconds(3));
+    small.disk().watch(_ -> free.accept(small.disk().freeBytes()));
+    var state = ByteString.copyFrom(new byte[1 << 20]);
+
+    spared.host("h3").disk().latency(ofSeconds(30));
+    held.forEach((each, client) -> client.write(each, state).whenDone(_ -> {}, _ -> {}));
+    spared.world.runFor(ofSeconds(1).dividedBy(5));
+    spared.host("h3").kill();
+    spared.world.runFor(ofSeconds(10));
+
+    assertThat(free.getCount()).isPositive();
     assertThat(free.getMin()).isGreaterThan(BOUND);
   }
 
