@@ -21,5 +21,5 @@ since disks are also asked under a working primary.
 **Cost.** One more controller commit in each failover: 150 to 350 ms for a rack of a 40-host cluster, as measured when early terms
 went in. No format changes.
 
-**Tests.** `UnrecordedTermTest`, whose two cases both fail on 0.3.0; `SuccessionTest` for a stored early term; and the simulator's
+**Tests.** `UnrecordedTermTest`, whose two cases both fail on 0.3.0; `SuccessionTest` and `EarlyTermTest` for a stored early term; and the simulator's
 `SERVED_ONLY_IN_RECORDED_TERMS`, which the fixed range of seeds breaks on 0.3.0.
