@@ -14,6 +14,6 @@ A new primary's first sweep finds the notes.
 
 **Cost.** While a standby is dark, one more small commit for each protected write.
 
-**What is left.** A primary that stops between a change and the failure of its second copy [leaves no note](bug-standby-stays-stale.md). The object's next write mends that.
+**What was left.** A primary that stopped between a change and the failure of its second copy [left no note](bug-standby-stays-stale.md), so that way was taken after all.
 
 **Test.** `MissedCopyTest`.

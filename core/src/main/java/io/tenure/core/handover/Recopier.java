@@ -4,10 +4,12 @@ import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Custody;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Head;
@@ -15,20 +17,27 @@ import io.tenure.core.wire.KeeperList;
 import io.tenure.core.work.Memory;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 
 /**
- * A change waits for one standby. If the other missed it, this notes so in the record's head, and
- * sends it again once that standby answers. What a new primary finds, or what does not fit in
- * memory, is left to the {@link Housekeeper}.
+ * A change waits for one standby, and its head says that another may have missed it. This clears
+ * that note once all have it, and sends it again if need be. What a new primary finds, or what does
+ * not fit in memory, is left to the {@link Housekeeper}.
  */
 public final class Recopier {
   private static final long ROUND_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** Few, as their states may be large and nobody waits for them. */
   private static final int MOST_AT_ONCE = 4;
+
+  /** The notes of so long are cleared in one commit for each shard. */
+  private static final long CLEARING_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final int NOTE_BYTES = 200;
 
@@ -41,6 +50,11 @@ public final class Recopier {
   private final Set<Missed> missed = new LinkedHashSet<>();
   private final ArrayDeque<Missed> round = new ArrayDeque<>(0);
   private final Coalesced nextRound;
+  private final Coalesced nextClearing;
+
+  /** Each change that every standby has. */
+  private Map<ServedShard, Map<Key, Head>> copied = new LinkedHashMap<>();
+
   private int running;
 
   public Recopier(Ports ports, ConfigView configView, ClusterRpc rpc, SeatRecords records) {
@@ -49,26 +63,27 @@ public final class Recopier {
     this.rpc = rpc;
     this.records = records;
     nextRound = new Coalesced(ports.scheduler(), ROUND_NANOS, this::beginRound);
+    nextClearing = new Coalesced(ports.scheduler(), CLEARING_NANOS, this::clearAll);
     records.onChange(this::watch);
   }
 
   void note(ServedShard served, Key key, Head head) {
-    if (head.getMissed()) {
+    if (mayBeMissed(head)) {
       remember(new Missed(served, key));
     }
   }
 
+  /** A change is acknowledged before its head says that one standby has it. */
+  private static boolean mayBeMissed(Head head) {
+    return head.getMissed() || head.getUnconfirmed();
+  }
+
   private void watch(SeatRecord changed) {
-    var record = new Missed(changed.served(), changed.key());
-    long sequence = changed.head().getSequence();
-    changed
-        .onEveryStandby()
-        .whenDone(
-            _ -> {},
-            _ -> {
-              remember(record);
-              setMissed(record, sequence, true);
-            });
+    if (mayBeMissed(changed.head())) {
+      var record = new Missed(changed.served(), changed.key());
+      Head change = changed.head();
+      changed.onEveryStandby().whenDone(_ -> clearSoon(record, change), _ -> remember(record));
+    }
   }
 
   private void remember(Missed record) {
@@ -122,28 +137,79 @@ public final class Recopier {
             turn -> {
               Head head = turn.head();
               // A later list gets every record anyway.
-              if (!head.getMissed() || head.getList() != currentList(record).getIndex()) {
+              if (!mayBeMissed(head) || head.getList() != currentList(record).getIndex()) {
                 return Async.of(Async.DONE);
               }
               ports.probe().count("record_copied_again");
-              return Async.of(
-                  turn.copyAgain().then(_ -> setMissed(record, head.getSequence(), false)));
+              return Custody.secureIfShort(turn)
+                  .map(secure -> turn.copyAgain().then(_ -> clear(record, head)));
             })
-        .then(copied -> copied);
+        .then(sent -> sent);
   }
 
-  /** Unless there has been a later change, which has its own copies. */
-  private Async<Done> setMissed(Missed record, long sequence, boolean isMissed) {
+  private void clearSoon(Missed record, Head change) {
+    copied
+        .computeIfAbsent(record.served(), _ -> new LinkedHashMap<>())
+        .merge(record.key(), change, BinaryOperator.maxBy(Standby.COPY_ORDER));
+    nextClearing.request();
+  }
+
+  private void clearAll() {
+    Map<ServedShard, Map<Key, Head>> due = copied;
+    copied = new LinkedHashMap<>();
+    due.forEach(this::clearAll);
+  }
+
+  private void clearAll(ServedShard served, Map<Key, Head> changes) {
+    Async<Set<String>> left =
+        records.inBatch(
+            served,
+            batch -> {
+              changes.forEach(
+                  (key, change) ->
+                      batch.offer(
+                          key,
+                          turn -> {
+                            if (isNoted(turn.head(), change)) {
+                              batch.changeAtHome(turn, cleared(turn.head()));
+                            }
+                            return true;
+                          }));
+              return batch.commit();
+            });
+    left.whenDone(
+        ids -> clearAlone(served, changes, ids::contains),
+        _ -> clearAlone(served, changes, _ -> true));
+  }
+
+  private void clearAlone(ServedShard served, Map<Key, Head> changes, Predicate<String> ids) {
+    changes.forEach(
+        (key, change) -> {
+          if (served.serving() && ids.test(key.id())) {
+            var record = new Missed(served, key);
+            clear(record, change).whenDone(_ -> {}, _ -> remember(record));
+          }
+        });
+  }
+
+  private Async<Done> clear(Missed record, Head change) {
     return Async.attempt(
         () ->
             records.left(
                 record.served(),
                 record.key(),
                 turn ->
-                    turn.head().getKind() == Head.Kind.NONE
-                            || turn.head().getSequence() != sequence
-                            || turn.head().getUnconfirmed()
-                        ? Async.DONE
-                        : turn.changeAtHome(turn.head().toBuilder().setMissed(isMissed).build())));
+                    isNoted(turn.head(), change)
+                        ? turn.changeAtHome(cleared(turn.head()))
+                        : Async.DONE));
+  }
+
+  /** A later change has its own copies. */
+  private static boolean isNoted(Head head, Head change) {
+    return mayBeMissed(head) && Standby.COPY_ORDER.compare(head, change) == 0;
+  }
+
+  private static Head cleared(Head head) {
+    return head.toBuilder().clearMissed().clearUnconfirmed().build();
   }
 }

@@ -81,14 +81,13 @@ public record Mints(SeatRecords records, Grants grants) {
         });
   }
 
-  /** A first state is committed again: the first try may have reached too few replicas to count. */
   private Async<Grant.Builder> repeat(SeatRecord record, Mint call, Activate claim) {
     return grants
         .repeat(record, claim)
         .then(
             grant ->
                 call.hasState() && grant.getVersion() == 1
-                    ? record.change(record.head().toBuilder(), grant.getState()).map(saved -> grant)
+                    ? record.saveAgain(grant.getState()).map(saved -> grant)
                     : Grants.secured(record, grant));
   }
 

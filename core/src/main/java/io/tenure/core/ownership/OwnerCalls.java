@@ -57,9 +57,11 @@ public final class OwnerCalls {
           }
           requireMaySave();
           PrimaryHandle primary = served.primary();
-          // A repeat is committed again: the first try may have reached too few replicas to count.
           Head.Builder next = record.head().toBuilder().setVersion(version);
-          Async<Done> commit = record.change(next.setOwned(!write.getRelease()), write.getState());
+          Async<Done> commit =
+              repeat && record.head().getOwned() != write.getRelease()
+                  ? record.saveAgain(write.getState())
+                  : record.change(next.setOwned(!write.getRelease()), write.getState());
           return (write.getRelease() ? letGo(record, commit) : commit)
               .map(
                   done ->

@@ -1,5 +1,6 @@
 package io.tenure.core.record;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -17,6 +18,14 @@ public final class Custody {
   /** For a batch, which leaves any other record to be {@linkplain #secure secured} alone. */
   public static boolean isSecure(SeatRecord record) {
     return !record.head().getUnconfirmed() && record.served().primary().isFullyReplicated();
+  }
+
+  /**
+   * Whether committing the record again would add no copy here. A repeat must not do that for
+   * nothing: where a commit outlasts an attempt, none would ever be answered in time.
+   */
+  static boolean needsNoCommit(ServedShard served, ByteString key) {
+    return served.primary().isFullyReplicated(key) && !served.primary().isShort(key);
   }
 
   /**
@@ -43,7 +52,8 @@ public final class Custody {
   /** Completes once the record is on the full number of replicas. The turn must wait for it. */
   public static Async<Done> secure(SeatRecord record) {
     ServedShard served = record.served();
-    return record.head().getKind() == Head.Kind.NONE || served.primary().isFullyReplicated()
+    return record.head().getKind() == Head.Kind.NONE
+            || served.primary().isFullyReplicated(record.keyBytes())
         ? served.confirm()
         : Refusals.harmless(
             served.commit(record.keyBytes(), record.head(), record.body(Memory.Use.ARRIVING)));

@@ -157,8 +157,7 @@ public final class RecordBatch {
     left.addAll(notCopied);
     for (Change change : changes) {
       if (!notCopied.contains(change.record().id())) {
-        keys.amend(
-            change.record().keyBytes(), change.next().toBuilder().clearUnconfirmed().build());
+        keys.amend(change.record().keyBytes(), change.record().confirmed(change.next()));
       }
     }
     return keys.commit();

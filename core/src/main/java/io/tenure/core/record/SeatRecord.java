@@ -38,6 +38,8 @@ public final class SeatRecord {
     RESTORE
   }
 
+  private record Copies(long sequence, Async<?> all) {}
+
   private final ConfigView configView;
   private final ClusterRpc rpc;
   private final ServedShard served;
@@ -48,7 +50,7 @@ public final class SeatRecord {
   private Async<Done> lastChange = Async.DONE;
   private @Nullable Permit permit;
   private @Nullable ByteString heldBody;
-  private Async<?> onEveryStandby = Async.DONE;
+  private @Nullable Copies copies;
   private boolean carried;
   private boolean changed;
   private boolean confirmationUnsaved;
@@ -179,6 +181,18 @@ public final class SeatRecord {
     return replicate(served.commit(keyBytes, next, body), next, body);
   }
 
+  /** For a repeat, whose first try may have reached too few replicas to count. */
+  public Async<Done> saveAgain(ByteString body) {
+    return isSavedAtHome() && !head.getUnconfirmed() ? confirm() : change(head.toBuilder(), body);
+  }
+
+  /** Whether a change to nothing would leave this cluster's copies as they are. */
+  private boolean isSavedAtHome() {
+    return head.getList() == listFor(head.toBuilder()).getIndex()
+        && head.getReadByCount() == 0
+        && Custody.needsNoCommit(served, keyBytes);
+  }
+
   /** Commits a new head over the state that is there. */
   public Async<Done> changeHead(Head.Builder draft) {
     if (head.getKind() == Head.Kind.NONE) {
@@ -203,13 +217,23 @@ public final class SeatRecord {
     return lastChange;
   }
 
-  /** Refused if some standby may have missed the last change of this turn. */
+  /** Refused unless this turn has brought the last change to every standby. */
   public Async<?> onEveryStandby() {
-    return onEveryStandby;
+    return copies != null && copies.sequence() == head.getSequence()
+        ? copies.all()
+        : Async.refused(Refusals.unavailable("the change was not sent"));
   }
 
   void willBeOnEveryStandby(Async<?> copied) {
-    onEveryStandby = copied;
+    copies = new Copies(head.getSequence(), copied);
+  }
+
+  /**
+   * The head once a standby has the last change. Until all do it says so, or a primary that stopped
+   * meanwhile would leave the next one no sign of it.
+   */
+  Head confirmed(Head sent) {
+    return sent.toBuilder().clearUnconfirmed().setMissed(!onEveryStandby().succeeded()).build();
   }
 
   /** Sends the last change to every standby as it is, and completes once all have it. */
@@ -277,9 +301,17 @@ public final class SeatRecord {
   Async<Done> settle() {
     // A restore replaces any object that it meets, or commits it again.
     boolean replaced = purpose == Purpose.RESTORE && head.getKind() == Head.Kind.HELD;
-    return head.getUnconfirmed() && !replaced
-        ? Refusals.harmless(changeHead(head.toBuilder()))
-        : Async.DONE;
+    if (!head.getUnconfirmed() || replaced) {
+      return Async.DONE;
+    }
+    return Refusals.harmless(isSavedAtHome() ? sendAgain() : changeHead(head.toBuilder()));
+  }
+
+  /** Under the same number, so that a standby which was only slow need not begin anew. */
+  private Async<Done> sendAgain() {
+    rpc.requireStandby(list());
+    ByteString body = body(Memory.Use.LEAVING);
+    return replicate(served.confirm(), head, body);
   }
 
   boolean wasChanged() {
@@ -342,14 +374,14 @@ public final class SeatRecord {
           committed(next);
           return Async.attempt(
                   () -> {
-                    List<Async<ClusterAnswer>> copies =
+                    List<Async<ClusterAnswer>> answers =
                         askStandbys(copy(next, body), next.getList());
-                    onEveryStandby = Async.all(copies);
-                    return Async.first(1, copies);
+                    willBeOnEveryStandby(Async.all(answers));
+                    return Async.first(1, answers);
                   })
               .handle(
                   first -> {
-                    head = next.toBuilder().clearUnconfirmed().build();
+                    head = confirmed(next);
                     confirmationUnsaved = true;
                     return Async.DONE;
                   },

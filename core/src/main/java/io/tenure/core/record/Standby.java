@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
@@ -11,6 +12,7 @@ import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.SendStamp;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.core.wire.StandbyCopy;
+import io.tenure.core.work.Permit;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -66,11 +68,24 @@ public final class Standby {
           if (isOvertaken(served, request, request.getId(), kept, copy.getHead())) {
             throw Refusals.unavailable("the copy was overtaken on its way");
           }
-          // A repeat is committed again: the first try may have reached too few replicas to count.
-          Async<Done> saved = served.commit(key, copy.getHead(), copy.getBody());
+          // A repeat's first try may have reached too few replicas to count.
+          Async<Done> saved =
+              Custody.needsNoCommit(served, key) && has(served, key, kept, copy)
+                  ? served.confirm()
+                  : served.commit(key, copy.getHead(), copy.getBody());
           // A seal that was under way commits first, and whoever made it may have missed this copy.
           return saved.map(done -> requireOpen(served, request));
         });
+  }
+
+  /** A state that turns out to be damaged is mended by the copy. */
+  private static boolean has(ServedShard served, ByteString key, Head kept, StandbyCopy copy) {
+    try {
+      return kept.equals(copy.getHead())
+          && served.primary().body(key, Permit.WITHIN_STEP).equals(copy.getBody());
+    } catch (Refusal damaged) {
+      return false;
+    }
   }
 
   private Async<Set<String>> keepAll(ServedShard served, ClusterRequest request) {

@@ -75,6 +75,10 @@ public final class Async<T> {
     return value != null || refusal != null;
   }
 
+  public boolean succeeded() {
+    return value != null;
+  }
+
   /** The value of a finished result; throws its refusal if it has none. */
   public T now() {
     if (value != null) {

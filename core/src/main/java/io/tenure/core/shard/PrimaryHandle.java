@@ -100,6 +100,9 @@ public interface PrimaryHandle {
   /** Whether every committed record is on the full number of replicas, within the strict rules. */
   boolean isFullyReplicated();
 
+  /** Whether this one is, though a member may have others still to copy. */
+  boolean isFullyReplicated(ByteString key);
+
   /**
    * Whether the key's last whole record may have committed on too few replicas. It was never
    * acknowledged then, and losing those would undo it.

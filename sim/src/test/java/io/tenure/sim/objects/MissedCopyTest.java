@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A protected object is kept in three clusters, even if one was dark when it was last saved. */
 class MissedCopyTest {
@@ -40,9 +39,6 @@ class MissedCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "standby-stays-stale: no note is left, so nothing sends the write again",
-      withExceptions = AssertionError.class)
   void soItDoesIfThePrimaryStopsBeforeThatCopyHasFailed() {
     stage.put("a", "escrow", "deal", "old");
     stage.run(1);

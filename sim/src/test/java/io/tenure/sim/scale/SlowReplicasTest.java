@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Owners save more than a disk can take. Of three hosts, none can stand in for another. */
 class SlowReplicasTest {
@@ -76,9 +75,6 @@ class SlowReplicasTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "slow-syncs-stop-saves: a save's syncs in a row outlast what a shard waits for",
-      withExceptions = AssertionError.class)
   void savesGoOnThoughEverySyncTakesOverASecond() {
     start(3);
     group.hosts().forEach(host -> host.disk().latency(Duration.ofMillis(1_200)));

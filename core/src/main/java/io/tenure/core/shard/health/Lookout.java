@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class Lookout {
   /** After this long a peer is complained of whatever the others do. */
   private static final long STUCK_NANOS = SECONDS.toNanos(2);
+
+  private static final long SLOW_SYNC_NANOS = STUCK_NANOS / 4;
 
   /** A leader of 0.2.0 takes any complaint to mean this much. */
   private static final long QUIET_IN_0_2_NANOS = MILLISECONDS.toNanos(500);
@@ -44,6 +47,8 @@ public final class Lookout {
   private final SlowPeers slowPeers;
   private final Map<ShardMember, Long> complainedAtTick = new HashMap<>();
   private final Set<Address> broken = new LinkedHashSet<>();
+  private LongSupplier ownDiskStuckNanos = () -> 0;
+  private long ownDiskLaboursUntilNanos;
   private long ticks;
   private long tickDueNanos;
   private boolean ticking;
@@ -56,7 +61,13 @@ public final class Lookout {
     this.roster = roster;
     this.health = health;
     slowPeers = new SlowPeers(ports, controller, timers);
+    ownDiskLaboursUntilNanos = ports.scheduler().nowNanos();
     messenger.onDisconnect(this::disconnected);
+  }
+
+  /** The reading is for how long the disk has been over its present write. */
+  public void watchOwnDisk(LongSupplier stuckNanos) {
+    ownDiskStuckNanos = stuckNanos;
   }
 
   public PeerTimer timer(ShardMember peer) {
@@ -102,6 +113,9 @@ public final class Lookout {
     noteOwnStall();
     ticking = false;
     ticks++;
+    if (ownDiskStuckNanos.getAsLong() >= SLOW_SYNC_NANOS) {
+      ownDiskLaboursUntilNanos = ports.scheduler().nowNanos() + PeerTimer.REMEMBERED_NANOS;
+    }
     timers.removeIf(PeerTimer::closed);
     complainedAtTick.values().removeIf(then -> ticks - then >= TICKS_BETWEEN_REPEATS);
     PeerComplaint.Builder complaint = PeerComplaint.newBuilder();
@@ -126,8 +140,10 @@ public final class Lookout {
       return false;
     }
     ports.probe().count("shard_peer_late");
-    // A slow disk may take two long syncs to answer, and its host is still better than none.
-    if (quiet >= (timer.labours(ports.scheduler().nowNanos()) ? 2 : 1) * STUCK_NANOS) {
+    // A host with a slow disk is still better than none, and more so if this one's is slow too.
+    long now = ports.scheduler().nowNanos();
+    boolean slowDisks = timer.labours(now) || now - ownDiskLaboursUntilNanos < 0;
+    if (timer.stuckNanos() >= (slowDisks ? 2 : 1) * STUCK_NANOS) {
       into.addStuck(timer.peer);
       return true;
     }

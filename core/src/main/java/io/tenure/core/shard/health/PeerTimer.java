@@ -8,7 +8,7 @@ import io.tenure.core.wire.ShardMember;
 /** Times one peer's answers to this host's batches, for the {@link Lookout}. */
 public final class PeerTimer {
   /** A peer that labours answers promptly whenever it has caught up, so that is remembered. */
-  private static final long REMEMBERED_NANOS = SECONDS.toNanos(5);
+  static final long REMEMBERED_NANOS = SECONDS.toNanos(5);
 
   /** So many bytes under way may double the time that an answer takes. */
   private static final long BYTES_THAT_DOUBLE = 256 << 10;
@@ -28,6 +28,10 @@ public final class PeerTimer {
   private final Lookout lookout;
   private int underWay;
   private int quietTicks;
+
+  /** Those of the quiet ticks that came before the peer's disk began its present write. */
+  private int workedTicks;
+
   private long nextTimedNanos;
   private long laboursUntilNanos;
   private boolean closed;
@@ -55,7 +59,7 @@ public final class PeerTimer {
    */
   public void answered(Sent batch, boolean oldest) {
     if (oldest) {
-      quietTicks = 0;
+      endQuiet();
     }
     dropped();
     if (!batch.syncs()) {
@@ -76,16 +80,35 @@ public final class PeerTimer {
     lookout.answered(this, took / (1 + batch.bytes() / BYTES_THAT_DOUBLE), evidence);
   }
 
+  /** The peer has the oldest batch, and its disk has been over its present write for so long. */
+  public void stillSyncing(long stuckNanos) {
+    int worked = quietTicks - (int) Math.min(quietTicks, stuckNanos / Lateness.TICK_NANOS);
+    workedTicks = Math.max(workedTicks, worked);
+    if (workedTicks * Lateness.TICK_NANOS >= Lateness.QUIET_NANOS) {
+      laboursUntilNanos = scheduler.nowNanos() + REMEMBERED_NANOS;
+    }
+  }
+
+  /** For how long at least it has owed an answer, and its disk has not finished a write either. */
+  public long stuckNanos() {
+    return Math.max(0, quietNanos() - workedTicks * Lateness.TICK_NANOS);
+  }
+
   /** Nobody waits for a batch's answer any more. */
   public void dropped() {
     if (--underWay == 0) {
-      quietTicks = 0;
+      endQuiet();
     }
   }
 
   /** The link is not used any more. */
   public void close() {
     closed = true;
+  }
+
+  private void endQuiet() {
+    quietTicks = 0;
+    workedTicks = 0;
   }
 
   boolean closed() {
@@ -114,7 +137,7 @@ public final class PeerTimer {
     return nextTimedNanos;
   }
 
-  /** Whether it has lately answered, but only after a long time. */
+  /** Whether it has lately answered or synced, but only after a long time. */
   boolean labours(long nowNanos) {
     return nowNanos - laboursUntilNanos < 0;
   }

@@ -38,6 +38,7 @@ public final class Backup {
   private final Primaries primaries;
   private final PlacementCheck placementCheck;
   private final Consumer<Replica> onJoined;
+  private final Unanswered unanswered;
 
   public Backup(
       Ports ports,
@@ -57,6 +58,7 @@ public final class Backup {
     this.primaries = primaries;
     this.placementCheck = placementCheck;
     this.onJoined = onJoined;
+    unanswered = new Unanswered(ports.scheduler(), messenger, store);
     messenger.on(ShardBatch.class, Messenger.Scope.CLUSTER, this::receive);
   }
 
@@ -78,6 +80,7 @@ public final class Backup {
     }
     long id = batch.getId();
     if (needsSync) {
+      unanswered.untilSynced(from.address(), id);
       store.sync(() -> messenger.send(from.address(), ack(id, remarks, tables)));
     } else {
       messenger.send(from.address(), ack(id, remarks, tables));

@@ -133,6 +133,10 @@ final class BackupProgress {
     return link.arrears().waitNanos();
   }
 
+  long stuckNanos() {
+    return link.stuckNanos();
+  }
+
   /** The tail has a new entry. */
   void owe(long work) {
     unsentWork += work;

@@ -9,6 +9,7 @@ import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardRun;
+import io.tenure.core.wire.StillSyncing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,6 +114,20 @@ final class Link {
 
   boolean busy() {
     return !flights.isEmpty();
+  }
+
+  /** For how long the peer has owed an answer, and come no nearer to giving it. */
+  long stuckNanos() {
+    return timer.stuckNanos();
+  }
+
+  /** Only the oldest batch counts: if that was lost, the peer's work on later ones is in vain. */
+  void hear(StillSyncing word) {
+    if (busy()
+        && !flights.getFirst().early
+        && word.getBatchesList().contains(flights.getFirst().id)) {
+      timer.stillSyncing(word.getStuckNanos());
+    }
   }
 
   void enqueue(BackupProgress backup) {

@@ -199,6 +199,11 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public boolean isFullyReplicated(ByteString key) {
+    return serving && primary.isFullyReplicated(key);
+  }
+
+  @Override
   public boolean isShort(ByteString key) {
     return primary.replica().shortRecords().contains(key);
   }

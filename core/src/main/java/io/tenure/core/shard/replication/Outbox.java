@@ -9,6 +9,7 @@ import io.tenure.core.shard.health.Lookout;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardMember;
+import io.tenure.core.wire.StillSyncing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,6 +48,8 @@ public final class Outbox {
     ownArrears = new Arrears(ports.scheduler());
     this.lookout = lookout;
     messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);
+    messenger.on(StillSyncing.class, Messenger.Scope.CLUSTER, this::hear);
+    lookout.watchOwnDisk(store::stuckNanos);
   }
 
   Link link(ShardMember member) {
@@ -81,6 +84,11 @@ public final class Outbox {
   /** How long a further change would wait for this host's own disk. */
   long waitNanos() {
     return ownArrears.waitNanos();
+  }
+
+  /** For how long this host's own disk has been over one write. */
+  long stuckNanos() {
+    return store.stuckNanos();
   }
 
   void dropUnusedLinks() {
@@ -131,6 +139,13 @@ public final class Outbox {
     Link link = links.get(new PeerKey(from.name(), from.incarnation()));
     if (link != null) {
       link.acknowledge(ack);
+    }
+  }
+
+  private void hear(Peer from, StillSyncing word) {
+    Link link = links.get(new PeerKey(from.name(), from.incarnation()));
+    if (link != null) {
+      link.hear(word);
     }
   }
 

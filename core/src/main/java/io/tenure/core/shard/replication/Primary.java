@@ -19,6 +19,7 @@ import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.wire.TermProgress;
 import io.tenure.core.wire.TermStart;
 import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,9 @@ final class Primary {
 
   /** Sweeps without progress after which callers are told so. Failover takes far less. */
   private static final int STALLED_TICKS = 4;
+
+  /** The least time that so many sweeps span. */
+  private static final long STUCK_NANOS = Duration.ofSeconds(STALLED_TICKS - 1).toNanos();
 
   private static final int HORIZON_TICKS = 15;
 
@@ -208,7 +212,15 @@ final class Primary {
   }
 
   boolean isFullyReplicated() {
-    return open && whyCannotSave() == null && replica.complete() && backupsComplete();
+    return savesFromACompleteCopy() && backupsComplete();
+  }
+
+  boolean isFullyReplicated(ByteString key) {
+    return savesFromACompleteCopy() && !needsBody(key);
+  }
+
+  private boolean savesFromACompleteCopy() {
+    return open && whyCannotSave() == null && replica.complete();
   }
 
   private boolean backupsComplete() {
@@ -507,11 +519,17 @@ final class Primary {
     boolean waiting = tail.last() > tail.committed() || !reads.isEmpty();
     stalledTicks = waiting && progress == progressAtTick ? stalledTicks + 1 : 0;
     progressAtTick = progress;
-    if (stalledTicks >= STALLED_TICKS && handle != null) {
+    if (stalledTicks >= STALLED_TICKS && handle != null && (!open || isAMemberStuck())) {
       host.probe().count("shard_stalled");
       endHandle("its replicas do not answer");
       advance();
     }
+  }
+
+  /** A commit takes several syncs in a row, so a slow one is no sign of this. */
+  private boolean isAMemberStuck() {
+    return host.outbox().stuckNanos() >= STUCK_NANOS
+        || backups.stream().anyMatch(backup -> backup.stuckNanos() >= STUCK_NANOS);
   }
 
   /** Tombstones may go once every member has them, and no other copy is likely to be wanted. */
