@@ -187,6 +187,13 @@ class SessionsTest {
     unheard.heal();
     leader.powerOff();
     others.getFirst().powerOff();
+    // The next leader must not be the one that noted it.
+    world
+        .network()
+        .drop(
+            f ->
+                f.from().equals(others.get(1))
+                    && isRaft(f, RaftEnvelope.BodyCase.PRE_VOTE_REQUEST));
 
     world.runFor(ofMillis(10_900));
     assertThat(sessions.live(session)).isNotNull();
