@@ -1,6 +1,6 @@
 # A healthy host is set aside for a busy spell
 
-**Open.** Known as K23, and found by the audit's `repair`, which then also refuses about 0.1% of its activations.
+**Open, and no judge can tell the two runs below apart.** Known as K23, and found by the audit's `repair`, which then also refuses about 0.1% of its activations.
 
 **How it shows.** In one run on a shared machine five hosts were set aside, each as `slow` at 24 to 56 ms against 3 to 10. The four whose probation was seen passed it in the least time allowed.
 

@@ -10,4 +10,7 @@ the earlier one for grants that were told otherwise, and the only way to say so 
 **Tried,** on paper. Revoking just those grants when the cut comes needs every primary's list of them, at the moment when some may be down, and the lease must be short until all have answered.
 Revoking them at the change would evict owners where no fault is. Leaving the lease long gives two owners.
 
+Two more designs, neither built. The controller could log which classes each session has claimed in, so that only those shorten its lease; that puts a commit before each session's first claim in a class, and helps no session from before the upgrade.
+Or a sweep of the class could show, after the protection has settled, that a session has no earlier grant left; that reads every record, and must be fenced against each change of primary.
+
 **Tests.** `ProtectedWhileHeldTest.soDoesOneThatIsOlderThanAClassWhichWasAlwaysProtected`, which failed before. `soDoesOneThatIsOlderThanAnotherClassesProtection` is expected to fail.

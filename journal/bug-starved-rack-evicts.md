@@ -24,8 +24,12 @@ With stalls of 0.9 s none did. The guess was that polls were too slow. In the si
   They need only the isolation limit: a majority of the voters is not cut from its controller. That left 1 seed of 20.
 - With a leader back, the voters abstained, but its answers took over 5 s and were thrown away. A renewal that has waited 1.5 s is now granted by the voters whether or not they hear a leader. None of 60 seeds then failed.
 
-**Still open.** At those stalls the leases now last, but in 19 seeds of 20 a write that is sent 30 s or more after the loss gets no answer in its 15 s, or finds its shard changing its primary. Its owner then loses that object.
-The election takes 6 to 19 s, as voters stand on stale pre-votes against the one that they have just backed, and 45 s after the loss one of the two dead hosts is often not yet marked down. No fix for that has been tried.
+The leases then lasted, but in 19 seeds of 20 writes failed half a minute after the loss. The leader's dead rack-mate was marked down only 20 to 55 s after the election: a leader left its own pauses out of every silence,
+and a starved one is nearly always paused. It now leaves out the longest, and the others only until it has read some host's beat again. That takes 7 to 9 s.
+
+**Still open.** At those stalls a write takes several seconds. Of 400 that were sent 30 s after the loss 13 outlasted their 15 s, and of 400 a minute later 2 did. The owner then loses that object.
+
+**Tried.** The election takes 6 to 19 s, as voters stand on stale pre-votes against the one that they have just backed. Ignoring pre-votes for a while after voting made that 6 to 12 s in twelve seeds. It was not kept: it changes every election under load, and the writes that fail a minute later have another cause.
 
 **Cost.** A renewal sends each voter one more message, shared among all that come within 5 ms. A session expires about 0.1 s later. In a starved cluster more renewals come from the voters, and so without `wanted`.
 

@@ -31,6 +31,32 @@ final class Silences {
     long restNanos;
     boolean rests;
     boolean awaited;
+
+    /** Of the leader's own pauses during it, which {@link #sinceNanos} leaves out. */
+    long longestPauseNanos;
+
+    long unreadPausesNanos;
+    long countedPausesNanos;
+
+    /**
+     * All but the longest count once beats are read again, or a starved leader would hardly count.
+     */
+    void notePause(long nanos, boolean beatsWereRead) {
+      if (beatsWereRead) {
+        countedPausesNanos += unreadPausesNanos;
+        unreadPausesNanos = 0;
+      }
+      sinceNanos += nanos;
+      unreadPausesNanos += Math.min(nanos, longestPauseNanos);
+      longestPauseNanos = Math.max(nanos, longestPauseNanos);
+    }
+
+    void restart(long nanos) {
+      sinceNanos = nanos;
+      longestPauseNanos = 0;
+      unreadPausesNanos = 0;
+      countedPausesNanos = 0;
+    }
   }
 
   private final Ports ports;
@@ -42,6 +68,7 @@ final class Silences {
   private long begunNanos;
   private long arrivalNanos;
   private long sweptNanos;
+  private boolean heardSinceSweep;
 
   Silences(Ports ports, Messenger messenger, Roster roster, Graces graces) {
     this.ports = ports;
@@ -83,12 +110,13 @@ final class Silences {
     if (of(name).awaited && now - begunNanos < Timings.SUCCESSION_NANOS) {
       arrivalNanos = now;
     }
+    heardSinceSweep |= !host.peer().equals(ports.self());
     end(name);
   }
 
   void end(String host) {
     Silence silence = of(host);
-    silence.sinceNanos = ports.scheduler().nowNanos();
+    silence.restart(ports.scheduler().nowNanos());
     silence.awaited = false;
   }
 
@@ -121,13 +149,14 @@ final class Silences {
     for (Roster.Host host : roster.hosts()) {
       String name = host.peer().name();
       Silence silence = of(name);
-      silence.sinceNanos += Math.min(pause, now - silence.sinceNanos);
-      if (silence.awaited) {
+      silence.notePause(Math.min(pause, now - silence.sinceNanos), heardSinceSweep);
+      if (silence.awaited && arrivalNanos - silence.sinceNanos > 0) {
         // While others are still finding a new leader, so may this one be.
-        silence.sinceNanos += Math.max(0, arrivalNanos - silence.sinceNanos);
+        silence.restart(arrivalNanos);
       }
       long grace = Math.max(patience, graces.beforeDownNanos(name));
-      long counted = now - silence.sinceNanos - silence.restNanos - grace;
+      long counted =
+          now - silence.sinceNanos + silence.countedPausesNanos - silence.restNanos - grace;
       if (counted >= Timings.SILENCE_NANOS) {
         silent.accept(host);
       } else {
@@ -137,6 +166,7 @@ final class Silences {
         }
       }
     }
+    heardSinceSweep = false;
     if (!doubtedRacks.isEmpty()) {
       wake(doubtedRacks);
     }

@@ -116,14 +116,16 @@ class StarvedHostsTest {
   void leasesOutlastThatWithTheLongestStallsToo() {
     for (long seed = 1; seed <= 20; seed++) {
       found(seed);
-      keepLeasesWithoutTheLeadersRack(1_400);
+      int lost = keepLeasesWithoutTheLeadersRack(1_400);
+      play(10);
+      assertThat(world.probe("controller_host_down")).isEqualTo(lost);
     }
   }
 
   @Test
   @ExpectedToFail(
       value = "starved-rack-evicts: with stalls of over a second, a write outlasts its 15 s",
-      withExceptions = Refusal.class)
+      withExceptions = {Refusal.class, AssertionError.class})
   void andWithTheLongestStallsThatArePromised() {
     for (long seed = 1; seed <= 20; seed++) {
       found(seed);
