@@ -14,6 +14,17 @@ It was argued that no fix is possible, since no host can name those objects. A t
 revoked epoch, so it could be revoked in every older session when it is claimed. Shards that kept only the directory or standbys' copies have no owners at all. Either needs a seat whose
 sessions outlast its retirement. That was not built.
 
+A later reading found four things that such a seat needs. No code was written for them.
+
+| Needs | Because |
+|---|---|
+| Claims at the new seat by an older session | An owner's call finds its record by the seat in its session's id |
+| Mints by an older session | Their ids name the old seat as first home, where a blank in a lost shard cannot be told from a loss |
+| Ownership that outlasts the handover, or a handover that lasts for weeks | Only a seat's first holder has owners, and heirs, standbys and standing all count on that |
+| Revocation by name in every older session | The sweep restores every `survive: cluster` object of a lost shard, and a session keeps at most 4,096 revocations |
+
+Keeping only the session alive would pass the test and the script, and leave a game server that can claim nothing.
+
 | Considered | Why not |
 |---|---|
 | List the class in `standing_classes`, with no standing | The session lasts, but loses every object of the class, which is the same harm |

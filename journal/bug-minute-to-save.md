@@ -20,7 +20,7 @@ released clients need no change.
 object was free, so [two servers believed that they had it](bug-rebuild-in-the-minute-two-owners.md). An heir now waits for a rebuilt holder as for a silent one. And [seed 195 waited the longer time](bug-abandoned-holder-is-outwaited.md) for a cluster that had been
 abandoned, whose owners are known to have stopped; that wait is gone.
 
-**Cost.** If a cluster goes dark just after it was retired alive, what it has yet to hand over waits 77 s from the retirement, and not 22. The minute needs
+**Cost.** If a cluster goes dark just after it was retired alive, what it has yet to hand over waited 77 s from the retirement, and not 22, [until that was fixed](bug-parting-wait-too-long.md). The minute needs
 release 0.3.1 on every host, since an older heir would not wait. One flag for each retired seat.
 
 **Tests.** `MinuteToSaveTest`. Its case with a rebuild also passes without the wait for a rebuilt holder; only a run on real hosts has shown that fault.

@@ -1,5 +1,6 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.controller.Countersigns;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Prefetches;
 import io.tenure.core.ownership.Grants;
@@ -32,7 +33,8 @@ record ObjectCalls(
     Mints mints,
     Activations activations,
     Prefetches prefetches,
-    OwnerCalls ownerCalls) {
+    OwnerCalls ownerCalls,
+    Countersigns countersigns) {
 
   Async<Response.Builder> perform(
       Caller caller, Request request, Target target, ObjectClass objectClass, ServedShard served) {
@@ -59,13 +61,18 @@ record ObjectCalls(
         yield Async.of(done(Done.DONE));
       }
       case WRITE ->
-          ownerCalls
-              .write(served, request.getWrite())
+          countersigns
+              .with(ErrorCode.UNKNOWN, () -> ownerCalls.write(served, request.getWrite()))
               .map(w -> Response.newBuilder().setWritten(w));
       case READ ->
-          ownerCalls.read(served, request.getRead()).map(c -> Response.newBuilder().setContents(c));
+          countersigns
+              .with(ErrorCode.UNAVAILABLE, () -> ownerCalls.read(served, request.getRead()))
+              .map(c -> Response.newBuilder().setContents(c));
       case RELEASE -> ownerCalls.release(served, request.getRelease()).map(ObjectCalls::done);
-      case DELETE -> ownerCalls.delete(served, request.getDelete()).map(ObjectCalls::done);
+      case DELETE ->
+          countersigns
+              .with(ErrorCode.UNKNOWN, () -> ownerCalls.delete(served, request.getDelete()))
+              .map(ObjectCalls::done);
       default -> throw new IllegalStateException("not about an object: " + request.getCallCase());
     };
   }

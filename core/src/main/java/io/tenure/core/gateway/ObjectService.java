@@ -10,6 +10,7 @@ import io.tenure.core.catalog.Placements;
 import io.tenure.core.catalog.Restorer;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Countersigns;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.directory.Acceptor;
 import io.tenure.core.directory.Carrier;
@@ -193,7 +194,8 @@ public final class ObjectService {
                 new Mints(records, grants),
                 activations,
                 new Prefetches(activations),
-                ownerCalls),
+                ownerCalls,
+                new Countersigns(ports.scheduler(), messenger, controller, roster)),
             intake,
             new ApiLevel(controller));
   }

@@ -6,6 +6,8 @@ import io.tenure.core.wire.ContactProbe;
 import io.tenure.core.wire.ControlPush;
 import io.tenure.core.wire.ControlResults;
 import io.tenure.core.wire.ControlSubmit;
+import io.tenure.core.wire.Countersign;
+import io.tenure.core.wire.CountersignRequest;
 import io.tenure.core.wire.HealthProbe;
 import io.tenure.core.wire.HealthProbeReply;
 import io.tenure.core.wire.HostBeat;
@@ -46,6 +48,8 @@ public enum Lane {
           HostBeatReply.class,
           HostQuery.class,
           HostReport.class,
+          CountersignRequest.class,
+          Countersign.class,
           HostLeaseRequest.class,
           HostLeaseReply.class,
           SessionRenewal.class,

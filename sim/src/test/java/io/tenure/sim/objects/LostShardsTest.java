@@ -37,11 +37,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three of cluster a's nine hosts come back with empty disks, and had every copy of a shard. */
 class LostShardsTest {
@@ -286,9 +284,6 @@ class LostShardsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "give-up-relies-on-clocks: cut-off hosts whose clocks stood still go on saving",
-      withExceptions = AssertionError.class)
   void soDoThoseWhoseClocksStoodStill() {
     Duration giveUpWaits = Duration.ofSeconds(80);
     assertCutOffHostsStopSaving(
@@ -299,28 +294,50 @@ class LostShardsTest {
         });
   }
 
+  /** The voters answered a moment ago, so they are asked only beside the write. */
+  @Test
+  void norIsAWriteAcknowledgedThatComesJustAfterTheCut() {
+    found(INVENTORY, "a");
+    Hold proof = hold();
+    Machine<Node> gateway = side(true).getFirst();
+    assertThat(world.await(client("a").raw(gateway, Stage.write(proof, 1, "seen"))).hasWritten())
+        .isTrue();
+    world.network().cut(side(true), side(false));
+
+    Response answer = world.await(client("a").raw(gateway, Stage.write(proof, 2, "unseen")));
+
+    assertThat(answer.getFailure().getCode()).isEqualTo(ErrorCode.UNKNOWN);
+  }
+
   private void assertCutOffHostsStopSaving(Consumer<List<Machine<Node>>> meanwhile) {
     found(INVENTORY, "a");
-    String id = idIn(victim, "p");
-    SimClient server = client("a");
-    Holding owner = world.await(server.activate("inventory", id, Claim.FAIL.orCreate()));
-    var proof =
-        Hold.newBuilder()
-            .setClassName("inventory")
-            .setId(id)
-            .setSession(world.await(server.session()))
-            .setEpoch(owner.epoch())
-            .build();
-    var sides =
-        group.hosts("a").stream()
-            .collect(Collectors.groupingBy(host -> hostsOf(victim).contains(host.name())));
-    List<Machine<Node>> cutOff = Objects.requireNonNull(sides.get(true));
-    world.network().cut(cutOff, Objects.requireNonNull(sides.get(false)));
+    Hold proof = hold();
+    List<Machine<Node>> cutOff = side(true);
+    world.network().cut(cutOff, side(false));
 
     meanwhile.accept(cutOff);
 
-    Response answer = world.await(server.raw(cutOff.getFirst(), Stage.write(proof, 1, "unseen")));
+    Response answer =
+        world.await(client("a").raw(cutOff.getFirst(), Stage.write(proof, 1, "unseen")));
     assertThat(answer.getFailure().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  private List<Machine<Node>> side(boolean withTheVictim) {
+    return group.hosts("a").stream()
+        .filter(host -> hostsOf(victim).contains(host.name()) == withTheVictim)
+        .toList();
+  }
+
+  private Hold hold() {
+    String id = idIn(victim, "p");
+    SimClient server = client("a");
+    Holding owner = world.await(server.activate("inventory", id, Claim.FAIL.orCreate()));
+    return Hold.newBuilder()
+        .setClassName("inventory")
+        .setId(id)
+        .setSession(world.await(server.session()))
+        .setEpoch(owner.epoch())
+        .build();
   }
 
   /** Picks a shard of the table whose hosts can go without taking the controller with them. */

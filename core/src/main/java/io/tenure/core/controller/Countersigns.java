@@ -1,0 +1,134 @@
+package io.tenure.core.controller;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tenure.core.controller.raft.Formats;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Release;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Countersign;
+import io.tenure.core.wire.CountersignRequest;
+import io.tenure.core.wire.RosterCommand;
+import io.tenure.core.wire.VoterView;
+import io.tenure.core.work.Timings;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.function.Supplier;
+
+/**
+ * Hosts that are cut off with every copy of a shard may be declared lost, and the shard given up.
+ * They hear nothing of it, and their clocks may have stood still. So an owner's call succeeds only
+ * once a majority of the voters, asked after it came, has said that this host was not declared
+ * lost. That needs no leader, and all calls that come together share one round.
+ */
+public final class Countersigns {
+  /** A host rests so long for each in its cluster, which bounds what the voters must answer. */
+  private static final long REST_PER_HOST_NANOS = MICROSECONDS.toNanos(100);
+
+  private static final long LEAST_REST_NANOS = MILLISECONDS.toNanos(2);
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(50);
+
+  private final Scheduler scheduler;
+  private final Controller controller;
+  private final Roster roster;
+  private final Paced rounds;
+  private Async<Done> next = new Async<>();
+  private long signedNanos;
+
+  public Countersigns(
+      Scheduler scheduler, Messenger messenger, Controller controller, Roster roster) {
+    this.scheduler = scheduler;
+    this.controller = controller;
+    this.roster = roster;
+    rounds = new Paced(scheduler, this::beginRound);
+    signedNanos = scheduler.nowNanos() - Timings.OWNER_PATIENCE_NANOS;
+    messenger.serve(
+        CountersignRequest.class, Messenger.Scope.CLUSTER, (from, _) -> Async.of(sign(from)));
+  }
+
+  /**
+   * While the voters have been answering, they are asked beside the call. Otherwise they are asked
+   * first, so that a refusal leaves no doubt.
+   *
+   * @param unsigned the answer to a call that succeeded, but was not countersigned
+   */
+  public <T> Async<T> with(ErrorCode unsigned, Supplier<Async<T>> call) {
+    // An older voter cannot answer, and its cluster cannot give shards up.
+    if (!controller.clusterRuns(Release.V0_3_1)) {
+      return call.get();
+    }
+    Async<Done> signed = next;
+    rounds.request();
+    if (scheduler.nowNanos() - signedNanos >= Timings.OWNER_PATIENCE_NANOS) {
+      return signed.then(_ -> call.get());
+    }
+    return call.get()
+        .then(
+            result ->
+                signed.handle(
+                    _ -> Async.of(result),
+                    refusal -> Async.refused(new Refusal(unsigned, refusal.reason()))));
+  }
+
+  private void beginRound() {
+    Async<Done> round = next;
+    next = new Async<>();
+    rounds.rest(Math.max(LEAST_REST_NANOS, REST_PER_HOST_NANOS * roster.hosts().size()));
+    ask(round, scheduler.nowNanos());
+  }
+
+  /** Voters disagree for a moment when one is replaced or restarts. */
+  private void ask(Async<Done> round, long beganNanos) {
+    Runnable signed =
+        () -> {
+          signedNanos = scheduler.nowNanos();
+          round.complete(Done.DONE);
+        };
+    controller
+        .electorate()
+        .poll(
+            CountersignRequest.getDefaultInstance(),
+            Countersign.class,
+            Countersign::getView,
+            majority -> signed.run())
+        .always(
+            () -> {
+              if (round.isDone()) {
+                return;
+              }
+              if (scheduler.nowNanos() - beganNanos < Timings.OWNER_PATIENCE_NANOS) {
+                scheduler.after(RETRY_NANOS, () -> ask(round, beganNanos));
+              } else {
+                round.refuse(
+                    unavailable("most of the controller's voters do not vouch for this host"));
+              }
+            });
+  }
+
+  private Countersign sign(Peer from) {
+    VoterView view = controller.electorate().view();
+    Roster.Host host = roster.host(from.name());
+    if (view == null
+        || host == null
+        || host.peer().incarnation() != from.incarnation()
+        || mayHaveBeenLost(from.name())) {
+      throw unavailable("this host is no voter, or does not have " + from + " on its roster");
+    }
+    return Countersign.newBuilder().setView(view).build();
+  }
+
+  private boolean mayHaveBeenLost(String name) {
+    return controller.electorate().unapplied().stream()
+        .filter(command -> command.getMachine().equals(RosterMachine.NAME))
+        .map(command -> Formats.parse(RosterCommand.parser(), command.getBody()))
+        .anyMatch(command -> command.getLose().getNamesList().contains(name));
+  }
+
+  private static Refusal unavailable(String why) {
+    return new Refusal(ErrorCode.UNAVAILABLE, why);
+  }
+}
