@@ -100,18 +100,30 @@ class LostHeirTest {
 
   @Test
   void norIfOnlyTheHeirKnewThatTheHandoverWasDone() {
-    SimNetwork.Fault stalled = forgetting.stallSweeps();
+    // Only the heir and the sender hear of the end, and then the sender forgets it.
+    SimNetwork.Fault apart =
+        stage
+            .world
+            .network()
+            .drop(
+                flight ->
+                    arrived && isBetweenSides(flight.from().cluster(), flight.to().cluster()));
+    stage
+        .world
+        .network()
+        .watch(
+            flight ->
+                arrived |= flight.body() instanceof ClusterRequest request && request.hasAdopt());
     stage.retire("c", "a", "b");
-    stage.run(1);
-    SimNetwork.Fault apart = stage.group.isolate(stage.group.site("a", "b"));
-    stalled.heal();
-    stage.run(12);
+    stage.run(5);
     stage.put("b", "inventory", ID, "shield");
+    assertThat(stage.world.probe("handover_loan_used")).isZero();
     stage.group.hosts("a").forEach(Machine::powerOff);
     stage.group.isolate(stage.group.site("b"));
     apart.heal();
     forgetting.stallSweeps();
     stage.group.hosts("a").forEach(Machine::start);
+    stage.run(5);
 
     forgetting.lose("b", "c");
 
@@ -122,6 +134,7 @@ class LostHeirTest {
   void norIfTheHeirGivesUpOnlyItsDamagedRecord() {
     forgetting.stallSweeps();
     forgetting.drop(ClusterRequest::hasScout);
+    forgetting.drop(request -> request.getDirectory().getEntry().getHintSeat() != 0);
     stage.retire("c", "a", "b");
     stage.put("b", "inventory", ID, "shield");
     stage.run(5);
@@ -136,6 +149,7 @@ class LostHeirTest {
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
 
     assertThat(stage.shown("c", "inventory", ID)).isEqualTo("shield");
+    assertThat(stage.world.probe("handover_outdated_by_abandoned_list")).isPositive();
   }
 
   private void assertThatAChangeAtTheHeirIsLostWithIt() {
@@ -154,6 +168,11 @@ class LostHeirTest {
     stage.run(3);
     assertThat(stage.records("b"))
         .anyMatch(key -> key.kind() == Key.Kind.HOME && key.id().equals(ID));
+  }
+
+  private static boolean isBetweenSides(String from, String to) {
+    List<String> side = List.of("a", "b");
+    return side.contains(from) != side.contains(to);
   }
 
   private void dropOnceArrived(String... deaf) {
