@@ -22,6 +22,6 @@ and `DiskTest` found a substitute refusing saves for seconds. A lender that cann
 Near the bound, a burst is `OVERLOADED` until it fits, and a state over half of the room is `RULES_UNMET`. A small store counts up to four bytes for each that it lends.
 The first save after the rule is added can be `OVERLOADED` once.
 
-**What is left.** A backup's before-images and a new member's starting tail are charged to a loan, but [not refused for it](bug-copies-pass-freedisk.md). Nothing is lent until every host of the cluster runs 0.3.1.
+**What is left.** A new member's starting tail is charged to a loan, but [not refused for it](bug-copies-pass-freedisk.md). Nothing is lent until every host of the cluster runs 0.3.1.
 
 **Test.** `DiskBurstTest`.

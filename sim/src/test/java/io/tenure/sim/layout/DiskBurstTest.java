@@ -45,9 +45,6 @@ class DiskBurstTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copies-pass-freedisk: before-images are charged to a loan, but never refused",
-      withExceptions = AssertionError.class)
   void soDoesOneOfSmallSavesOverLargeStatesDuringABackup() {
     var small = rig.host("h3");
     small.disk().capacity(512 * MIB);

@@ -145,6 +145,10 @@ final class LiveHandle implements PrimaryHandle {
     if (shortage != null && preservedInShortage > MOST_PRESERVED_IN_SHORTAGE) {
       return Async.refused(shortage);
     }
+    Refusal noRoom = shortage == null ? primary.whyHasNoRoomFor(RECORD_BYTES + body.size()) : null;
+    if (noRoom != null) {
+      return Async.refused(noRoom);
+    }
     preservedInShortage = shortage == null ? 0 : preservedInShortage + RECORD_BYTES + body.size();
     return change(ShardEntry.Kind.PUT, key, head, body, Need.MEMBERS);
   }

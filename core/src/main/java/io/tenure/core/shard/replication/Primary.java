@@ -328,7 +328,7 @@ final class Primary {
     return result;
   }
 
-  private @Nullable Refusal whyHasNoRoomFor(long bytes) {
+  @Nullable Refusal whyHasNoRoomFor(long bytes) {
     followBound();
     Refusal worst = null;
     for (int member = 0; member < loans.size(); member++) {
