@@ -12,6 +12,6 @@ A substitute with 30 MiB of room, joining under 60 saves of 1 MiB, goes 49 MiB u
 **Cost.** Only under a strict `freedisk` rule: near the bound a backup can fail, and a delete during one can be `OVERLOADED`.
 
 **What is left.** A tail cannot be refused without stalling its shard. In the design so far, a new member keeps a state that does not fit as a damaged record, to be copied later, and objects until that entry has committed.
-It must go on objecting after a restart, or the write would be acknowledged a copy short. That has no test yet, so it was not taken.
+It must go on objecting after a restart, or the write would be acknowledged a copy short. A first version kept the substitute above its bound, but that duty has no test and no seeds were run, so it was not taken.
 
 **Tests.** `DiskBurstTest.soDoesOneOfSmallSavesOverLargeStatesDuringABackup`, which was expected to fail, and `andSoDoesOneThatIsUnderWayWhenASubstituteJoins`, which is.
