@@ -1,11 +1,17 @@
-# After a rebuild, nothing is granted until the lost racks are replaced
+# After a rebuild, nothing was granted until the lost racks were replaced
 
-**Open.** Found by a model that compared the tests with their earlier form. Release 0.3.0 granted and read objects from the last rack, and refused only writes.
+**Found by** a model that compared the tests with their earlier form. Release 0.3.0 granted and read objects from the last rack, and refused only writes.
 
-**Cause.** Since [survivors are no longer believed](bug-recover-two-owners.md), each object is first handed over to the cluster's new seat. That is a whole record, and
-so needs the class's rules to be met. `LastRackTest` was changed to start replacements first.
+**Cause.** Since [survivors are no longer believed](bug-recover-two-owners.md), each object is first handed over to the cluster's new seat. That takes two whole records, and
+so needed the class's rules to be met. And the emptied directory could not open on a single host.
 
-**No code has been tried.** The handover could commit short-handed, since the sweep secures each record before the old one goes. But a second rebuild could then
-forget it, and inherit the old record again at the same generation, which repeats epochs. And whole records on too few replicas are now refused wherever they are found.
+**Fix.** Both records only repeat what the same shard has already. For a claim they commit on the members that there are (`ServedShard.asCopy`). The old record stays until the sweep has
+secured the new, and the carried state until it has been collected. Both of those still need the rules. A cluster's only host may start a shard by itself.
 
-**Test.** `LastRackTest.andCanBeReadBeforeAnyHostIsReplaced`, which is the earlier demand, and is expected to fail.
+**What that opened.** A second rebuild can forget those records, inherit the old one again, and repeat an epoch. So a record is raised by two more generations for each further rebuild that it has been through.
+
+**Tests that showed nothing.** Dropping the sweep's messages does not hold it up, as the heir is the same primary. The replacements have to be in one rack.
+
+**Cost.** One more commit for such a claim. A name that is new, or was deleted, still needs the rules to be met.
+
+**Tests.** `LastRackTest.andCanBeReadBeforeAnyHostIsReplaced`, `RebuildTest.objectsAreGrantedBefore…` and `aSecondRebuildThatForgets…`.

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -157,7 +158,7 @@ public final class Heir implements SeatRecords.Inheritance {
     Async<Done> next() {
       KeeperList list = nextList();
       return list == null
-          ? adopt(record.seat(), ClusterRpc.DONE)
+          ? adopt(record.seat(), false, ClusterRpc.DONE)
           : read(list).then(answer -> take(list, answer));
     }
 
@@ -288,7 +289,9 @@ public final class Heir implements SeatRecords.Inheritance {
           .then(
               good -> {
                 if (good) {
-                  return adopt(ConfigView.holder(list), answer);
+                  int holder = ConfigView.holder(list);
+                  boolean answeredItself = without.contains(list.getHolderSince());
+                  return adopt(holder, answeredItself && configView.isOurs(holder), answer);
                 }
                 probe.count("handover_outdated_by_abandoned_list");
                 return Async.DONE;
@@ -325,7 +328,7 @@ public final class Heir implements SeatRecords.Inheritance {
     /**
      * Commits what that holder had, which may be nothing, unless a rebuild hides something later.
      */
-    private Async<Done> adopt(int holder, ClusterAnswer answer) {
+    private Async<Done> adopt(int holder, boolean isOnThisShard, ClusterAnswer answer) {
       Head found = answer.getHead();
       List<Rebuild> rebuilds = rebuildsSince(holder);
       Head judged = rebuilds.isEmpty() ? found : terms.verdict().on(new Doubt(found, rebuilds));
@@ -335,9 +338,16 @@ public final class Heir implements SeatRecords.Inheritance {
       probe.count("handover_inherited");
       boolean hasState =
           judged.getKind() == Head.Kind.HELD || judged.getCarrying() == Head.Kind.HELD;
-      return record.change(
-          terms.onward().apply(inherited(judged).build()).toBuilder(),
-          hasState ? answer.getBody() : ByteString.EMPTY);
+      Supplier<Async<Done>> change =
+          () ->
+              record.change(
+                  terms.onward().apply(inherited(judged).build()).toBuilder(),
+                  hasState ? answer.getBody() : ByteString.EMPTY);
+      // A claim need not wait until the hosts that a rebuild lost have been replaced. A sweep does.
+      boolean isAwaited = record.request().getPriority() == ClusterRequest.Priority.FOREGROUND;
+      return isAwaited && isOnThisShard && !rebuilds.isEmpty()
+          ? record.served().asCopy(record, change)
+          : change.get();
     }
 
     private ClusterRequest.Builder request() {

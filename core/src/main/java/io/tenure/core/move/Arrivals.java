@@ -1,5 +1,6 @@
 package io.tenure.core.move;
 
+import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
@@ -114,6 +115,35 @@ public final class Arrivals {
   boolean holds(int table, int seat) {
     ListChain chain = configView.findChain(table, seat);
     return chain != null && configView.isOurs(ConfigView.holder(ConfigView.current(chain)));
+  }
+
+  /**
+   * Whether the seat's objects were here when this cluster was rebuilt. They come to its new seat
+   * even while nothing can be saved, so that they are granted before any host is replaced.
+   */
+  boolean holdsSinceARebuild(int table, int seat) {
+    return holds(table, seat)
+        && !Rebuilds.alongHeirs(configView.group().configuration(), seat).isEmpty();
+  }
+
+  /**
+   * Installs such an object with no owner, on the members that the shard has. Its carrier is not
+   * told, and so keeps the state until it has had it collected.
+   */
+  Async<Done> installUnsaved(
+      ServedShard served, int seat, String id, Transfer transfer, EraFence fence) {
+    return records.current(
+        served,
+        seat,
+        id,
+        IfOwned.FAIL,
+        record -> {
+          fence.check();
+          return transfer.isNewerThan(record.head())
+              ? served.asCopy(
+                  record, () -> record.change(transfer.head().toBuilder(), transfer.state()))
+              : Async.DONE;
+        });
   }
 
   /**

@@ -168,7 +168,9 @@ final class Search {
   }
 
   private Async<Grant.Builder> fetch(Lead lead) {
-    parts.records().requireRoom(served, seat);
+    if (!parts.arrivals().holdsSinceARebuild(served.table(), lead.seat())) {
+      parts.records().requireRoom(served, seat);
+    }
     // Within a cluster, the pointer itself waits for a standby.
     return isHere(lead) ? ask(lead) : room().then(there -> ask(lead));
   }
@@ -267,9 +269,21 @@ final class Search {
     return parts
         .rpc()
         .memory()
-        .hold(Memory.Use.ARRIVING, transfer.state().size(), () -> visitHome(false, transfer))
+        .hold(Memory.Use.ARRIVING, transfer.state().size(), () -> bringHome(transfer))
         .then(visit -> goOn(visit, next))
         .map(grant -> grant.setRoamed(true).setTakenOver(takenOver));
+  }
+
+  private Async<Visit> bringHome(Transfer transfer) {
+    if (transfer.head().getKind() != Head.Kind.HELD
+        || !parts.arrivals().holdsSinceARebuild(served.table(), transfer.from())
+        || served.canSave()) {
+      return visitHome(false, transfer);
+    }
+    return parts
+        .arrivals()
+        .installUnsaved(served, seat, claim.getId(), transfer, fence)
+        .then(installed -> visitHome(false, null));
   }
 
   private Async<Grant.Builder> goOn(Visit visit, Lead lead) {

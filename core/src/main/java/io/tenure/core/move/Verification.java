@@ -107,8 +107,10 @@ public final class Verification implements Doubt.Judge {
         others.all().stream()
             .anyMatch(each -> leadsTo(each.seat(), candidate) && each.refusal() != null);
     if (!doubt.isTrusted() || mayHaveArrived) {
-      // Inheriting raises it past every forgotten grant.
-      return candidate;
+      // Inheriting raises it past every forgotten grant. But after each earlier rebuild it may have
+      // been inherited and moved on too few replicas, and that been forgotten too.
+      int forgotten = candidate.getKind() == Head.Kind.HELD ? 2 * (doubt.rebuilds().size() - 1) : 0;
+      return candidate.toBuilder().setGeneration(candidate.getGeneration() + forgotten).build();
     }
     // An older copy may have missed whole moves.
     int era = configView.group().configuration().getEra();

@@ -43,6 +43,7 @@ public final class ServedShard {
   private long stamps;
   private long pinned;
   private @Nullable Witness witness;
+  private @Nullable ByteString copying;
 
   /** Sees records before they change, while a backup is taken. */
   public interface Witness {
@@ -175,11 +176,38 @@ public final class ServedShard {
    */
   Async<Done> commit(ByteString key, Head head, ByteString body) {
     Async<Done> pause = beforeChange(key, null);
+    if (key.equals(copying)) {
+      return toldAfter(pause, primary().preserve(key, head.toByteString(), body));
+    }
     return toldAfter(
         pause,
         holdsState(head, body)
             ? primary().save(key, head.toByteString(), body)
             : primary().saveHead(key, head.toByteString()));
+  }
+
+  /** Whether a new record could be {@linkplain #commit committed} now. */
+  public boolean canSave() {
+    try {
+      primary().requireRules();
+      return true;
+    } catch (Refusal unmet) {
+      return false;
+    }
+  }
+
+  /**
+   * Makes a change that only takes over what another record of this shard has. That one must be
+   * kept until this one is {@linkplain Custody#secure secure}, since the change commits on the
+   * members that the shard has, if it cannot be saved.
+   */
+  public Async<Done> asCopy(SeatRecord record, Supplier<Async<Done>> change) {
+    copying = canSave() ? null : record.keyBytes();
+    try {
+      return change.get();
+    } finally {
+      copying = null;
+    }
   }
 
   static boolean holdsState(Head head, ByteString body) {

@@ -82,22 +82,26 @@ final class Disaster {
           throw new BrokenInvariant("RECOVERY_SUCCEEDS", refusal.code() + " " + refusal.reason());
         });
     world.runFor(dice.millis(100, 10_000));
+    if (dice.oneIn(3)) {
+      world.count("fault_replacements_late");
+      world.runFor(dice.millis(25_000, 60_000));
+    }
     lost.forEach(Machine::start);
     world.pollWithin(Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null);
     // Amid faults the other clusters may have lost track, or the rack have missed news of a term.
     if ((wasAlone(cluster) || !calm || mayBeReplacing) && isInDoubt()) {
       world.count("operator_keep_older");
-      keepOlder(survivor);
+      var keep = new Change.KeepOlder(cluster, controller.clusterId());
+      insist(() -> group.change(cluster, keep));
       giveUpWhatHasStandbys(survivor);
     }
   }
 
   /** A colleague's change may come first. */
-  private void keepOlder(Machine<Node> survivor) {
-    var change = new Change.KeepOlder(survivor.cluster(), survivor.get().controller().clusterId());
+  private static void insist(Runnable change) {
     while (true) {
       try {
-        group.change(survivor.cluster(), change);
+        change.run();
         return;
       } catch (Refusal refusal) {
         if (refusal.code() != ErrorCode.CONFLICT) {
@@ -135,7 +139,10 @@ final class Disaster {
     }
     if (!lost.isEmpty()) {
       world.count("operator_give_up_after_disaster");
-      world.await(group.persist(() -> survivor.get().giveUps().giveUp(null, "", "test", false)));
+      insist(
+          () ->
+              world.await(
+                  group.persist(() -> survivor.get().giveUps().giveUp(null, "", "test", false))));
       world.runFor(ShardLosses.OWNERS_STOP);
     }
   }

@@ -163,6 +163,62 @@ class RebuildTest {
     assertThat(IDS).map(id -> stage.shown("b", "inventory", id)).containsOnly("OWNED");
   }
 
+  @Test
+  void objectsAreGrantedBeforeAnyHostIsReplacedAndSavedAfterwards() {
+    begin(3, "a", "b", "c");
+    List<String> types = List.of("inventory", "escrow");
+    types.forEach(type -> IDS.forEach(id -> stage.put("a", type, id, "sword")));
+    rebuildWithNoReplacements();
+
+    for (String type : types) {
+      assertThat(IDS).map(id -> stage.get("a", type, id)).containsOnly("sword");
+      assertThat(stage.get("b", type, IDS.getFirst())).isEqualTo("sword");
+    }
+    Holding held = stage.hold("a", "inventory", IDS.getLast());
+    assertThat(stage.refusal(stage.client("a").write(held, "shield")))
+        .isEqualTo(ErrorCode.RULES_UNMET);
+    stage.await(stage.client("a").release(held));
+
+    others().forEach(Machine::start);
+    stage.run(20);
+    stage.awaitHandover("a");
+    for (String type : types) {
+      assertThat(IDS).map(id -> stage.get("c", type, id)).containsOnly("sword");
+      IDS.forEach(id -> stage.put("a", type, id, "shield"));
+    }
+  }
+
+  @Test
+  void aSecondRebuildThatForgetsThoseGrantsRepeatsNoEpoch() {
+    begin(3, "a", "b", "c");
+    IDS.forEach(id -> stage.put("a", "inventory", id, "sword"));
+    rebuildWithNoReplacements();
+    // Both replacements are in one rack, so nothing is saved or swept.
+    others().forEach(host -> stage.group.tags(host).put("rack", "new"));
+    for (Machine<Node> replacement : others()) {
+      replacement.start();
+      stage.run(30);
+    }
+    survivor = others().getFirst();
+    goAway();
+    assertThat(IDS).map(id -> stage.get("a", "inventory", id)).containsOnly("sword");
+    rebuild();
+    stage.client("a");
+    stage.run(20);
+
+    assertThat(IDS).map(id -> stage.get("a", "inventory", id)).containsOnly("sword");
+  }
+
+  private void rebuildWithNoReplacements() {
+    destroyTheOthers();
+    stage.run(3);
+    stage.await(
+        stage.group.persist(() -> survivor.get().controller().recover(names(others()), true)));
+    stage.killClient("a");
+    stage.client("a");
+    stage.run(40);
+  }
+
   /** The states stay at b for whoever comes to collect them, and no hint leads past a. */
   private void beginWithObjectsThatOnlyPointersLeadTo() {
     begin(3, "a", "b", "c");

@@ -1,7 +1,6 @@
 package io.tenure.sim.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
@@ -14,10 +13,8 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whole hosts, planner and ownership included, when two racks of three are lost for good. */
 class LastRackTest {
@@ -27,12 +24,10 @@ class LastRackTest {
     recoverAndRead(hosts, true);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "rebuild-needs-replacements: nothing is granted until the class's rules can be met",
-      withExceptions = AssertionError.class)
-  void andCanBeReadBeforeAnyHostIsReplaced() {
-    assertThatCode(() -> recoverAndRead(3, false)).doesNotThrowAnyException();
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6, 9})
+  void andCanBeReadBeforeAnyHostIsReplaced(int hosts) {
+    recoverAndRead(hosts, false);
   }
 
   private static void recoverAndRead(int hosts, boolean replace) {

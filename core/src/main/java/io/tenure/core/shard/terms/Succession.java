@@ -30,6 +30,11 @@ final class Succession {
     /** Whether there is a verdict against the host. */
     boolean sick(String host);
 
+    /** Whether the cluster has no other host, not even one that is down. */
+    default boolean isAlone(String host) {
+      return false;
+    }
+
     default boolean stillRuns(@Nullable ShardMember member) {
       Peer process = member == null ? null : usable(member.getHost());
       return process != null && Terms.is(member, process);
@@ -308,8 +313,9 @@ final class Succession {
 
   private static boolean isSoleSurvivor(ShardState state, String primary, Hosts hosts) {
     return state.hasOpen()
-        && Terms.hosts(state.getOpen()).stream()
-            .allMatch(host -> host.equals(primary) || hosts.givenUp(host));
+        ? Terms.hosts(state.getOpen()).stream()
+            .allMatch(host -> host.equals(primary) || hosts.givenUp(host))
+        : Terms.startsOver(state) && hosts.isAlone(primary);
   }
 
   private static void addMember(

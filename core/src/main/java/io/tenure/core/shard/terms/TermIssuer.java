@@ -308,6 +308,11 @@ public final class TermIssuer implements Succession.Hosts {
   }
 
   @Override
+  public boolean isAlone(String name) {
+    return roster.hosts().stream().allMatch(host -> host.peer().name().equals(name));
+  }
+
+  @Override
   public boolean givenUp(String name) {
     return roster.host(name) == null;
   }
