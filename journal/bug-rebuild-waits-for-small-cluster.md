@@ -9,7 +9,7 @@
 **Fix.** For a shard that never had a term, the controller's leader answers that its own seat has nothing (`record.UnopenedShards`). It first confirms that it leads, and that no host is active under an earlier
 configuration. That holds for every survey, so a name whose directory entry was lost can be created too.
 
-**Not covered.** A seat that the small cluster has inherited, whose records are elsewhere, and a small cluster that was itself rebuilt, which may have forgotten terms. Both are awaited until it can place the class.
+**Not covered.** A seat that the small cluster has inherited, whose records are elsewhere, and a small cluster that was itself rebuilt, which may have forgotten terms. [A later fix](bug-small-cluster-stops-backups.md) opens such shards instead.
 
 **Cost.** One more hop and one round of the voters, for such shards only.
 

@@ -2,18 +2,23 @@ package io.tenure.core.layout;
 
 import io.tenure.core.layout.MoveBudget.Purpose;
 import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.placement.Balancer;
 import io.tenure.placement.Copy;
+import io.tenure.placement.Domain;
 import io.tenure.placement.Explainer;
 import io.tenure.placement.Placer;
 import io.tenure.placement.Policy;
+import io.tenure.placement.Site;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -214,9 +219,11 @@ final class TablePlan {
       return null;
     }
     if (best == null) {
-      List<String> hosts = makeshift(copies, usable);
+      List<String> allowed = makeshift(copies, usable);
+      boolean vacant = isVacant(shard, allowed);
+      List<String> hosts = vacant ? withAnyHosts(allowed) : allowed;
       placer.move(placed, hosts);
-      record(shard, primaries.order(shard, hosts), false);
+      record(shard, primaries.order(shard, hosts), false, vacant);
       return null;
     }
     boolean same = best.size() == placed.size() && best.containsAll(placed);
@@ -326,6 +333,40 @@ final class TablePlan {
     return usable;
   }
 
+  /**
+   * Whether the rules have never allowed it the two hosts that it needs to open. It must open all
+   * the same, since only a primary tells a backup, an heir or a survey that it has nothing.
+   */
+  private boolean isVacant(ShardState shard, List<String> allowed) {
+    // A rebuilt controller may have forgotten that the rules were met.
+    return table.number() != ShardId.DIRECTORY
+        && !shard.getRecovering()
+        && (shard.getPlacement().getVacant()
+            || (!shard.hasOpen()
+                && !shard.hasEarly()
+                && allowed.size() < Math.min(2, policy.replicas())));
+  }
+
+  /** Fills the layout up, in as many racks as there are. */
+  private List<String> withAnyHosts(List<String> present) {
+    Predicate<String> willing = host -> terrain.well(host) && !terrain.draining(host);
+    var hosts = new ArrayList<>(present.stream().filter(willing).toList());
+    while (hosts.size() < policy.replicas()) {
+      List<String> taken = terrain.sites(hosts).stream().map(Domain.RACK::of).toList();
+      Optional<Site> next =
+          terrain.sites().stream()
+              .filter(site -> willing.test(site.name()) && !hosts.contains(site.name()))
+              .min(
+                  Comparator.comparing((Site site) -> taken.contains(Domain.RACK.of(site)))
+                      .thenComparingInt(site -> placer.load(site.name())));
+      if (next.isEmpty()) {
+        break;
+      }
+      hosts.add(next.get().name());
+    }
+    return hosts.size() < Math.min(2, present.size()) ? present : hosts;
+  }
+
   private List<Copy> copies(ShardState shard, List<String> usable) {
     var copies = new ArrayList<>(Progress.copies(shard, usable));
     var earlier = new ArrayList<>(shard.getPlacement().getAwaitedList());
@@ -341,12 +382,17 @@ final class TablePlan {
   }
 
   private void record(ShardState shard, List<String> hosts, boolean met) {
+    record(shard, hosts, met, false);
+  }
+
+  private void record(ShardState shard, List<String> hosts, boolean met, boolean vacant) {
     ShardPlacement now = shard.getPlacement();
     ShardPlacement.Builder next =
         ShardPlacement.newBuilder()
             .setTable(now.getTable())
             .setIndex(now.getIndex())
             .addAllHosts(hosts)
+            .setVacant(vacant)
             .setReplicas(policy.replicas());
     if (!met) {
       next.setUnmet(unmet(now));

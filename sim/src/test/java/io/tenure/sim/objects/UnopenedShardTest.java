@@ -6,13 +6,15 @@ import io.tenure.client.Claim;
 import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.Keeper;
 import io.tenure.sim.world.Machine;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster a is rebuilt beside one that has no hosts for a class. */
 class UnopenedShardTest {
@@ -35,9 +37,6 @@ class UnopenedShardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rebuild-waits-for-small-heir: nobody answers for the seat that it inherited",
-      withExceptions = AssertionError.class)
   void norDoesOneWhoseClusterHasInheritedASeat() {
     addClassThatOnlyACanPlace();
     stage.put("a", "mail", "p", "letter");
@@ -49,9 +48,6 @@ class UnopenedShardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rebuild-waits-for-small-heir: it may have forgotten a term",
-      withExceptions = AssertionError.class)
   void norOneWhoseClusterWasRebuiltItself() {
     addClassThatOnlyACanPlace();
     stage.put("a", "mail", "p", "letter");
@@ -59,6 +55,64 @@ class UnopenedShardTest {
     rebuild("a");
 
     assertThat(stage.shown("a", "mail", "p")).isEqualTo("letter");
+  }
+
+  @Test
+  void itStopsNoBackupAndNoRetirement() {
+    addClassThatOnlyACanPlace();
+    stage.put("a", "mail", "p", "letter");
+    assertThat(backup()).containsExactly("p");
+
+    stage.retire("a", "b", "a");
+    stage.awaitHandover("a");
+    assertThat(backup()).containsExactly("p");
+  }
+
+  @Test
+  void norDoesAClusterOfOneHost() {
+    var small = new Stage(List.of("a", "b"));
+    small.put("a", "inventory", "p", "sword");
+    Machine<Node> lone = small.group.addHost("d", Map.of("rack", "r1"));
+    lone.start();
+    small.run(1);
+    small.await(small.group.persist(() -> lone.get().controller().init(2)));
+    small.run(10);
+    small.group.change("a", new Change.Add(List.of("d")));
+    small.awaitHandover("a");
+    assertThat(backup(small)).containsExactly("p");
+
+    small.retire("a", "d", "b");
+    small.awaitHandover("a");
+    assertThat(backup(small)).containsExactly("p");
+    small.group.check();
+  }
+
+  @Test
+  void itTakesNoObjectUntilItsRulesAreMet() {
+    addClassThatOnlyACanPlace();
+    stage.put("a", "mail", "p", "letter");
+    assertThat(stage.shown("b", "mail", "p")).isEqualTo("RULES_UNMET");
+
+    for (String rack : List.of("r1", "r2", "r3")) {
+      stage.group.addHost("b", Map.of("rack", rack, "disk", "ssd")).start();
+    }
+    stage.run(60);
+
+    assertThat(stage.get("b", "mail", "p")).isEqualTo("letter");
+    assertThat(stage.group.node("b").shards().map().states())
+        .filteredOn(state -> state.getPlacement().getTable() == 3)
+        .isNotEmpty()
+        .allSatisfy(
+            state -> assertThat(Terms.hosts(state.getOpen())).containsOnly("h4", "h5", "h6"));
+  }
+
+  private List<String> backup() {
+    return backup(stage);
+  }
+
+  private static List<String> backup(Stage of) {
+    var keeper = new Keeper(of.group, () -> of.group.hosts("a").getFirst(), Keeper.PATIENCE);
+    return keeper.backup().objects().keySet().stream().map(Keeper.Name::id).toList();
   }
 
   @Test
