@@ -7,11 +7,13 @@ The original then woke, acknowledged another save under the released epoch, and 
 
 **Cause.** A second process was admitted after 1.1 host leases of silence, but a host saves for a session's length past its lease. Backups fence a replaced primary, and a lone one has none.
 
-**Fix.** If the silent host is the only member of any shard's open term, the leader outwaits both spans.
+**First attempt.** The leader outwaited both spans for a silent host that had moved. The tester got round it twice: one reset connection made the original count as gone, and a clone at its very address was let in at once.
 
-**Left.** A copy that takes over the original's very address is admitted at once, like any restart. The original must then still be reached by game servers, over connections from before.
-Telling the two apart needs a mark of the machine's boot, which was not built.
+**Fix.** Only the folder's lock proves that a process has ended. A host tells the leader which lock it has: the file, and the machine's boot. If that is not its predecessor's, and that one was
+the only member of any shard's open term, the leader outwaits both spans.
 
-**Cost.** Such a host returns at a new address after 16.5 s, not 5.5, unless its old one is known to be free.
+**Left.** A predecessor of an earlier release names no lock, and is treated as before. The copy of a sole voter is [a second cluster](bug-K9-second-cluster.md).
 
-**Test.** `CloneTest`, which failed without the fix.
+**Cost.** After a reboot or a move to another machine, such a host is admitted only once the leader has not heard it for 16.5 s. A restart of the process alone is as quick as before.
+
+**Test.** `CloneTest`, whose first case failed without the fix. The tester's script passes in all three ways.

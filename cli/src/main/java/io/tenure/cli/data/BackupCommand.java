@@ -58,7 +58,8 @@ public final class BackupCommand implements Subcommand, Runnable {
   private BackupFolder.Manifest save(HostClient named, BackupFolder folder) throws IOException {
     BackupRoutes.Taken cut =
         Pending.begin(
-            out::progress, () -> named.post("/v1/backup", Map.of(), BackupRoutes.Taken.class));
+            out::progress,
+            () -> named.post("/v1/backup?losses=true", Map.of(), BackupRoutes.Taken.class));
     String taken = Instant.now().toString();
     try (var reader = new CutReader(named, cut, CutReader.PATIENCE, out::progress);
         var absent = folder.absentWriter()) {

@@ -31,6 +31,7 @@ final class Restoration {
   private final Selection selection;
   private final Consumer<String> progress;
   private final LongAdder restored = new LongAdder();
+  private boolean madeRoom;
 
   /** The group's, when this run last looked or began one. Null at a host that does not say. */
   private @Nullable Integer era;
@@ -107,7 +108,7 @@ final class Restoration {
         cluster -> load(plan, cluster, Objects.requireNonNull(homes.get(cluster)), tick));
     loadAbsent(plan);
     progress.accept("Deleting the objects that the backup does not have");
-    sideBySide(plan.sources(), source -> clear(plan, source));
+    sideBySide(plan.sources(), source -> sweep(plan, source, "clear"));
     selection.ids().forEach((className, ids) -> clear(plan, className, List.copyOf(ids)));
   }
 
@@ -133,7 +134,7 @@ final class Restoration {
               var put = new BackupRoutes.Put(plan.restore(), part.className(), to, lines);
               workers.run(
                   () -> {
-                    post(entrances, "objects", put, Map.class);
+                    put(plan, entrances, "objects", put);
                     restored.add(lines.size());
                   });
               tick.run();
@@ -154,7 +155,7 @@ final class Restoration {
         () -> {
           var put = new BackupRoutes.PutAbsent(plan.restore(), List.copyOf(batch));
           batch.clear();
-          workers.run(() -> post(entrances, "absent", put, Map.class));
+          workers.run(() -> put(plan, entrances, "absent", put));
         };
     losses.forEach(
         absent -> {
@@ -189,7 +190,7 @@ final class Restoration {
     each.accept(batch);
   }
 
-  private void clear(Restores.Plan plan, Source source) {
+  private void sweep(Restores.Plan plan, Source source, String kind) {
     var entrances = new Entrances(named, source.cluster());
     var workers = new Workers(CALLS_AT_ONCE);
     for (String className : plan.classes().stream().filter(selection::hasWhole).toList()) {
@@ -199,7 +200,7 @@ final class Restoration {
             () -> {
               boolean more = true;
               while (more) {
-                more = post(entrances, "clear", step, BackupRoutes.Cleared.class).more();
+                more = post(entrances, kind, step, BackupRoutes.Cleared.class).more();
               }
             });
       }
@@ -216,6 +217,26 @@ final class Restoration {
       workers.run(() -> post(entrances, "clear-ids", step, Map.class));
     }
     workers.finish();
+  }
+
+  private void put(Restores.Plan plan, Entrances entrances, String step, Object body) {
+    try {
+      entrances.call(at -> at.post("/v1/restore/" + step, body, Map.class));
+    } catch (CommandFailure failure) {
+      if (String.valueOf(failure.getMessage()).contains(Restores.CANNOT_SAVE)) {
+        makeRoom(plan);
+      }
+      post(entrances, step, body, Map.class);
+    }
+  }
+
+  /** Disks that hold the present, and would hold the backup, need not hold both. */
+  private synchronized void makeRoom(Restores.Plan plan) {
+    if (!madeRoom && plan.makesRoom()) {
+      madeRoom = true;
+      progress.accept("Making room, by dropping the states that the backup replaces");
+      sideBySide(plan.sources(), source -> sweep(plan, source, "room"));
+    }
   }
 
   private <T> T post(Entrances entrances, String step, Object body, Class<T> answer) {

@@ -120,6 +120,10 @@ public final class RestoreCommand implements Subcommand, Runnable {
           "The saved rules of %s differ from the present ones, which %s"
               .formatted(otherRules, rules ? "they replace" : "stay unless you give --rules"));
     }
+    if (manifest.losses() == null && manifest.era() > 0) {
+      out.progress(
+          "Release 0.3.0 took part in this backup, so it does not say what was LOST. What was lost then, and has been started again since, is restored as deleted");
+    }
     if (!selection.isAll()) {
       out.progress(PART_WARNING);
     }

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -175,6 +176,24 @@ class RestoreTest {
         .map(id -> players.load("inventory", id))
         .containsOnly("LOST");
     assertThat(players.load("inventory", "bob")).isEqualTo("NOT_FOUND");
+  }
+
+  @Test
+  void disksNeedNotHoldTheBackupBesideWhatItReplaces() throws IOException {
+    start("group", ONE + "quota: 64MiB\n");
+    String large = "x".repeat(1 << 20);
+    List<String> ids = IntStream.range(0, 34).mapToObj(i -> "p" + i).toList();
+    ids.forEach(id -> players.save("inventory", id, large));
+    backUp();
+    for (String id : ids) {
+      players.save("inventory", id, "ruined");
+      until(() -> players.save("inventory", "junk-" + id, large));
+    }
+
+    operator.run("restore --overwrite", backup);
+
+    assertThat(ids).allMatch(id -> players.load("inventory", id).equals(large));
+    assertThat(players.load("inventory", "junk-p0")).isEqualTo("NOT_FOUND");
   }
 
   private void start(String name, String topology) throws IOException {

@@ -85,6 +85,16 @@ public final class Backups {
     this.musters = musters;
   }
 
+  /** For a command of release 0.3.0, whose backup would say that what is lost was deleted. */
+  public Async<Taken> cutUnlessThereAreLosses() {
+    if (configView.group().groupRuns(Release.V0_3_1) && !lostIds().isEmpty()) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "this group has lost objects, which this command cannot record; use `tenure backup` of release 0.3.1");
+    }
+    return cut();
+  }
+
   /** A refusal is {@code CONFLICT} if answers may have paused for it. */
   public Async<Taken> cut() {
     List<Seat> seats = musters.requireSources(false);

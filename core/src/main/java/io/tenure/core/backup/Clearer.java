@@ -28,7 +28,9 @@ final class Clearer {
   private final ClusterRpc rpc;
   private final SeatRecords records;
   private final Rewriter rewriter;
-  private final Map<ServedShard, Sweep> sweeps = new HashMap<>();
+  private final Map<Pass, Sweep> sweeps = new HashMap<>();
+
+  private record Pass(ServedShard served, boolean forRoom) {}
 
   private static final class Sweep {
     final long restore;
@@ -62,7 +64,8 @@ final class Clearer {
                 .then(
                     entered ->
                         request.hasHash()
-                            ? advance(served, request.getClearRest())
+                            ? advance(
+                                new Pass(served, request.getForRoom()), request.getClearRest())
                             : clear(
                                     served,
                                     request.getSubject(),
@@ -77,26 +80,27 @@ final class Clearer {
   }
 
   /** True if the shard has more. A new primary begins again. */
-  private Async<Boolean> advance(ServedShard served, long restore) {
+  private Async<Boolean> advance(Pass pass, long restore) {
     rewriter.requireLoading(restore);
     forgetEarlierSweeps();
-    Sweep sweep = sweeps.computeIfAbsent(served, _ -> new Sweep(restore, served.primary().scan()));
+    Sweep sweep =
+        sweeps.computeIfAbsent(pass, _ -> new Sweep(restore, pass.served().primary().scan()));
     if (sweep.step.isDone()) {
-      sweep.step = Async.attempt(() -> step(served, sweep));
+      sweep.step = Async.attempt(() -> step(pass, sweep));
     }
     return sweep.step;
   }
 
-  private Async<Boolean> step(ServedShard served, Sweep sweep) {
+  private Async<Boolean> step(Pass pass, Sweep sweep) {
     if (sweep.keys.isEmpty()) {
       sweep.keys = sweep.scan.next(KEYS_PER_STEP);
     }
     if (sweep.keys.isEmpty()) {
-      return served.confirm().map(confirmed -> false);
+      return pass.served().confirm().map(confirmed -> false);
     }
     List<ByteString> some = sweep.keys.subList(0, Math.min(sweep.width, sweep.keys.size()));
     var cleared = new ArrayList<Async<Done>>();
-    some.forEach(key -> cleared.add(Async.attempt(() -> clear(served, key, sweep.restore))));
+    some.forEach(key -> cleared.add(Async.attempt(() -> clear(pass, key, sweep.restore))));
     return Async.all(cleared)
         .handle(
             all -> {
@@ -110,7 +114,8 @@ final class Clearer {
             });
   }
 
-  private Async<Done> clear(ServedShard served, ByteString bytes, long restore) {
+  private Async<Done> clear(Pass pass, ByteString bytes, long restore) {
+    ServedShard served = pass.served();
     Key key = Key.parse(bytes);
     if (key.kind() != Key.Kind.HOME
         || key.list()
@@ -118,7 +123,10 @@ final class Clearer {
                 .getHolderSince()) {
       return Async.DONE;
     }
-    return clear(served, key.subject(), key.id(), restore);
+    return pass.forRoom()
+        ? records.toRestore(
+            served, key.subject(), key.id(), record -> rewriter.dropState(record, restore))
+        : clear(served, key.subject(), key.id(), restore);
   }
 
   private Async<Done> clear(ServedShard served, int seat, String id, long restore) {

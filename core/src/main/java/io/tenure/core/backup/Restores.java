@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * meanwhile.
  */
 public final class Restores {
+  /** Begins the reason of a step that waits for room or for replicas. */
+  public static final String CANNOT_SAVE = "waiting to save: ";
+
   private final WorkScheduler work;
   private final GroupMember group;
   private final ConfigView configView;
@@ -79,8 +82,14 @@ public final class Restores {
    *
    * @param restore the configuration version that began it
    * @param loaded whether that is only to finish
+   * @param makesRoom whether every host knows {@link #makeRoom}; an older one would clear instead
    */
-  public record Plan(long restore, boolean loaded, List<String> classes, List<Source> sources) {}
+  public record Plan(
+      long restore,
+      boolean loaded,
+      boolean makesRoom,
+      List<String> classes,
+      List<Source> sources) {}
 
   Restores(
       WorkScheduler work,
@@ -181,7 +190,10 @@ public final class Restores {
           ErrorCode.CHANGE_PENDING,
           "waiting for every host to run release 0.3.1, since the backup has objects that were lost");
     }
-    return count(touched(begin).map(ObjectClass::getTable).toList()).map(all -> Done.DONE);
+    // The look at whether it can save only spares an open group the closing.
+    List<Integer> tables =
+        present.hasRestore() ? List.of() : touched(begin).map(ObjectClass::getTable).toList();
+    return count(tables).map(all -> Done.DONE);
   }
 
   /**
@@ -210,7 +222,7 @@ public final class Restores {
       throw era == null ? behind() : conflict("the restore has ended meanwhile");
     }
     if (restore.getLoaded()) {
-      return Async.of(new Plan(restore.getSince(), true, List.of(), List.of()));
+      return Async.of(new Plan(restore.getSince(), true, false, List.of(), List.of()));
     }
     rewriter.requireLoading(restore.getSince());
     musters.requireAtRest();
@@ -228,7 +240,8 @@ public final class Restores {
                     "waiting for the leases of " + sessions + " sessions to run out");
               }
               List<Source> sources = all.stream().map(Musters.Present::source).toList();
-              return new Plan(restore.getSince(), false, classes, sources);
+              return new Plan(
+                  restore.getSince(), false, group.groupRuns(Release.V0_3_1), classes, sources);
             });
   }
 
@@ -275,6 +288,19 @@ public final class Restores {
 
   /** Only once everything has been put: deletes some of the rest. True if the shard has more. */
   public Async<Boolean> clear(long restore, Source source, String className, int shard) {
+    return sweep(restore, source, className, shard, false);
+  }
+
+  /**
+   * For a class that is restored whole: drops some of the states that have yet to be replaced, as
+   * the disks may not hold them beside the backup's. True if the shard has more.
+   */
+  public Async<Boolean> makeRoom(long restore, Source source, String className, int shard) {
+    return sweep(restore, source, className, shard, true);
+  }
+
+  private Async<Boolean> sweep(
+      long restore, Source source, String className, int shard, boolean forRoom) {
     return group
         .catchUp(restore)
         .then(
@@ -284,6 +310,7 @@ public final class Restores {
                     ClusterRequest.newBuilder()
                         .setTable(configView.objectClass(className).getTable())
                         .setHash(Source.hashIn(shard, source.shards()))
+                        .setForRoom(forRoom)
                         .setClearRest(restore)))
         .map(ClusterAnswer::getMore)
         .recover(Restores::awaitRules);
@@ -335,8 +362,9 @@ public final class Restores {
     throw refusal.code() == ErrorCode.RULES_UNMET
         ? new Refusal(
             ErrorCode.CHANGE_PENDING,
-            "waiting to save: %s. If hosts are gone for good, add hosts or `class apply` rules that can be met, and run this again"
-                .formatted(refusal.reason()))
+            CANNOT_SAVE
+                + refusal.reason()
+                + ". If that lasts, add hosts or `class apply` rules that can be met, and run this again")
         : refusal;
   }
 

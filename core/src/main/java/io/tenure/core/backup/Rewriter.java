@@ -124,6 +124,17 @@ final class Rewriter {
     return follow(table, pointer.getMovedTo(), id, ledBy(pointer, rewrite));
   }
 
+  /** Leaves a tombstone that is yet to be rewritten, and that alone of all keeps its version. */
+  Async<Done> dropState(SeatRecord record, long restore) {
+    requireLoading(restore);
+    Head head = record.head();
+    return head.getKind() == Head.Kind.HELD && !isRewritten(head)
+        ? record.change(
+            head.toBuilder().setKind(Head.Kind.DELETED).clearOwned().clearCreated(),
+            ByteString.EMPTY)
+        : Async.DONE;
+  }
+
   Async<Done> delete(SeatRecord record) {
     return bury(record, wasLostUnlessNamed(record));
   }
@@ -263,7 +274,8 @@ final class Rewriter {
     long next = Math.max(saved, Math.max(head.getVersion(), rewrite.getCarriedVersion())) + 1;
     if (firstHomeIfMinted(record.id()) == 0) {
       boolean arrived = head.getGeneration() >= rewrite.getPromised();
-      if (arrived && head.getKind() == Head.Kind.HELD) {
+      boolean dropped = head.getKind() == Head.Kind.DELETED && head.getVersion() > 0;
+      if (arrived && (head.getKind() == Head.Kind.HELD || dropped)) {
         return next;
       }
       if (!record.afterLoss() && !arrived && rewrite.hasCarriedVersion()) {

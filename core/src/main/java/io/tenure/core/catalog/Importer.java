@@ -15,6 +15,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.core.work.Slices;
@@ -138,7 +139,10 @@ public final class Importer {
     if (!restorer.isUnused(record) || record.list().getHolderSince() > 0) {
       return false;
     }
-    batch.change(record, item.getHead().toBuilder(), item.getBody());
+    batch.change(
+        record,
+        Restorer.fresh(record.beforeCreation(), item.getHead().getVersion()),
+        item.getBody());
     return true;
   }
 
@@ -195,7 +199,7 @@ public final class Importer {
       for (Line line : lines) {
         var item = Parcel.Item.newBuilder().setId(line.id()).setBody(line.state());
         if (ifTaken == RestoreOutcome.RESTORE_CREATED) {
-          item.setHead(Restorer.fresh(line.version()));
+          item.setHead(Restorer.fresh(Head.getDefaultInstance(), line.version()));
         }
         parcel.addItems(item);
       }

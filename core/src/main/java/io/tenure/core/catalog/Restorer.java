@@ -118,8 +118,11 @@ public final class Restorer {
                     .restingOn(configView.version()));
   }
 
-  static Head.Builder fresh(long version) {
-    return Head.newBuilder().setKind(Head.Kind.HELD).setGeneration(1).setVersion(version);
+  static Head.Builder fresh(Head before, long version) {
+    return Head.newBuilder()
+        .setKind(Head.Kind.HELD)
+        .setGeneration(before.getGeneration() + 1)
+        .setVersion(version);
   }
 
   boolean isUnused(SeatRecord record) {
@@ -144,7 +147,7 @@ public final class Restorer {
     requireOpen(fence);
     if (isUnused(record)) {
       return record
-          .change(fresh(contents.getVersion()), contents.getState())
+          .change(fresh(record.beforeCreation(), contents.getVersion()), contents.getState())
           .map(done -> RestoreOutcome.RESTORE_CREATED);
     }
     return hasState(record, contents.getState())

@@ -181,6 +181,10 @@ final class HostWatch {
       return "%s is already running at %s; stop that, or give this host its own name and folder"
           .formatted(first.peer(), first.peer().address());
     }
+    if (first != null && !roster.has(from) && mayStillServeAlone(first.peer(), beat)) {
+      return "its last process may still be serving a shard's only replica on another machine;"
+          + " this one joins once that has been silent for a host lease and a session's length";
+    }
     return null;
   }
 
@@ -189,14 +193,25 @@ final class HostWatch {
     if (first.address().equals(second.address())) {
       return false;
     }
-    long silence = silences.nanos(first.name());
-    if (watch(first.name()).gone) {
-      return silence < 2 * Timings.BEAT_NANOS;
-    }
-    // It goes on saving for a session's length past its lease, unless a backup stops it.
-    return silence < Settings.outwaitNanos(settings.hostLease())
-        || (silence < Settings.outwaitNanos(settings.hostLease().plus(settings.sessionTtl()))
-            && servesAlone.test(first.name()));
+    return silences.nanos(first.name())
+        < (watch(first.name()).gone
+            ? 2 * Timings.BEAT_NANOS
+            : Settings.outwaitNanos(settings.hostLease()));
+  }
+
+  /**
+   * A host goes on saving for a session's length past its lease, unless a backup stops it. A lost
+   * address or connection does not prove that it has ended; only its lock does. The copy of a sole
+   * voter is a cluster of its own, whatever it waits for.
+   */
+  private boolean mayStillServeAlone(Peer first, HostBeat second) {
+    String name = first.name();
+    return roster.lock(name) != 0
+        && roster.lock(name) != second.getLock()
+        && silences.nanos(name)
+            < Settings.outwaitNanos(settings.hostLease().plus(settings.sessionTtl()))
+        && !roster.voters().equals(List.of(name))
+        && servesAlone.test(name);
   }
 
   private void heard(Peer from, HostBeat beat) {
@@ -215,8 +230,10 @@ final class HostWatch {
     roster.record(
         from.name(),
         new Roster.DiskReading(beat.getFreeBytes(), beat.getCapacityBytes(), beat.getHeapBytes()));
-    // A leader of 0.2.0 admits hosts without noting their release.
-    boolean misfiled = roster.release(from.name()).number() != beat.getRelease();
+    // A leader of 0.2.0 admits hosts without noting their release, and one of 0.3.0 their lock.
+    boolean misfiled =
+        roster.release(from.name()).number() != beat.getRelease()
+            || roster.lock(from.name()) != beat.getLock();
     if ((host == null || !current || !host.up() || misfiled) && !seen.changing) {
       admit(from, beat, seen);
     }
@@ -244,6 +261,7 @@ final class HostWatch {
                       .setAddress(from.address().text())
                       .putAllTags(beat.getTagsMap())
                       .setDisk(beat.getDisk())
+                      .setLock(beat.getLock())
                       .setRelease(beat.getRelease())
                       .setUp(true);
               return commit.apply(RosterCommand.newBuilder().setAdmit(host).build());

@@ -72,6 +72,7 @@ final class LeaderLink {
     constant =
         HostBeat.newBuilder()
             .setDisk(identity.disk())
+            .setLock(ports.disk().lock())
             .setRelease(ports.release().number())
             .putAllTags(tags)
             .build();

@@ -30,7 +30,7 @@ final class RosterMachine
     implements Roster, StateMachine<RosterCommand, RosterResult, RosterSnapshot> {
   static final String NAME = "roster";
 
-  private record Entry(Host host, long disk, Release release) {
+  private record Entry(Host host, long disk, long lock, Release release) {
     RosterHost.Builder stored() {
       Peer peer = host.peer();
       return RosterHost.newBuilder()
@@ -39,6 +39,7 @@ final class RosterMachine
           .setAddress(peer.address().text())
           .putAllTags(host.tags())
           .setDisk(disk)
+          .setLock(lock)
           .setRelease(release.number())
           .setUp(host.up());
     }
@@ -132,7 +133,10 @@ final class RosterMachine
     entries.put(
         host.getName(),
         new Entry(
-            new Host(peer, tags, host.getUp()), host.getDisk(), new Release(host.getRelease())));
+            new Host(peer, tags, host.getUp()),
+            host.getDisk(),
+            host.getLock(),
+            new Release(host.getRelease())));
     touch();
   }
 
@@ -205,6 +209,12 @@ final class RosterMachine
   public Release release(String name) {
     Entry entry = entries.get(name);
     return entry == null ? Release.V0_2 : entry.release();
+  }
+
+  /** Zero if it is not known. */
+  long lock(String name) {
+    Entry entry = entries.get(name);
+    return entry == null ? 0 : entry.lock();
   }
 
   /** As the roster has it; only the name, if it does not. */

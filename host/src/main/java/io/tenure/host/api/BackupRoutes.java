@@ -99,7 +99,12 @@ public final class BackupRoutes implements RouteSet {
   @Override
   public void addTo(Router router, Node node) {
     Backups backups = node.objects().backupService().backups();
-    router.post("/v1/backup", Role.OPERATOR, _ -> backups.cut().map(BackupRoutes::taken));
+    router.post(
+        "/v1/backup",
+        Role.OPERATOR,
+        call ->
+            (call.query("losses") == null ? backups.cutUnlessThereAreLosses() : backups.cut())
+                .map(BackupRoutes::taken));
     router.post(
         "/v1/backup/page",
         Role.OPERATOR_STEP,
@@ -157,6 +162,14 @@ public final class BackupRoutes implements RouteSet {
         (_, body) ->
             restores
                 .clear(body.restore(), body.source(), body.className(), body.shard())
+                .map(Cleared::new));
+    router.post(
+        "/v1/restore/room",
+        Role.OPERATOR_STEP,
+        Clear.class,
+        (_, body) ->
+            restores
+                .makeRoom(body.restore(), body.source(), body.className(), body.shard())
                 .map(Cleared::new));
     router.post(
         "/v1/restore/clear-ids",

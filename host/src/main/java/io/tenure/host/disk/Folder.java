@@ -19,6 +19,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 final class Folder implements AutoCloseable {
   private static final String FORMAT = "tenure-data 1";
   private static final String DRAFT_SUFFIX = "~";
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   private final Path root;
   private final FileChannel lock;
@@ -73,6 +75,13 @@ final class Folder implements AutoCloseable {
     return Files.readAttributes(root.resolve("FORMAT"), BasicFileAttributes.class)
         .creationTime()
         .to(TimeUnit.MILLISECONDS);
+  }
+
+  /** Of the lock's file, in this boot of this machine. Only Linux names its boots. */
+  long lockId() throws IOException {
+    String boot = Files.exists(BOOT_ID) ? Files.readString(BOOT_ID) : "";
+    Object file = Files.readAttributes(root.resolve("LOCK"), BasicFileAttributes.class).fileKey();
+    return UUID.nameUUIDFromBytes((boot + file).getBytes(UTF_8)).getMostSignificantBits();
   }
 
   Path reserve() {

@@ -36,6 +36,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private final Folder folder;
   private final FileStore fileSystem;
   private final long origin;
+  private final long lock;
   private final long quotaBytes;
   private final Lanes lanes;
   private final ColdReads coldReads;
@@ -48,6 +49,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private FolderDisk(Folder folder, OptionalLong quotaBytes, Executor core) throws IOException {
     this.folder = folder;
     this.origin = folder.origin();
+    this.lock = folder.lockId();
     this.fileSystem = Files.getFileStore(folder.files());
     this.quotaBytes = quotaBytes.orElse(Long.MAX_VALUE);
     this.lanes = new Lanes(core);
@@ -131,6 +133,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
   @Override
   public long origin() {
     return origin;
+  }
+
+  @Override
+  public long lock() {
+    return lock;
   }
 
   @Override

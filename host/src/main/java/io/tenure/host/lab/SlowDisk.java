@@ -19,6 +19,11 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   }
 
   @Override
+  public long lock() {
+    return real.lock();
+  }
+
+  @Override
   public File open(String name) {
     return new SlowFile(real.open(name), syncs);
   }

@@ -134,13 +134,7 @@ public final class Keeper {
     if (!plan.loaded()) {
       backup.objects().keySet().forEach(name -> put(restore, backup, name));
       backup.absences().keySet().forEach(name -> putAbsent(restore, backup, name));
-      for (Source source : plan.sources()) {
-        for (String className : plan.classes()) {
-          for (int shard = 0; shard < source.shards(); shard++) {
-            clear(restore, source, className, shard);
-          }
-        }
-      }
+      sweep(plan, Restores::clear);
     }
     call(service -> service.restores().finish(restore, era, "keeper"));
   }
@@ -171,10 +165,30 @@ public final class Keeper {
     call(at -> at.restores().put(restore, name.className(), one));
   }
 
-  private void clear(long restore, Source source, String className, int shard) {
+  /** As the command does once a put finds no room. */
+  public void makeRoom(Backup backup) {
+    Restores.Plan plan = plan(backup, begin(backup, null));
+    sweep(plan, Restores::makeRoom);
+  }
+
+  private interface SweepStep {
+    Async<Boolean> take(Restores at, long restore, Source source, String className, int shard);
+  }
+
+  private void sweep(Restores.Plan plan, SweepStep step) {
+    for (Source source : plan.sources()) {
+      for (String className : plan.classes()) {
+        for (int shard = 0; shard < source.shards(); shard++) {
+          sweep(step, plan.restore(), source, className, shard);
+        }
+      }
+    }
+  }
+
+  private void sweep(SweepStep step, long restore, Source source, String className, int shard) {
     boolean more = true;
     while (more) {
-      more = call(service -> service.restores().clear(restore, source, className, shard));
+      more = call(service -> step.take(service.restores(), restore, source, className, shard));
     }
   }
 

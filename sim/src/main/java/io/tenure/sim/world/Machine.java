@@ -53,6 +53,7 @@ public final class Machine<T> {
     this.address = address;
     this.program = program;
     disk = new SimDisk(world);
+    disk.bootIn(id);
   }
 
   /** For the processes that start from now on. */
@@ -138,6 +139,7 @@ public final class Machine<T> {
   public void powerOff() {
     stop("power off ");
     powered = false;
+    disk.bootIn(id);
   }
 
   public void restart() {

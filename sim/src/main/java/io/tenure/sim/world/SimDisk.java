@@ -70,6 +70,7 @@ public final class SimDisk {
   private long quotaBytes = Long.MAX_VALUE;
   private long foreignBytes;
   private long origin;
+  private long lock = 1;
   private final ArrayDeque<Runnable> writeListeners = new ArrayDeque<>();
   private boolean tampered;
   private boolean garbles;
@@ -304,6 +305,10 @@ public final class SimDisk {
     return new Mount(process);
   }
 
+  void bootIn(int machine) {
+    lock = (long) machine << Integer.SIZE | ((int) lock + 1);
+  }
+
   void crash() {
     unsynced.forEach(Unsynced::crash);
     unsynced.clear();
@@ -467,6 +472,11 @@ public final class SimDisk {
     @Override
     public long origin() {
       return origin;
+    }
+
+    @Override
+    public long lock() {
+      return lock;
     }
 
     @Override

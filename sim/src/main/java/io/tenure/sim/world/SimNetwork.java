@@ -190,7 +190,7 @@ public final class SimNetwork {
   }
 
   /** Tells everyone with a connection to the machine that it is gone. */
-  void resetConnections(Machine<?> gone) {
+  public void resetConnections(Machine<?> gone) {
     for (Machine<?> caller : gone.callers.keySet()) {
       SimProcess process = caller.process();
       if (process != null) {

@@ -14,14 +14,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A silent host is replaced by a copy of its disk, as a machine's failover does, and runs on. */
 class CloneTest {
   private final Stage stage = Stage.of("a");
 
-  @Test
-  void aShardWithOneReplicaIsNeverServedByBoth() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShardWithOneReplicaIsNeverServedByBoth(boolean connectionsAreReset) {
     stage.group.change(
         "a", new Change.ApplyClasses(List.of(new ClassSpec("lone", 1, false, List.of()))));
     stage.run(5);
@@ -41,6 +43,9 @@ class CloneTest {
         .cut(
             List.of(original),
             stage.group.hosts().stream().filter(host -> !host.equals(original)).toList());
+    if (connectionsAreReset) {
+      stage.world.network().resetConnections(original);
+    }
     clone.start();
 
     assertThat(

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.Keeper;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +44,38 @@ class RestoreLimitsTest {
     keeper.restore(backup);
     stage.run(2);
     assertThat(stage.get("b", "inventory", "bob")).isEqualTo("shield");
+  }
+
+  @Test
+  void makingRoomHalfWayChangesNothingInTheOutcome() {
+    for (String className : List.of("inventory", "escrow")) {
+      List.of("ann", "bob").forEach(id -> stage.put("a", className, id, "sword"));
+    }
+    Holding minted = stage.await(stage.client("a").mint("escrow", ByteString.copyFromUtf8("gem")));
+    stage.await(stage.client("a").release(minted));
+    Keeper.Backup backup = keeper.backup();
+    stage.get("c", "escrow", minted.id());
+    for (String className : List.of("inventory", "escrow")) {
+      List.of("ann", "bob", "junk").forEach(id -> stage.put("c", className, id, "ruined"));
+    }
+    keeper.put(keeper.close(backup), backup, new Keeper.Name("inventory", "ann"));
+
+    keeper.makeRoom(backup);
+    stage.run(30);
+    keeper.restore(backup);
+    stage.run(2);
+
+    assertThat(stage.get("b", "escrow", minted.id())).isEqualTo("gem");
+    for (String className : List.of("inventory", "escrow")) {
+      for (String id : List.of("ann", "bob")) {
+        Holding held = stage.hold("b", className, id);
+        assertThat(Stage.text(held)).isEqualTo("sword");
+        assertThat(held.contents().getVersion()).isEqualTo(3);
+      }
+      assertThat(stage.refusal(stage.client("b").activate(className, "junk", Claim.FAIL)))
+          .isEqualTo(ErrorCode.NOT_FOUND);
+      assertThat(stage.hold("b", className, "junk").contents().getVersion()).isZero();
+    }
   }
 
   enum WayOut {

@@ -1,0 +1,15 @@
+# The backup command of 0.3.0 dropped the losses of an upgraded group
+
+**Found by** the tester of the operator's tools, a model, twice of two on real hosts.
+
+**How it showed.** Every host had 0.3.1, and an older `tenure backup` exited 0. After its restore, players that had been `LOST` at the cut, and started again since, were `NOT_FOUND`.
+
+**Cause.** The host did not ask whether its reader could record losses.
+
+**Fix.** The command says that it can. A group that has losses refuses one that does not, and names the way out.
+
+**Left.** A backup that 0.3.0 has already made has no word of what was lost, and nothing can supply it. `restore` says so, if the group had begun an era.
+
+**Cost.** In a group that has abandoned or given up anything, the machine that takes backups must be upgraded with the hosts.
+
+**Test.** `LossesAcrossARestoreTest.aCommandThatCannotRecordLossesIsRefusedOnceThereAreAny`.
