@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -220,19 +221,28 @@ final class Restoration {
   }
 
   private void put(Restores.Plan plan, Entrances entrances, String step, Object body) {
-    try {
-      entrances.call(at -> at.post("/v1/restore/" + step, body, Map.class));
-    } catch (CommandFailure failure) {
-      if (String.valueOf(failure.getMessage()).contains(Restores.CANNOT_SAVE)) {
-        makeRoom(plan);
-      }
+    Supplier<Boolean> saves =
+        () -> {
+          try {
+            call(entrances, step, body, Map.class);
+            return true;
+          } catch (CommandFailure failure) {
+            if (plan.makesRoom()
+                && String.valueOf(failure.getMessage()).contains(Restores.CANNOT_SAVE)) {
+              return false;
+            }
+            throw failure;
+          }
+        };
+    if (!Pending.await(progress, saves)) {
+      makeRoom(plan);
       post(entrances, step, body, Map.class);
     }
   }
 
   /** Disks that hold the present, and would hold the backup, need not hold both. */
   private synchronized void makeRoom(Restores.Plan plan) {
-    if (!madeRoom && plan.makesRoom()) {
+    if (!madeRoom) {
       madeRoom = true;
       progress.accept("Making room, by dropping the states that the backup replaces");
       sideBySide(plan.sources(), source -> sweep(plan, source, "room"));
@@ -240,7 +250,10 @@ final class Restoration {
   }
 
   private <T> T post(Entrances entrances, String step, Object body, Class<T> answer) {
-    return Pending.await(
-        progress, () -> entrances.call(at -> at.post("/v1/restore/" + step, body, answer)));
+    return Pending.await(progress, () -> call(entrances, step, body, answer));
+  }
+
+  private static <T> T call(Entrances entrances, String step, Object body, Class<T> answer) {
+    return entrances.call(at -> at.post("/v1/restore/" + step, body, answer));
   }
 }
