@@ -538,8 +538,9 @@ class RebuildTest {
     assertThat(IDS).allMatch(id -> stage.get("a", "escrow", id).equals("new"));
   }
 
-  @Test
-  void aNameThatTheKeptCopiesLackRepeatsNoEpoch() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNameThatTheKeptCopiesLackRepeatsNoEpoch(boolean imported) {
     begin(4, "a");
     String id =
         IDS.stream().filter(each -> isOnSurvivor("inventory", each)).findAny().orElseThrow();
@@ -548,8 +549,13 @@ class RebuildTest {
     rebuildAlone();
     // The operator has agreed to go on without that creation.
     stage.group.history().clear();
+    if (imported) {
+      stage.await(Imports.load(stage.group.node("a"), "inventory", List.of(id)));
+    }
 
     assertThat(stage.hold("a", "inventory", id).epoch()).isGreaterThan(forgotten);
+    // The history knows of no import.
+    stage.group.history().clear();
   }
 
   @Test
