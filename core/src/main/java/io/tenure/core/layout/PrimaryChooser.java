@@ -17,7 +17,7 @@ final class PrimaryChooser {
   PrimaryChooser(Terrain terrain, List<ShardState> shards, Ramp.Ages ages) {
     this.ages = ages;
     this.terrain = terrain;
-    fittest = Comparator.comparing(this::unfit).thenComparingInt(this::count);
+    fittest = Comparator.comparingInt(this::unfitness).thenComparingInt(this::count);
     shards.forEach(shard -> moved(List.of(), shard.getPlacement().getHostsList()));
   }
 
@@ -53,7 +53,7 @@ final class PrimaryChooser {
   List<String> evened(List<String> hosts) {
     String now = hosts.getFirst();
     String best = hosts.stream().min(fittest).orElse(now);
-    boolean better = unfit(now) != unfit(best) || count(now) > count(best) + 1;
+    boolean better = unfitness(now) != unfitness(best) || count(now) > count(best) + 1;
     return better ? ledBy(best, hosts) : hosts;
   }
 
@@ -66,8 +66,9 @@ final class PrimaryChooser {
     }
   }
 
-  private boolean unfit(String host) {
-    return terrain.draining(host) || !terrain.well(host);
+  /** Sick is worse than drained, or evening out would undo what {@link #order} does. */
+  private int unfitness(String host) {
+    return (terrain.well(host) ? 0 : 2) + (terrain.draining(host) ? 1 : 0);
   }
 
   int count(String host) {
