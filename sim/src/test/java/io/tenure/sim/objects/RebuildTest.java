@@ -19,6 +19,7 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.PageRequest;
+import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.WitnessRequest;
 import io.tenure.protocol.Ids;
@@ -550,7 +551,9 @@ class RebuildTest {
     // The operator has agreed to go on without that creation.
     stage.group.history().clear();
     if (imported) {
-      stage.await(Imports.load(stage.group.node("a"), "inventory", List.of(id)));
+      stage.awaitHandover("a");
+      assertThat(stage.await(Imports.load(stage.group.node("a"), "inventory", List.of(id))))
+          .containsExactly(RestoreOutcome.RESTORE_CREATED);
     }
 
     assertThat(stage.hold("a", "inventory", id).epoch()).isGreaterThan(forgotten);
