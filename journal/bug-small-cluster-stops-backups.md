@@ -7,7 +7,7 @@ Another cluster's rebuild granted nothing if the small one had been retired, had
 
 **Cause.** Such a shard never had a primary, and only a primary answers a backup, a sweep, an heir or a survey. The first fix had the controller's leader answer one kind of survey in its place.
 
-**Fix.** The shard opens. If the rules have never allowed it two hosts, the planner places it on any, and marks it as vacant: its rules are unmet, so it takes no state. A cluster's only host may open it alone.
+**Fix.** The shard opens. If the rules have never allowed it two hosts, the planner places it on any, and marks it as vacant: its rules are unmet, so it takes no state. A cluster's only host may open it alone. The leader's answer is removed.
 
 **Not taken.** More answers from the leader: each kind of request would need its own, and an inherited seat's records are elsewhere.
 

@@ -53,7 +53,6 @@ import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShards;
 import io.tenure.core.record.Standby;
 import io.tenure.core.record.StateRepair;
-import io.tenure.core.record.UnopenedShards;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.shard.ShardMap;
@@ -90,9 +89,7 @@ public final class ObjectService {
     var configView = new ConfigView(group, controller, ports.self().cluster());
     var servedShards = new ServedShards(ports, messenger, controller, group, shards);
     var intake = new Intake(work, ports.probe());
-    var unopened = new UnopenedShards(messenger, controller, group, configView, shards, map);
-    var rpc =
-        new ClusterRpc(ports, messenger, configView, servedShards, unopened, work, intake::admit);
+    var rpc = new ClusterRpc(ports, messenger, configView, servedShards, work, intake::admit);
     var lending = new Lending(ports.probe(), configView, rpc);
     var heir = new Heir(ports.probe(), settings, configView, rpc, lending);
     var records = new SeatRecords(configView, rpc, heir);

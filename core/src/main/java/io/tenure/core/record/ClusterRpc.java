@@ -41,7 +41,6 @@ public final class ClusterRpc {
   private final ConfigView configView;
   private final Group group;
   private final ServedShards servedShards;
-  private final UnopenedShards unopened;
   private final Memory memory;
   private final Bundles bundles;
   private final Parcels parcels;
@@ -66,7 +65,6 @@ public final class ClusterRpc {
       Messenger messenger,
       ConfigView configView,
       ServedShards servedShards,
-      UnopenedShards unopened,
       WorkScheduler work,
       Gate gate) {
     scheduler = ports.scheduler();
@@ -74,7 +72,6 @@ public final class ClusterRpc {
     this.configView = configView;
     this.group = configView.group();
     this.servedShards = servedShards;
-    this.unopened = unopened;
     memory = work.memory();
     bundles = new Bundles(scheduler, work, servedShards, this::carry);
     parcels = new Parcels(ports.probe(), memory, servedShards, bundles);
@@ -235,9 +232,6 @@ public final class ClusterRpc {
       return isBackground(request)
           ? bundles.open(served, request, each -> handle(served, each))
           : handle(served, request);
-    }
-    if (request.hasPeek() && !isBackground(request) && unopened.includes(shard)) {
-      return unopened.peek(shard, request);
     }
     ClusterRequest onward = request.toBuilder().setForwarded(true).build();
     int timeoutMs = request.getTimeoutMs();

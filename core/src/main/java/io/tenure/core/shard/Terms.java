@@ -102,11 +102,6 @@ public final class Terms {
     return state.getGivenUpIn() > 0 && !state.hasOpen() && !state.getRecovering();
   }
 
-  /** Whether no term of the shard was ever issued, not even one that has been forgotten. */
-  public static boolean neverHadOne(ShardState state) {
-    return state.equals(ShardState.newBuilder().setPlacement(state.getPlacement()).build());
-  }
-
   /** Whether any of these hosts is placed, a member, or about to be one. */
   public static boolean involves(ShardState state, Set<String> hosts) {
     return !Collections.disjoint(hosts, state.getPlacement().getHostsList())

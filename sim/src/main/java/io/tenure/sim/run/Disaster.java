@@ -53,10 +53,6 @@ final class Disaster {
             .toList();
     world.count("fault_disaster");
     world.runFor(dice.millis(1_000, 10_000));
-    // A host that has just come back has every write. A substitute that is being filled has not.
-    if (group.hosts(cluster).size() > 3) {
-      world.pollWithin(Duration.ofMinutes(3), () -> survivor.running() && isWhole(survivor.get()));
-    }
     Runnable comeBack =
         keepAway(group.hosts(cluster).stream().filter(host -> !lost.contains(host)).toList());
     heal.run();
@@ -145,12 +141,6 @@ final class Disaster {
                   group.persist(() -> survivor.get().giveUps().giveUp(null, "", "test", false))));
       world.runFor(ShardLosses.OWNERS_STOP);
     }
-  }
-
-  private static boolean isWhole(Node host) {
-    return host.shards().map().states().stream()
-        .allMatch(
-            shard -> !shard.hasNext() && shard.getSettledTerm() == shard.getOpen().getNumber());
   }
 
   /** For its last moments the rack logs writes, deletes and departures that no other gets. */
