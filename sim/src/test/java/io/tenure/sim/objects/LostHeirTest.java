@@ -130,6 +130,18 @@ class LostHeirTest {
     assertThat(stage.shown("c", "inventory", ID)).isEqualTo("LOST");
   }
 
+  /** The heir may have heard that the whole list is finished, and then tells nobody. */
+  @Test
+  void norIsOneTakenFromAShardThatWasSweptToItsEnd() {
+    stage.holdDeaf("a", "inventory", idIn(INVENTORY, 1, "busy"));
+    stage.retire("c", "a", "b");
+    stage.run(3);
+
+    forgetting.lose("b", "d");
+
+    assertThat(stage.shown("c", "inventory", ID)).isEqualTo("LOST");
+  }
+
   @Test
   void norIfTheHeirGivesUpOnlyItsDamagedRecord() {
     forgetting.stallSweeps();
@@ -146,7 +158,6 @@ class LostHeirTest {
     stage.group.hosts("b").forEach(host -> host.disk().corrupt(pointer.bytes()));
     stage.run(90);
     stage.await(stage.group.node("b").giveUps().giveUp(null, "", "test", false));
-    stage.run(Forgetting.OWNERS_STOP_SECONDS);
 
     assertThat(stage.shown("c", "inventory", ID)).isEqualTo("shield");
     assertThat(stage.world.probe("handover_outdated_by_abandoned_list")).isPositive();

@@ -306,6 +306,7 @@ class LostShardsTest {
 
     Response answer = world.await(client("a").raw(gateway, Stage.write(proof, 2, "unseen")));
 
+    assertThat(answer.hasWritten()).isFalse();
     assertThat(answer.getFailure().getCode()).isEqualTo(ErrorCode.UNKNOWN);
   }
 
