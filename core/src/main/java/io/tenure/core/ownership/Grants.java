@@ -108,9 +108,7 @@ public final class Grants {
     }
     requireOpen(record.served(), claim);
     if (mayReplace(record.head(), claim)) {
-      return follows(record.head(), claim)
-          ? grantFree(record, claim).then(grant -> secured(record, grant))
-          : Async.refused(ended());
+      return follows(record.head(), claim) ? replace(record, claim) : Async.refused(ended());
     }
     return owners.ifFree(record, claim, ifOwned, () -> grantFree(record, claim));
   }
@@ -120,13 +118,33 @@ public final class Grants {
     return head.getOwned() && mayReplace(head, claim) && follows(head, claim);
   }
 
+  /** Whatever may refuse the claim comes before the grant. */
+  private Async<Grant.Builder> replace(SeatRecord record, Activate claim) {
+    if (!inheritsCreation(record.head(), claim)) {
+      return grantFree(record, claim);
+    }
+    return Custody.secure(record)
+        .then(
+            secure -> {
+              admit(claim.getSession());
+              return grantFree(record, claim);
+            });
+  }
+
+  /** Nobody was told that a stray grant created the object, so the one that replaces it says so. */
+  private static boolean inheritsCreation(Head head, Activate claim) {
+    return head.getOwned()
+        && mayReplace(head, claim)
+        && claim.getCreate()
+        && head.getCreated()
+        && head.getVersion() == 0;
+  }
+
   private Async<Grant.Builder> grantFree(SeatRecord record, Activate claim) {
     Head head = record.head();
     ByteString state = record.body(Memory.Use.GRANTING);
     boolean stray = head.getOwned() && mayReplace(head, claim);
-    // Nobody was told that a stray grant created the object, so the one that replaces it says so.
-    boolean created = stray && claim.getCreate() && head.getCreated() && head.getVersion() == 0;
-    Head.Builder next = ownedBy(head.toBuilder(), claim).setCreated(created);
+    Head.Builder next = ownedBy(head.toBuilder(), claim).setCreated(inheritsCreation(head, claim));
     rememberLast(record);
     Async<Done> commit =
         head.getGrant() < Epochs.LAST_GRANT
