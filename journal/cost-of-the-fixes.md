@@ -1,7 +1,7 @@
 # What the fixes of 0.3.1 cost
 
 Against 0.3.0, the main job does 43% fewer cycles per core-second. When a rack is killed, the longest write takes 0.73 s where it took 0.39 s,
-and the repair takes 36 s where it took 1.5 s. These are medians of three runs. For each, every new run was worse than every old one. No cause was traced.
+and the repair takes 36 s where it took 1.5 s. These are medians of three runs. For each, every new run was worse than every old one. Only [the repair](bug-slow-repair.md) was traced.
 
 Since the [earlier timing](#the-earlier-timing), a write takes two syncs and three round trips in a row inside its cluster
 ([why](bug-rebuild-revives-dropped-write.md)).

@@ -32,6 +32,11 @@ final class Progress {
     return shard.hasNext() || shard.getCompleteCount() < shard.getOpen().getMembersCount();
   }
 
+  /** Whether the host is a member that has yet to get its copy. */
+  static boolean isFilling(ShardState shard, String host) {
+    return !shard.getCompleteList().contains(host) && hosts(shard.getOpen()).contains(host);
+  }
+
   /** The hosts that are, or are meant to become, members. */
   static List<String> involved(ShardState shard) {
     return Stream.of(

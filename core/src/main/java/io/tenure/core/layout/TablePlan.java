@@ -436,7 +436,7 @@ final class TablePlan {
     }
     var lost = new ArrayList<>(shard.getPlacement().getAwaitedList());
     if (shard.getOpen().getNumber() != 0) {
-      lost.addAll(placed(shard));
+      placed(shard).stream().filter(host -> !Progress.isFilling(shard, host)).forEach(lost::add);
     }
     List<String> awaited = shard.getPlacement().getAwaitedList();
     lost.removeIf(

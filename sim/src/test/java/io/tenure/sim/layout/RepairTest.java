@@ -53,6 +53,30 @@ class RepairTest {
   }
 
   @Test
+  void aSubstituteThatIsSetAsideJustBeforeThenIsNotWaitedFor() {
+    Rig rig = Rig.of(8, 4, 64, BY_RACK).populate(64, 2_000).settle();
+    List<List<String>> before = rig.layouts();
+    rig.host("h8").powerOff();
+    rig.world.runFor(ofSeconds(55));
+    List<List<String>> meanwhile = rig.layouts();
+    List<Integer> stoodIn =
+        IntStream.range(0, before.size())
+            .filter(at -> meanwhile.get(at).contains("h7") && !before.get(at).contains("h7"))
+            .boxed()
+            .toList();
+    assertThat(stoodIn).isNotEmpty();
+
+    rig.host("h7").pause();
+    rig.world.runFor(ofSeconds(3));
+    rig.host("h7").resume();
+    rig.world.runFor(ofSeconds(7));
+
+    List<ShardState> shards = rig.shards();
+    assertThat(stoodIn).allMatch(at -> shards.get(at).getCompleteCount() >= 3);
+    rig.assertNothingLost();
+  }
+
+  @Test
   void aLastCopyIsNotLeftToWait() {
     Rig rig = Rig.of(6, 6, 32, BY_RACK).populate(128, 2_000).settle();
     assertThat(rig.layouts()).anyMatch(hosts -> hosts.containsAll(List.of("h5", "h6")));

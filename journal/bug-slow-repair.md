@@ -1,0 +1,19 @@
+# Repair after a rack's loss seemed to begin late and take half a minute
+
+**Found by** [timing the fixes](cost-of-the-fixes.md). It was traced by a model, from the hosts' logs and `/v1/repair` in three more runs each of 26dc97f and 25aa58f3, on 32 cores that ran nothing else.
+
+| | 0.3.0 | 25aa58f3 |
+|---|---|---|
+| Repair began, s | 60.7, 60.2, 60.3 | 60.4, 60.4, 63.6 |
+| Repair took, s | 1.0, 7.2, 1.6 | 2.1, 19.2, 29.1 |
+| Healthy hosts set aside as slow, in the whole run | 2, 1, 1 | At least 5, 7, 5; the logs were cut short |
+
+**Cause.** Nothing stalls. In each new run, at most 201 of about 2,300 replicas were left to copy some 63 s after the loss. But the benchmark counts every replica that waits or is being copied, and
+[healthy hosts are set aside](bug-busy-spell-sets-aside.md) more often than in 0.3.0, for answers of 19 to 73 ms. Each verdict makes over a thousand replicas wait for that host, through its probation and its warming up.
+The one slow run of 0.3.0 had such a verdict after the loss too. Why there are more of them was not traced; the second sync is the suspect.
+
+**One real delay.** A shard also waited for a substitute that was set aside or lost, though that had no copy yet. Such a host is no longer waited for.
+
+**Cost.** A host that is lost again while it is catching up has those replicas rebuilt at once. The benchmark was not run again.
+
+**Test.** `layout.RepairTest.aSubstituteThatIsSetAsideJustBeforeThenIsNotWaitedFor`.
