@@ -551,6 +551,7 @@ class RebuildTest {
     // The operator has agreed to go on without that creation.
     stage.group.history().clear();
     if (imported) {
+      giveUp();
       stage.awaitHandover("a");
       assertThat(stage.await(Imports.load(stage.group.node("a"), "inventory", List.of(id))))
           .containsExactly(RestoreOutcome.RESTORE_CREATED);
