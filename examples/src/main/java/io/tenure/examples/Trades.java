@@ -5,6 +5,7 @@ import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
 import io.tenure.client.TenureException;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,13 @@ public final class Trades {
       if (escrow == null || terms == null || terms.agreed() || !terms.buyer().equals(buyer.id())) {
         return false;
       }
-      buyer.save(inventory -> inventory.pledge(escrowId, terms.asked()));
+      buyer.save(
+          inventory -> {
+            // Asked within the step: a pledge to a trade that is already settled would collect
+            // again.
+            requireOwned(escrow);
+            return inventory.pledge(escrowId, terms.asked());
+          });
       // The trade happens if, and only if, this write is saved.
       escrow.writeAndRelease(terms.agree().bytes());
       return true;
@@ -92,6 +99,16 @@ public final class Trades {
       escrow.delete();
     } else {
       escrow.writeAndRelease(terms.collectedBy(player.id()).bytes());
+    }
+  }
+
+  private static void requireOwned(Owned escrow) {
+    if (!escrow.isOwned()) {
+      throw new TenureException(
+          Failure.newBuilder()
+              .setCode(ErrorCode.STALE_EPOCH)
+              .setMessage(escrow + " was lost")
+              .build());
     }
   }
 
