@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -69,11 +70,15 @@ public final class Handovers {
     return !needed.contains(cluster);
   }
 
-  /** The {@code survive: cluster} classes with objects that the loss of a cluster would stop. */
+  /**
+   * The {@code survive: cluster} classes in which the loss of a cluster would stop objects, or new
+   * names.
+   */
   public List<String> unprotected() {
     BitSet exposed = exposedTables();
     return configuration.getClassesList().stream()
-        .filter(type -> type.getSurvivesCluster() && exposed.get(type.getTable()))
+        .filter(ObjectClass::getSurvivesCluster)
+        .filter(type -> exposed.get(type.getTable()) || exposed.get(ChainId.DIRECTORY))
         .map(ObjectClass::getName)
         .toList();
   }
@@ -93,7 +98,7 @@ public final class Handovers {
     var waitsFor = new LinkedHashSet<Seat>();
     for (KeeperList list : oldestFirst ? lists : lists.reversed()) {
       if (!list.getAbandoned() && !world.finished(chain, list)) {
-        waitsFor.addAll(seats(awaited(chain, list, world)));
+        waitsFor.addAll(seats(awaited(chain, list, world::answers)));
         found.add(new Unfinished(chain, list, seats(list.getMembersList()), List.copyOf(waitsFor)));
       }
     }
@@ -101,14 +106,14 @@ public final class Handovers {
   }
 
   /** The dark members, unless those that answer can finish the list. */
-  private List<Integer> awaited(ListChain chain, KeeperList list, Surroundings world) {
+  private List<Integer> awaited(ListChain chain, KeeperList list, LongPredicate answers) {
     Gone gone = Gone.in(configuration);
     Map<Boolean, List<Integer>> byAnswer =
         list.getMembersList().stream()
             .filter(member -> !gone.isAbandoned(member))
             .collect(
                 Collectors.partitioningBy(
-                    member -> world.answers(Seats.byId(configuration, member).getClusterId())));
+                    member -> answers.test(Seats.byId(configuration, member).getClusterId())));
     List<Integer> able = requireNonNull(byAnswer.get(true));
     var sweeps =
         new Sweeps(able, able.stream().filter(m -> !gone.forgotAny(m, chain.getTable())).toList());
@@ -135,15 +140,25 @@ public final class Handovers {
     return tables;
   }
 
-  /** Objects that wait for a retired, dark holder are reported as stranded instead. */
+  /**
+   * What waits for a retired, dark holder, or for such keepers, is reported as stranded instead.
+   */
   private boolean isOutOfService(Unfinished list) {
-    long holder = list.members().getFirst().getClusterId();
-    return Seats.of(configuration, holder) == null && !world.answers(holder);
+    List<Seat> needs =
+        ChainId.isDirectory(list.chain()) ? list.waitsFor() : list.members().subList(0, 1);
+    return needs.stream()
+        .map(Seat::getClusterId)
+        .allMatch(cluster -> Seats.of(configuration, cluster) == null && !world.answers(cluster));
   }
 
-  /** A change waits for only one standby, so an heir needs an answer from both. */
   private boolean outlivesAMember(ListChain chain, KeeperList list) {
     List<Seat> members = seats(list.getMembersList());
+    if (ChainId.isDirectory(chain)) {
+      return members.stream()
+          .map(Seat::getClusterId)
+          .allMatch(lost -> awaited(chain, list, id -> id != lost && world.answers(id)).isEmpty());
+    }
+    // A change waits for only one standby, so an heir needs an answer from both.
     return members.size() > Chains.STANDBYS
         && members.stream().skip(1).allMatch(standby -> standby.getRemovedVersion() == 0)
         && members.stream()

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes version n + 1 from version n, or refuses the change and says why. */
@@ -65,15 +67,40 @@ public final class NextConfiguration {
     return made;
   }
 
-  /** The classes with objects that the configuration's removals put out of reach, in words. */
+  /** What the configuration's removals put out of reach, in words. */
   public static List<String> newlyStranded(Configuration next, Surroundings world) {
     var handovers = new Handovers(next, world);
+    return Stream.concat(strandedObjects(next, handovers), strandedSlots(next, handovers)).toList();
+  }
+
+  private static Stream<String> strandedSlots(Configuration next, Handovers handovers) {
+    var slots = new TreeSet<Integer>();
+    var awaited = new TreeSet<String>();
+    for (Handovers.Unfinished handover : handovers.unfinished()) {
+      if (ChainId.isDirectory(handover.chain())
+          && handover.waitsFor().stream().anyMatch(seat -> leavesWith(next, seat))) {
+        slots.add(handover.chain().getSubject());
+        awaited.addAll(Seats.names(handover.waitsFor()));
+      }
+    }
+    return slots.isEmpty()
+        ? Stream.empty()
+        : Stream.of(
+            "new names in %d of the %d directory slots, until %s returns"
+                .formatted(slots.size(), DirectorySlots.COUNT, String.join(" or ", awaited)));
+  }
+
+  /** A cluster that gives shards up changes its seat, and puts nothing more out of reach. */
+  private static boolean leavesWith(Configuration next, Seat seat) {
+    return seat.getRemovedVersion() == next.getVersion()
+        && Seats.of(next, seat.getClusterId()) == null;
+  }
+
+  private static Stream<String> strandedObjects(Configuration next, Handovers handovers) {
     return handovers.unfinished().stream()
         .filter(
             handover -> !ChainId.isDirectory(handover.chain()) && !handover.waitsFor().isEmpty())
-        .filter(handover -> handover.members().getFirst().getRemovedVersion() == next.getVersion())
-        // A cluster that gives shards up changes its seat, and puts nothing more out of reach.
-        .filter(handover -> Seats.of(next, handover.members().getFirst().getClusterId()) == null)
+        .filter(handover -> leavesWith(next, handover.members().getFirst()))
         .map(
             handover ->
                 "the %s objects held by %s, until %s returns"
@@ -81,8 +108,7 @@ public final class NextConfiguration {
                         handovers.className(handover.chain()),
                         handover.members().getFirst().getCluster(),
                         String.join(" or ", Seats.names(handover.waitsFor()))))
-        .distinct()
-        .toList();
+        .distinct();
   }
 
   private String apply(Change change) {
