@@ -9,7 +9,7 @@ from collections.abc import Callable
 import client_pb2 as wire
 
 from home import Home
-from link import PING_SECONDS, Link
+from link import PING_SECONDS, Errand, Link
 
 Name = tuple[str, str]  # An object's class and id.
 QUIET_SECONDS = 0.75 * PING_SECONDS  # Longer than between the pings beside a waiting claim.
@@ -32,12 +32,14 @@ class Hosts:
         self._routes = wire.Routes()
         self._refreshing: asyncio.Task[None] | None = None
 
-    async def call(self, request: wire.Request, name: Name | None, seconds: float) -> wire.Response:
+    async def call(
+        self, request: wire.Request, name: Name | None, seconds: float, errand: Errand | None = None
+    ) -> wire.Response:
         """One attempt. A call with no name is the session's own."""
         if name:
-            response = await self._towards(name).call(request, seconds)
+            response = await self._towards(name).call(request, seconds, errand)
         else:
-            response = await self._call_for_session(request, seconds)
+            response = await self._call_for_session(request, seconds, errand)
         failed = response.HasField("failure")
         self.trouble = response.failure.message if failed else self.trouble
         astray = failed and response.failure.code in (wire.UNKNOWN, wire.UNAVAILABLE)
@@ -52,7 +54,9 @@ class Hosts:
         for link in *self._links.values(), *self._session_links.values():
             link.close()
 
-    async def _call_for_session(self, request: wire.Request, seconds: float) -> wire.Response:
+    async def _call_for_session(
+        self, request: wire.Request, seconds: float, errand: Errand | None
+    ) -> wire.Response:
         """Stays with one host for as long as that answers each call before the next, and well."""
         if not self._home.known.is_set():
             for seed in self._seeds:  # Their answers decide which cluster is meant.
@@ -62,8 +66,8 @@ class Hosts:
         busy = [each for each in self._links.values() if each.connected() and self._answers(each)]
         if busy and not await link.connects_within(DIAL_SECONDS):
             spare = [e for e in self._session_links.values() if e.connected() and not e.silence()]
-            return await random.choice(spare or busy).call(request, seconds)
-        response = await link.call(request, seconds)
+            return await random.choice(spare or busy).call(request, seconds, errand)
+        response = await link.call(request, seconds, errand)
         if not response.HasField("failure"):
             self._last_good = link
         return response

@@ -8,12 +8,16 @@ import socket
 import ssl
 import time
 from collections.abc import Callable
+from dataclasses import dataclass, field
 
 import client_pb2 as wire
 from google.protobuf.message import DecodeError
 
 from home import Home, Origin
 
+PASSING = (wire.UNKNOWN, wire.UNAVAILABLE, wire.OVERLOADED)
+ATTEMPT_SECONDS = 2.0
+SLOW_MEMORY_SECONDS = 15.0
 CONNECT_SECONDS = 1.0
 PING_SECONDS = 2.0
 GIVE_UP_SECONDS = 8.0
@@ -27,6 +31,15 @@ def failure(code: wire.ErrorCode, message: str) -> wire.Response:
 def frame(request: wire.Request) -> bytes:
     body = request.SerializeToString()
     return len(body).to_bytes(4, "big") + bytes(body)
+
+
+@dataclass
+class Errand:
+    """What the attempts of one call share. One that has been repeated may yet succeed."""
+
+    deadline: float
+    patience: float = ATTEMPT_SECONDS  # For the next attempt, while its host answers pings.
+    late_success: asyncio.Future[wire.Response] = field(default_factory=asyncio.Future)
 
 
 class Link:
@@ -46,6 +59,7 @@ class Link:
         self._trouble = ""
         self._ids = itertools.count(1)
         self._waiting: dict[int, asyncio.Future[wire.Response]] = {}
+        self._slow_seconds, self._slow_until = 0.0, -math.inf
         self._unheard_since: float | None = None
         self._probing: asyncio.Task[None] | None = None
 
@@ -65,28 +79,42 @@ class Link:
         if self._probing is None or self._probing.done():
             self._probing = asyncio.create_task(self._probe())
 
-    async def call(self, request: wire.Request, seconds: float) -> wire.Response:
+    async def call(
+        self, request: wire.Request, seconds: float, errand: Errand | None = None
+    ) -> wire.Response:
         """One attempt. Once the request is on its way, any trouble is UNKNOWN."""
         number = request.id = next(self._ids)
         if request.ByteSize() > FRAME_BYTES:  # The host would hang up, on every other call too.
             return failure(wire.TOO_LARGE, "a state has at most 4 MiB, and an id 256 bytes")
-        wait_end = time.monotonic() + seconds + request.activate.wait_ms / 1000
+        grace = request.activate.wait_ms / 1000 + (self._grace(errand, seconds) if errand else 0)
+        wait_end = time.monotonic() + seconds + grace
         writer = self._writer or await self._dial(seconds)
         if writer is None or writer.is_closing():
             return failure(wire.UNAVAILABLE, f"cannot use {self._address}: {self._trouble}")
-        self._waiting[number] = asyncio.get_running_loop().create_future()
-        answer = self._waiting[number]
+        answer: asyncio.Future[wire.Response] = asyncio.Future()
+        self._waiting[number] = answer
+        outcomes = [answer, errand.late_success] if errand else [answer]
+        sent_at = time.monotonic()
+
+        async def goes_on_after(timeout: float) -> bool:
+            timeout = min(timeout, wait_end - time.monotonic())
+            done, _ = await asyncio.wait(outcomes, timeout=timeout, return_when="FIRST_COMPLETED")
+            return not done and time.monotonic() < wait_end
+
+        if errand and not request.activate.wait_ms:
+            answer.add_done_callback(lambda _: self._note_if_slow(answer.result(), sent_at))
         self._expect_answer()
         writer.write(frame(request))
         try:
-            await asyncio.wait([answer], timeout=min(seconds, PING_SECONDS / 2))
-            if not request.activate.wait_ms:
-                await asyncio.wait([answer], timeout=wait_end - time.monotonic())
-            # A wait for an owner lasts only while the host shows that it is alive.
-            while not answer.done() and time.monotonic() < wait_end and await self._answers_ping():
-                await asyncio.wait([answer], timeout=PING_SECONDS / 2)
+            # A wait for an owner, or for a slow host, lasts only while the host is alive.
+            while await goes_on_after(PING_SECONDS / 2 if grace else seconds):
+                if grace and not await self._answers_ping(wait_end - time.monotonic()):
+                    break
         finally:
-            del self._waiting[number]
+            if errand and not answer.done():
+                self._keep_listening(number, errand)
+            else:
+                del self._waiting[number]
         if answer.done():
             return answer.result()
         return failure(wire.UNKNOWN, f"{self._address} did not answer")
@@ -100,8 +128,31 @@ class Link:
         if self._unheard_since is None:
             self._unheard_since = time.monotonic()
 
-    async def _answers_ping(self) -> bool:
-        return bool((await self.call(wire.Request(), PING_SECONDS)).HasField("done"))
+    def _grace(self, errand: Errand, seconds: float) -> float:
+        """A slow host must serve each repeat too, ahead of the object's next call."""
+        now = time.monotonic()
+        patience = max(errand.patience, 2 * self._slow_seconds if now < self._slow_until else 0)
+        return max(0, min(patience, errand.deadline - now) - seconds)
+
+    def _note_if_slow(self, answer: wire.Response, sent_at: float) -> None:
+        now = time.monotonic()
+        verdict = not answer.HasField("failure") or answer.failure.code not in PASSING
+        if verdict and 2 * (now - sent_at) > ATTEMPT_SECONDS:
+            self._slow_seconds, self._slow_until = now - sent_at, now + SLOW_MEMORY_SECONDS
+
+    def _keep_listening(self, number: int, errand: Errand) -> None:
+        """A late failure is ignored, as it says nothing of the repeats."""
+
+        def hear(answer: asyncio.Future[wire.Response]) -> None:
+            if not errand.late_success.done() and not answer.result().HasField("failure"):
+                errand.late_success.set_result(answer.result())
+
+        self._waiting[number].add_done_callback(hear)
+        errand.late_success.add_done_callback(lambda _: self._waiting.pop(number))
+        errand.patience = 2 * ATTEMPT_SECONDS
+
+    async def _answers_ping(self, seconds: float = PING_SECONDS) -> bool:
+        return bool((await self.call(wire.Request(), min(seconds, PING_SECONDS))).HasField("done"))
 
     async def _probe(self) -> None:
         await self._answers_ping()

@@ -11,11 +11,9 @@ import client_pb2 as wire
 
 from clock import lease_clock
 from hosts import Hosts, Name
-from link import PING_SECONDS
+from link import ATTEMPT_SECONDS, PASSING, PING_SECONDS, Errand
 
-PASSING = (wire.UNKNOWN, wire.UNAVAILABLE, wire.OVERLOADED)
 SAVE_SECONDS = 2
-ATTEMPT_SECONDS = 2.0
 
 
 class TenureError(Exception):
@@ -48,31 +46,38 @@ async def repeat(
     needed: Callable[[], bool] = lambda: True,
 ) -> wire.Response:
     """Sends the same request until it has a verdict."""
-    deadline = time.monotonic() + seconds
+    errand = Errand(time.monotonic() + seconds)
     wait_end = time.monotonic() + request.activate.wait_ms / 1000
     unsure = request.unsure
     backoff = 0.02
-    while True:
-        sent_at = time.monotonic()
-        response = await hosts.call(request, name, min(ATTEMPT_SECONDS, deadline - sent_at))
-        if not response.HasField("failure"):
-            return response
-        last = response.failure
-        # Only a wait for an owner makes an attempt last so long, and that is not counted.
-        if time.monotonic() - sent_at > 2 * PING_SECONDS:
-            deadline = min(time.monotonic(), wait_end) + seconds
-        unsure |= last.code == wire.UNKNOWN and not request.HasField("read")
-        request.unsure = unsure and request.HasField("write")
-        delay = last.retry_after_ms / 1000 + random.uniform(backoff / 2, backoff)
-        # Sent to a busy host at the last moment, a write would end unknown.
-        busy = not unsure and last.code == wire.OVERLOADED and request.HasField("write")
-        latest = deadline - (min(ATTEMPT_SECONDS, seconds / 3) if busy else 0)
-        if not may_pass(last, unsure) or time.monotonic() + delay > latest or not needed():
-            # A refusal says nothing about an earlier attempt that went unanswered.
-            code = wire.UNKNOWN if unsure else last.code
-            raise TenureError(code, last.message, last, deadline - time.monotonic())
-        await asyncio.sleep(delay)
-        backoff = min(2 * backoff, 0.5)
+    try:
+        while not errand.late_success.done():
+            sent_at = time.monotonic()
+            allowed = min(ATTEMPT_SECONDS, errand.deadline - sent_at)
+            response = await hosts.call(request, name, allowed, errand)
+            if not response.HasField("failure"):
+                return response
+            if errand.late_success.done():
+                break
+            last = response.failure
+            # An attempt that lasted so long was waiting for an owner, if it could: not counted.
+            if time.monotonic() - sent_at > 2 * PING_SECONDS:
+                errand.deadline = min(time.monotonic(), wait_end) + seconds
+            unsure |= last.code == wire.UNKNOWN and not request.HasField("read")
+            request.unsure = unsure and request.HasField("write")
+            delay = last.retry_after_ms / 1000 + random.uniform(backoff / 2, backoff)
+            # Sent to a busy host at the last moment, a write would end unknown.
+            busy = not unsure and last.code == wire.OVERLOADED and request.HasField("write")
+            latest = errand.deadline - (min(ATTEMPT_SECONDS, seconds / 3) if busy else 0)
+            if not may_pass(last, unsure) or time.monotonic() + delay > latest or not needed():
+                # A refusal says nothing about an earlier attempt that went unanswered.
+                code = wire.UNKNOWN if unsure else last.code
+                raise TenureError(code, last.message, last, errand.deadline - time.monotonic())
+            await asyncio.wait([errand.late_success], timeout=delay)
+            backoff = min(2 * backoff, 0.5)
+        return errand.late_success.result()
+    finally:
+        errand.late_success.cancel()
 
 
 @dataclass
@@ -118,11 +123,17 @@ class Session:
 
     async def call(self, request: wire.Request, name: Name, spent: float = 0) -> wire.Response:
         """`spent` is how much of the timeout has gone before the request could be made."""
-        return await repeat(self.hosts, request, name, self.timeout - spent, self.valid)
+        try:
+            return await repeat(self.hosts, request, name, self.timeout - spent, self.valid)
+        except TenureError as error:
+            self._heed(error.last)
+            raise
 
     async def hint(self, request: wire.Request, name: Name) -> wire.Response:
         """A call that only makes a later one faster, and so is not repeated."""
-        return await self.hosts.call(request, name, ATTEMPT_SECONDS)
+        response = await self.hosts.call(request, name, ATTEMPT_SECONDS)
+        self._heed(response.failure)
+        return response
 
     async def keep_alive(self) -> None:
         """Returns when the session has ended. A slow renewal is joined by another."""
@@ -141,8 +152,10 @@ class Session:
         response = await self.hosts.call(renew, None, self._ttl)
         if response.HasField("lease") and self.valid() and sent_at >= self._extended_from:
             self._renewed(response.lease, sent_at)
-        elif response.failure.code == wire.SESSION_EXPIRED:
-            self._ended = True
+        self._heed(response.failure)
+
+    def _heed(self, failure: wire.Failure) -> None:
+        self._ended |= failure.code == wire.SESSION_EXPIRED
 
     async def close(self) -> None:
         """Until the cluster is told, or its lease runs out there, the objects stay owned."""
@@ -190,7 +203,8 @@ class Session:
         """If it fails, the next `wanted` or the end of the lease frees the object."""
         try:
             return await repeat(self.hosts, request, name, self.timeout)
-        except TenureError:
+        except TenureError as error:
+            self._heed(error.last)
             return None
 
     def _start(self, chore: Coroutine[None, None, None]) -> None:

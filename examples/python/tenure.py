@@ -11,7 +11,8 @@ import client_pb2 as wire
 
 from clock import lease_clock
 from hosts import Hosts, Name
-from session import PASSING, Session, Slot, TenureError, may_pass, repeat
+from link import PASSING
+from session import Session, Slot, TenureError, may_pass, repeat
 
 __all__ = ["Owned", "Tenure", "TenureError"]
 

@@ -20,6 +20,8 @@ class FakeHost:
         self.origin = wire.Origin(group="prod", cluster="eu")
         self.routes = wire.Routes()
         self.silent = False
+        self.slow: dict[str, float] = {}  # Seconds that the answer to each kind of call takes.
+        self.expired: set[int] = set()
         self.calls: list[wire.Request] = []  # All but pings.
         self.writers: list[asyncio.StreamWriter] = []
         self._dead: list[asyncio.StreamWriter] = []
@@ -49,13 +51,19 @@ class FakeHost:
                     self.calls.append(request)
                 if not self.silent:
                     body = self._answer(request).SerializeToString()
-                    writer.write(len(body).to_bytes(4, "big") + body)
+                    framed = len(body).to_bytes(4, "big") + body
+                    if delay := self.slow.get(request.WhichOneof("call") or ""):
+                        asyncio.get_running_loop().call_later(delay, writer.write, framed)
+                    else:
+                        writer.write(framed)
 
     def _answer(self, request: wire.Request) -> wire.Response:
         match request.WhichOneof("call"):
             case "open_session" | "renew":
                 lease = wire.Lease(session=1, ttl_ms=60_000, mint_prefix="~prod-1-", api_level=2)
                 return wire.Response(id=request.id, lease=lease)
+            case "write" if request.write.hold.session in self.expired:
+                return wire.Response(id=request.id, failure=wire.Failure(code=wire.SESSION_EXPIRED))
             case "activate":
                 return wire.Response(id=request.id, grant=wire.Grant(epoch=1))
             case "routes":
@@ -120,6 +128,25 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 await owned.write(b"shield")
                 renew = wire.Request(renew=wire.SessionRef(session=1))
                 self.assertTrue((await tenure._hosts.call(renew, None, 30)).HasField("lease"))
+
+    async def test_slow_answers_count_and_the_next_call_is_not_repeated_so_soon(self) -> None:
+        host = self.hosts[0]
+        host.slow = dict.fromkeys(["open_session", "activate", "write"], 4.2)
+        async with Tenure(host.address, timeout=60) as tenure:
+            owned = await tenure.activate("c", "p")
+            await owned.write(b"sword")
+        self.assertEqual(host.count("write"), 1)
+
+    async def test_a_call_that_finds_its_session_expired_ends_it(self) -> None:
+        host = self.hosts[0]
+        async with Tenure(host.address) as tenure:
+            ann, bob = await tenure.activate("c", "ann"), await tenure.activate("c", "bob")
+            host.expired.add(1)
+            with self.assertRaisesRegex(TenureError, "SESSION_EXPIRED"):
+                await ann.write(b"sword")
+            self.assertFalse(bob.is_owned())
+            await tenure.activate("c", "cy")
+            self.assertEqual(host.count("open_session"), 2)
 
     async def test_a_slow_resolver_is_waited_for(self) -> None:
         resolve = socket.getaddrinfo
