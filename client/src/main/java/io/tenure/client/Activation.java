@@ -8,6 +8,8 @@ import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import java.util.HashSet;
+import java.util.Set;
 
 /** A claimant's call under one request number. Notices may overtake its grant, so it keeps them. */
 final class Activation extends Call {
@@ -15,6 +17,7 @@ final class Activation extends Call {
   private final Session session;
   private final Claimant claimant;
   private final long number;
+  private final Set<Claimant> askers = new HashSet<>();
   private long wantedEpoch;
   private long revokedEpoch;
   private boolean revoked;
@@ -36,6 +39,17 @@ final class Activation extends Call {
   void yieldToTaker() {
     yielding = true;
     abandon("the claim made way for a take");
+  }
+
+  /** Finds out, once, whether an owner is in the way of one that queues behind this wait. */
+  void inquireFor(Claimant asker) {
+    if (claimant.waits() && askers.add(asker)) {
+      // Its timeout may have gone by in the queue. It is left the time for one attempt.
+      long timeoutNanos = session.context().options().timeout().toNanos();
+      asker.waitedUntil(
+          session.context().now() - Math.max(0, timeoutNanos - ATTEMPT_TIMEOUT_NANOS));
+      new Inquiry(slot, this, asker).startUnobserved();
+    }
   }
 
   void noteWanted(long epoch) {
@@ -157,7 +171,7 @@ final class Activation extends Call {
     slot.leave(new Tidying.Undo(slot, plain().setWithdraw(true), claimant));
   }
 
-  private Activate.Builder plain() {
+  Activate.Builder plain() {
     return Activate.newBuilder()
         .setClassName(slot.name().className())
         .setId(slot.name().id())

@@ -111,7 +111,7 @@ abstract class Call {
     // Every third try goes round by another host, in case only the path to the primary is broken.
     Link link = ++attempts % 3 == 0 ? context.router().another() : context.router().primary(name);
     var attempt = new Attempt(link);
-    link.send(request, Math.min(ATTEMPT_TIMEOUT_NANOS, deadline() - attempt.sentAt), attempt);
+    link.send(request, Math.min(link.attemptNanos(), deadline() - attempt.sentAt), attempt);
   }
 
   final boolean worthRepeating(long delayNanos) {
@@ -240,6 +240,19 @@ abstract class Call {
     public boolean overtaken() {
       Link now = context.router().routed(name);
       return primary != null && now != null && !now.equals(primary) && !now.equals(link);
+    }
+
+    @Override
+    public boolean listening() {
+      return !concluded;
+    }
+
+    @Override
+    public void succeededLate(Response response) {
+      Response answer = vet(response);
+      if (!answer.hasFailure()) {
+        conclude(answer);
+      }
     }
 
     @Override

@@ -68,6 +68,10 @@ final class Claimant implements Callback<Session> {
     return waitEnd;
   }
 
+  boolean outOfPatience() {
+    return waitEnd - context.now() <= 0;
+  }
+
   /** Never zero for one that waits, since on the wire that means the longest wait. */
   int waitLeftMs() {
     return waits() ? (int) Math.max(1, TimeUnit.NANOSECONDS.toMillis(waitEnd - context.now())) : 0;

@@ -9,6 +9,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +37,16 @@ final class Link implements Connection.Listener {
   /** For how long a second connection is kept after its last use. */
   private static final long BYPASS_KEPT_NANOS = 30_000_000_000L;
 
+  /** Takes an answer, and may still want it after being told that none came in time. */
+  interface Patient extends Consumer<Response> {
+    boolean listening();
+
+    /** Never a failure, which would say nothing of the repeats that have been sent since. */
+    void succeededLate(Response answer);
+  }
+
   /** Takes the answer to a call that was sent to a shard's primary. */
-  interface Routed extends Consumer<Response> {
+  interface Routed extends Patient {
     /** Whether the shard has another primary by now. */
     boolean overtaken();
   }
@@ -60,6 +69,10 @@ final class Link implements Connection.Listener {
   private final Consumer<Response> notices;
   private final Runnable onQuiet;
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+
+  /** Attempts that ran out of time on this connection. Their repeats may be no quicker. */
+  private final Map<Long, Attempt> overdue = new HashMap<>();
+
   private final Uploads uploads;
   private @Nullable VettedConnection connection;
 
@@ -74,6 +87,8 @@ final class Link implements Connection.Listener {
   private int strikes;
   private int slowTicks;
   private long slowUntil;
+  private long slowAnswerNanos;
+  private long slowAnswerAt;
   private long nextProbe;
   private long heardAt;
 
@@ -103,13 +118,23 @@ final class Link implements Connection.Listener {
     return heardAt;
   }
 
+  /**
+   * How long to wait for a call on an object before repeating it. A slow host must serve each
+   * repeat too, ahead of the object's next call.
+   */
+  long attemptNanos() {
+    boolean slow = ports.nowNanos() - slowAnswerAt < SLOW_MEMORY_NANOS;
+    return Math.max(Call.ATTEMPT_TIMEOUT_NANOS, slow ? 2 * slowAnswerNanos : 0);
+  }
+
   boolean idle() {
     return attempts.isEmpty() && uploads.isEmpty() && (bypass == null || bypass.idle());
   }
 
   /**
-   * The answer comes exactly once; it is {@code UNKNOWN} if the host gives none. A host that shows
-   * itself alive is allowed an activation's wait on top of the timeout.
+   * The answer comes exactly once; it is {@code UNKNOWN} if the host gives none in time, and a
+   * {@link Patient} then hears of a later success too. A host that shows itself alive is allowed an
+   * activation's wait on top of the timeout.
    */
   void send(Request.Builder call, long timeoutNanos, Consumer<Response> answer) {
     if (Requests.stateBytes(call) == 0) {
@@ -216,8 +241,36 @@ final class Link implements Connection.Listener {
       bulkyUnanswered = Math.max(0, bulkyUnanswered - 1);
     }
     if (attempt != null) {
+      noteIfSlow(attempt, response);
       attempt.answer().accept(response);
+    } else {
+      receivedLate(response);
     }
+  }
+
+  private void receivedLate(Response response) {
+    Attempt attempt = overdue.remove(response.getId());
+    if (attempt != null) {
+      noteIfSlow(attempt, response);
+      if (!response.hasFailure() && isListening(attempt.answer())) {
+        ((Patient) attempt.answer()).succeededLate(response);
+      }
+    }
+  }
+
+  private void noteIfSlow(Attempt attempt, Response response) {
+    long tookNanos = heardAt - attempt.sentAt();
+    if (2 * tookNanos > Call.ATTEMPT_TIMEOUT_NANOS
+        && attempt.answer() instanceof Routed
+        && attempt.waitNanos() == 0
+        && !(response.hasFailure() && Failures.passing(response.getFailure()))) {
+      slowAnswerNanos = tookNanos;
+      slowAnswerAt = heardAt;
+    }
+  }
+
+  static boolean isListening(Consumer<Response> answer) {
+    return answer instanceof Patient call && call.listening();
   }
 
   @Override
@@ -248,6 +301,7 @@ final class Link implements Connection.Listener {
     nextProbe = ports.nowNanos() + (TICK_NANOS << strikes);
     var orphans = new ArrayList<>(attempts.values());
     attempts.clear();
+    overdue.clear();
     failUnsent(uploads.remove(all -> true), reason);
     fail(orphans, reached ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE, reason);
   }
@@ -301,11 +355,14 @@ final class Link implements Connection.Listener {
     long now = ports.nowNanos();
     var expired = new ArrayList<Attempt>();
     int largestUpload = 0;
-    for (var open = attempts.values().iterator(); open.hasNext(); ) {
-      Attempt attempt = open.next();
+    overdue.values().removeIf(attempt -> !isListening(attempt.answer()));
+    for (var open = attempts.entrySet().iterator(); open.hasNext(); ) {
+      Map.Entry<Long, Attempt> entry = open.next();
+      Attempt attempt = entry.getValue();
       largestUpload = Math.max(largestUpload, attempt.bytes());
       boolean mayBeWaiting = silentTicks < SILENT_TICKS - 1 || heardSince(attempt.sentAt());
       if (now - attempt.expiry() >= (mayBeWaiting ? attempt.waitNanos() : 0)) {
+        overdue.put(entry.getKey(), attempt);
         open.remove();
         expired.add(attempt);
       }

@@ -32,6 +32,9 @@ final class SessionKeeper {
   /** Rises with each step, so that the answers and timers of earlier ones are ignored. */
   private long step;
 
+  /** Rises whenever an opening or a closing is over. Until then any of its attempts may succeed. */
+  private long errand;
+
   private int failures;
   private boolean asking;
   private boolean closed;
@@ -95,6 +98,7 @@ final class SessionKeeper {
     Session last = session;
     closed = true;
     step++;
+    errand++;
     disappoint(Failures.CLOSED);
     if (last == null) {
       done.run();
@@ -173,6 +177,7 @@ final class SessionKeeper {
               && Failures.passing(response.getFailure())) {
             retry(response, () -> sayGoodbye(last, attemptsLeft - 1, done));
           } else {
+            errand++;
             done.run();
           }
         });
@@ -206,12 +211,34 @@ final class SessionKeeper {
   }
 
   private void ask(Request.Builder request, Consumer<Response> then) {
-    long mine = ++step;
+    long myStep = ++step;
+    long myErrand = errand;
     send(
         request,
         ATTEMPT_TIMEOUT_NANOS,
-        response -> {
-          if (step == mine) {
+        new Link.Patient() {
+          @Override
+          public void accept(Response response) {
+            if (step == myStep) {
+              take(response);
+            }
+          }
+
+          @Override
+          public boolean listening() {
+            return errand == myErrand;
+          }
+
+          @Override
+          public void succeededLate(Response response) {
+            take(response);
+          }
+
+          private void take(Response response) {
+            step++;
+            if (!response.hasFailure() || !Failures.passing(response.getFailure())) {
+              errand++;
+            }
             note(!response.hasFailure());
             then.accept(response);
           }

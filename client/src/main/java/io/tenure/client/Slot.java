@@ -53,7 +53,7 @@ final class Slot {
     }
     if (vacant()) {
       begin(claimant, session.nextRequest());
-    } else if (!claimant.waits() && inUse()) {
+    } else if (!claimant.waits() && held()) {
       claimant.failed(owned());
     } else if (queue.size() >= Limits.WAITERS) {
       claimant.failed(Failures.of(ErrorCode.OVERLOADED, "too many claimants wait for " + name));
@@ -82,6 +82,17 @@ final class Slot {
     queue.forEach(claimant -> claimant.waitedUntil(nanos));
   }
 
+  boolean isBehind(Claimant claimant, Activation underWay) {
+    return underWay.equals(activation) && queue.contains(claimant);
+  }
+
+  /** Does nothing unless the claimant still queues. */
+  void turnAway(Claimant claimant, Failure why) {
+    if (queue.remove(claimant)) {
+      claimant.failed(why);
+    }
+  }
+
   /** They stand first, in the order in which they came. */
   private int takers() {
     return (int) queue.stream().filter(Claimant::takes).count();
@@ -106,6 +117,7 @@ final class Slot {
   void begin(Claimant claimant, long request) {
     activation = new Activation(this, claimant, request);
     activation.start();
+    List.copyOf(queue).forEach(this::expire);
   }
 
   void noteWithdrawn(Grant grant, Claimant by) {
@@ -132,10 +144,10 @@ final class Slot {
       granted.wanted();
     }
     for (Claimant claimant : List.copyOf(queue)) {
-      if (claimant.waits()) {
+      if (claimant.outOfPatience()) {
+        turnAway(claimant, owned());
+      } else {
         press(granted, claimant);
-      } else if (queue.remove(claimant)) {
-        claimant.failed(owned());
       }
     }
   }
@@ -188,7 +200,7 @@ final class Slot {
   void leave(Tidying call) {
     clear();
     leaving = true;
-    queue.forEach(this::expire);
+    List.copyOf(queue).forEach(this::expire);
     if (session.valid()) {
       call.startUnobserved();
     }
@@ -208,11 +220,7 @@ final class Slot {
     } else {
       resubmit();
     }
-    late.forEach(
-        each ->
-            each.failed(
-                Failures.of(
-                    ErrorCode.UNAVAILABLE, "earlier calls on " + name + " took all its time")));
+    late.forEach(each -> each.failed(tooLate()));
   }
 
   private void clear() {
@@ -233,8 +241,8 @@ final class Slot {
     return activation == null && holding == null && !leaving;
   }
 
-  private boolean inUse() {
-    return activation != null || (holding != null && holding.isOwned());
+  private boolean held() {
+    return holding != null && holding.isOwned();
   }
 
   private void press(Holding owner, Claimant claimant) {
@@ -250,24 +258,34 @@ final class Slot {
     owner.wanted();
   }
 
-  /** An object that is only being let go is not owned, so even one that does not wait waits. */
+  /** An object that is only being claimed or let go is not owned, so even a failing claim waits. */
   private long timeLeft(Claimant claimant) {
-    return (inUse() ? claimant.waitEnd() : claimant.deadline()) - session.context().now();
+    boolean byPatience = held() || (activation != null && !claimant.outOfPatience());
+    return (byPatience ? claimant.waitEnd() : claimant.deadline()) - session.context().now();
   }
 
   private void expire(Claimant claimant) {
+    inquireIfDue(claimant);
     after(
         Math.max(0, timeLeft(claimant)),
         () -> {
+          inquireIfDue(claimant);
           if (timeLeft(claimant) > 0 && queue.contains(claimant)) {
             expire(claimant);
-          } else if (queue.remove(claimant)) {
-            claimant.failed(
-                inUse()
-                    ? owned()
-                    : Failures.of(ErrorCode.UNAVAILABLE, name + " is still being released"));
+          } else {
+            turnAway(claimant, held() ? owned() : tooLate());
           }
         });
+  }
+
+  private void inquireIfDue(Claimant claimant) {
+    if (activation != null && claimant.outOfPatience() && queue.contains(claimant)) {
+      activation.inquireFor(claimant);
+    }
+  }
+
+  private Failure tooLate() {
+    return Failures.of(ErrorCode.UNAVAILABLE, "earlier calls on " + name + " took all its time");
   }
 
   private void after(long delayNanos, Runnable task) {
@@ -275,8 +293,7 @@ final class Slot {
   }
 
   private Failure owned() {
-    return Failures.of(ErrorCode.OWNED, name + " is held or being claimed by this same client")
-        .toBuilder()
+    return Failures.of(ErrorCode.OWNED, name + " is held by this same client").toBuilder()
         .setOwnerLabel(session.context().options().label())
         .build();
   }

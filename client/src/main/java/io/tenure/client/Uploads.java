@@ -137,6 +137,16 @@ final class Uploads {
     }
 
     @Override
+    public boolean listening() {
+      return Link.isListening(answer);
+    }
+
+    @Override
+    public void succeededLate(Response response) {
+      ((Link.Patient) answer).succeededLate(response);
+    }
+
+    @Override
     public void accept(Response response) {
       leaveWindow();
       answer.accept(response);

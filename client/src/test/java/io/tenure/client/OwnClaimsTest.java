@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Response;
 import java.time.Duration;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several claims of one client, for an object that another owns. */
 class OwnClaimsTest {
@@ -24,6 +28,50 @@ class OwnClaimsTest {
     Activate next = rig.next(ACTIVATE).request().getActivate();
     assertThat(next.getWithdraw()).isTrue();
     assertThat(next.getRequest()).isEqualTo(number);
+  }
+
+  @Test
+  void aClaimThatIsUnderWayIsNoOwner() {
+    rig.activate("p", Claim.FAIL);
+    var second = rig.activate("p", Claim.FAIL);
+    rig.pass(2_000);
+    rig.next(ACTIVATE).refuse(ErrorCode.NOT_FOUND);
+    assertThat(second.code).isNull();
+    rig.next(ACTIVATE).refuse(ErrorCode.NOT_FOUND);
+    assertThat(second.code).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void untilItIsGranted() {
+    rig.activate("p", Claim.FAIL);
+    var second = rig.activate("p", Claim.FAIL);
+    rig.next(ACTIVATE).grant(1);
+    assertThat(second.code).isEqualTo(ErrorCode.OWNED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void oneThatCannotStayBehindAWaitIsToldTheTrueOwner(int patience) {
+    var waiter = rig.activate("p", Claim.WAIT.orCreate());
+    Rig.Sent waiting = rig.next(ACTIVATE);
+    var failures = new ArrayList<Failure>();
+    Claim claim = patience == 0 ? Claim.FAIL : Claim.WAIT.upTo(Duration.ofSeconds(patience));
+    rig.client.activate("c", "p", claim, Callback.of(granted -> {}, failures::add));
+    rig.pass(patience * 1_000L + 100);
+
+    Rig.Sent inquiry = rig.next(ACTIVATE);
+    assertThat(inquiry.request().getActivate())
+        .isEqualTo(
+            waiting.request().getActivate().toBuilder()
+                .setIfOwned(IfOwned.FAIL)
+                .clearWaitMs()
+                .clearCreate()
+                .build());
+    var owned = Failure.newBuilder().setCode(ErrorCode.OWNED).setOwnerLabel("another").build();
+    inquiry.answer(Response.newBuilder().setFailure(owned));
+    assertThat(failures).containsExactly(owned);
+    waiting.grant(2);
+    assertThat(waiter.value.isOwned()).isTrue();
   }
 
   @Test

@@ -104,6 +104,9 @@ final class Rig implements ClientPorts {
 
   long sleptNanos;
 
+  /** How long it takes to open or close a session. */
+  long sessionCommitMillis;
+
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::due).thenComparingLong(Timer::order));
   private final List<Socket> sockets = new ArrayList<>();
@@ -255,6 +258,14 @@ final class Rig implements ClientPorts {
         .build();
   }
 
+  private void onceCommitted(Runnable answer) {
+    if (sessionCommitMillis == 0) {
+      answer.run();
+    } else {
+      after(sessionCommitMillis * 1_000_000, answer);
+    }
+  }
+
   private void arrive(Sent sent) {
     if (silent.contains(sent.host())) {
       return;
@@ -269,10 +280,13 @@ final class Rig implements ClientPorts {
       watched.add(sent.host());
     }
     switch (sent.request().getCallCase()) {
-      case OPEN_SESSION -> sent.answer(Response.newBuilder().setLease(lease.setSession(++session)));
+      case OPEN_SESSION -> {
+        var opened = Response.newBuilder().setLease(lease.setSession(++session));
+        onceCommitted(() -> sent.answer(opened));
+      }
       case CLOSE_SESSION -> {
         closedSessions.add(sent.request().getCloseSession().getSession());
-        sent.succeed();
+        onceCommitted(sent::succeed);
       }
       case ROUTES -> sent.answer(Response.newBuilder().setRoutes(routes));
       case CALL_NOT_SET ->
