@@ -15,4 +15,4 @@ Python refuses a second claimant as `OWNED` with no label, as its README says.
 
 **Cost.** Such a refusal takes a round trip. Past 256 queued claimants, a `fail` claim is `OVERLOADED` like any other.
 
-**Tests.** `OwnClaimsTest.aClaimThatIsUnderWayIsNoOwner`, which failed before, and `oneThatCannotStayBehindAWaitIsToldTheTrueOwner`.
+**Tests.** `OwnClaimsTest.aClaimThatIsUnderWayIsNoOwner` and `oneThatCannotStayBehindAWaitIsToldTheTrueOwner`, which both failed before.
