@@ -39,16 +39,19 @@ final class GameServer {
   }
 
   public static void main(String[] args) throws IOException {
-    var options = Options.of(List.of(args[1].split(","))).withLabel(args[0]);
-    try (var tenure =
-        args.length > 2
-            ? Tenure.connect(options, CertificateFile.open(Path.of(args[2])).context())
-            : Tenure.connect(options)) {
+    try (var tenure = connect(args[0], args[1], List.of(args).subList(2, args.length))) {
       var server = new GameServer(tenure);
       new BufferedReader(new InputStreamReader(System.in, UTF_8))
           .lines()
           .forEach(line -> Thread.startVirtualThread(() -> server.answer(line.split("\t"))));
     }
+  }
+
+  static Tenure connect(String label, String hosts, List<String> certificate) throws IOException {
+    var options = Options.of(List.of(hosts.split(","))).withLabel(label);
+    return certificate.isEmpty()
+        ? Tenure.connect(options)
+        : Tenure.connect(options, CertificateFile.open(Path.of(certificate.getFirst())).context());
   }
 
   private void answer(String[] words) {

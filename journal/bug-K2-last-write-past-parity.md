@@ -31,3 +31,5 @@ That costs each commit one more sync in a row on its primary, shared among all t
 **What is left.** A last write that is [zeroed from a frame's first byte](bug-last-write-gone-without-trace.md), with both marks destroyed too, leaves a log that looks whole. That has an entry of its own.
 
 **Tests.** `shard.BadBlockTest`, `DamagedStateTest.aLastWriteThatIsDamagedOnEveryMemberCostsItsRecord`, and `LogEndTest.aSmallWriteAndItsMark…`.
+
+The audit's part `sectors` does the damage on real hosts.

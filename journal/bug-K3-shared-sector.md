@@ -13,3 +13,5 @@ unproven write began count as a tear, even if a later batch shows that they had 
 **Cost.** Up to 4 KiB more in a mark, and no further sync. A device that garbles more than the 4 KiB pages it was given is not covered.
 
 **Tests.** `LogEndTest.aWriteThatGarblesItsFirstPage…`. Simulated disks garble the first page of a torn write in `StoreModelTest`, `LastWriteTest` and every seed.
+
+The audit's part `sectors` garbles the whole shared page on real hosts.

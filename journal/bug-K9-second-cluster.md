@@ -22,3 +22,5 @@ owners are promised `isolation-limit` if there is none. To everyone else they lo
 **Cost.** A rebuilt cluster opens no sooner than 22 s after its lost hosts were last heard.
 
 **Tests.** `SecondClusterTest`, and `RebuildTest.hostsThatWereOnlyCutOffStop…`. `soDoThoseThatCannotHearOfIt` is expected to fail.
+
+The audit's part `second-cluster` tries the fixed half on real hosts: it keeps the older copies only once the lost hosts are off.

@@ -13,3 +13,5 @@ keeping half of the newcomer's hosts down until the abandonment. Stopping one of
 **Cost.** None of its own.
 
 **Test.** `GoneKeepersTest.eitherOfTwoKeepersHandsTheirSlotOver`.
+
+The audit's part `keeper` reaches the state on real hosts.

@@ -21,3 +21,5 @@ Collecting is now safe to repeat from two threads, and is saved again whenever a
 still runs, with the old bug. A trade takes the same round trips.
 
 **Test.** `LoginDuringTradeTest` holds each call of a trade in turn while the seller or the buyer logs in elsewhere, plays or saves.
+
+The audit's part `trade-login` sweeps the login across the trade on real hosts.

@@ -11,3 +11,5 @@
 **Cost.** As in those two.
 
 **Test.** `UnrecordedTermTest`, and `SuccessionTest.aShardThatMayBeOlder…`.
+
+The audit's parts `unrecorded` and `unrecorded-voters` try it on real hosts.

@@ -13,3 +13,5 @@
 **Cost.** Holders commit their records again, as after any change of standbys.
 
 **Test.** `RebuildTest.asAStandbyItClosesEveryListThatItMayHaveSealed`.
+
+The audit's part `seal` tries it on real hosts.

@@ -11,3 +11,5 @@
 **Cost.** Such a renewal is up to a third shorter. An owner that renews less than three times in a lease, or across a change of leader, may still hear both at once.
 
 **Tests.** `TakeTest.everyOwnerThatHearsOnlyAsItRenewsHasItsTimeToSave`, `aRenewalThatHoldsARevocationBackEndsBeforeThatIsOutwaited` and `aTakeAfterOneThatGaveUpGivesTheOwnerItsTimeAgain`.
+
+The audit's part `take` tries both triggers on real hosts.

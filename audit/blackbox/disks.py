@@ -106,6 +106,21 @@ def smudge(host: Host, state: str, stretch: int, dice: random.Random) -> bool:
     return False
 
 
+def locate(host: Host, state: str) -> tuple[Path, range] | None:
+    """Where the host's log has the state."""
+    needle = states.content(state)
+    for file in _files(host):
+        if file.name.startswith("log-") and (found := _read(file).find(needle)) >= 0:
+            return file, range(found, found + len(needle))
+    return None
+
+
+def overwrite(file: Path, offset: int, data: bytes) -> None:
+    with file.open("r+b") as opened:
+        opened.seek(offset)
+        opened.write(data)
+
+
 def used(host: Host) -> int:
     total = 0
     for file in _files(host):

@@ -19,6 +19,21 @@ JAR = ROOT / "target" / "run" / "tenure.jar"
 HANGS = 90  # Seconds: more than the longest wait for an owner and the client's timeout together.
 
 
+def launch(lab: Lab, program: str, heap: str, *arguments: str) -> subprocess.Popen[str]:
+    """One of the audit's Java programs. With TLS, a certificate is its last argument."""
+    jdk = Path(subprocess.check_output([ROOT / "bin" / "find-jdk"], text=True).strip())
+    line: list[Path | str] = [jdk / "bin" / "java", f"-Xmx{heap}", "-cp", JAR]
+    line += [ROOT / "audit" / program, *arguments]
+    line += [lab.certificate("game-server")] if lab.tls else []
+    return subprocess.Popen(
+        line, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8", bufsize=1
+    )
+
+
+def addresses(lab: Lab, cluster: str) -> str:
+    return ",".join(host.address for host in lab.of(cluster))
+
+
 class JavaClient:
     """A grant is named by the call that got it."""
 
@@ -29,14 +44,7 @@ class JavaClient:
         self._numbers = itertools.count(1)
         self._answers: dict[int, Future[list[str]]] = {}
         self._writing = threading.Lock()
-        jdk = Path(subprocess.check_output([ROOT / "bin" / "find-jdk"], text=True).strip())
-        line: list[Path | str] = [jdk / "bin" / "java", "-Xmx256m", "-cp", JAR]
-        line += [ROOT / "audit" / "GameServer.java", label]
-        line += [",".join(host.address for host in lab.of(cluster))]
-        line += [lab.certificate("game-server")] if lab.tls else []
-        self._process = subprocess.Popen(
-            line, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8", bufsize=1
-        )
+        self._process = launch(lab, "GameServer.java", "256m", label, addresses(lab, cluster))
         threading.Thread(target=self._listen, daemon=True).start()
 
     def __enter__(self) -> Self:

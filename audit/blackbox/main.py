@@ -22,20 +22,26 @@ from .drills.full_disk import FullDisk
 from .drills.give_up import GiveUp
 from .drills.handover import Handover
 from .drills.java import Java
+from .drills.keeper import Keeper
 from .drills.last_write import LastWrite
 from .drills.log import Log
 from .drills.overload import Overload
 from .drills.parcels import Parcels
 from .drills.parity import Parity
+from .drills.recipes import Take, TradeLogin
 from .drills.recover import Recover
 from .drills.repair import Repair
 from .drills.retirement import Retirement
 from .drills.roaming import Roaming
+from .drills.seal import Seal
+from .drills.second_cluster import SecondCluster
+from .drills.sectors import Sectors
 from .drills.shortage import Shortage
 from .drills.sick import Sick
 from .drills.spread import Spread
 from .drills.stranded import Stranded
 from .drills.stranger import Stranger
+from .drills.unrecorded import Unrecorded, UnrecordedWithVoters
 from .judge import verdict
 from .lab import Lab, LabError
 from .record import Demand, Record
@@ -66,6 +72,14 @@ PARTS: dict[str, type[Stage]] = {
     "stranger": Stranger,
     "abandon": Abandon,
     "recover": Recover,
+    "seal": Seal,
+    "second-cluster": SecondCluster,
+    "unrecorded": Unrecorded,
+    "unrecorded-voters": UnrecordedWithVoters,
+    "keeper": Keeper,
+    "take": Take,
+    "trade-login": TradeLogin,
+    "sectors": Sectors,
     "calls": Calls,
     "last-write": LastWrite,
     "parity": Parity,

@@ -1,6 +1,7 @@
 """A game server's session. Every attempt that it makes goes into the record."""
 
 import itertools
+import random
 import threading
 import time
 from dataclasses import dataclass, replace
@@ -8,7 +9,7 @@ from urllib.parse import quote
 
 from . import states
 from .api import Answer, Json
-from .lab import Lab
+from .lab import Host, Lab
 from .record import UNKNOWN, UNREACHED, Call, Record, now
 
 PASSING = (UNKNOWN, UNREACHED, "UNAVAILABLE", "OVERLOADED")
@@ -31,6 +32,7 @@ class Session:
         self.wanted: tuple[tuple[str, int], ...] = ()
         self.keys: set[str] = set()  # Those that it holds or awaits.
         self.attempts = ATTEMPTS
+        self.only: list[Host] = []  # The hosts that it calls, if not all of its cluster.
         self._lab = lab
         self._record = record
         self._id = ""
@@ -129,7 +131,7 @@ class Session:
     def _send(
         self, call: Call, path: str, body: Json | None, timeout: float = 5, method: str = "POST"
     ) -> tuple[Call, Answer]:
-        host = self._lab.any_of(self.cluster)
+        host = random.choice(self.only) if self.only else self._lab.any_of(self.cluster)
         start = now()
         answer = Answer(UNREACHED, body={"message": "no host of the cluster runs"})
         if host:
