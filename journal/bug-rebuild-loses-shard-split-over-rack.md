@@ -18,6 +18,9 @@ a substitute can cover the position of a write and have the record only in its g
 - Another half-filled disk would have counted on the forgotten grant in the same way, and become complete without the record. The horizon now passes the gaps, so it copies everything again.
 - A full term can acknowledge its starting tail and write nothing, and was then left out of the history. It now stays (`HistoryTest.unlessItMayHaveAcknowledged…`).
 
+**What it missed at first,** found by the storage tester, a model, under load. A rack-mate that is named as substitute just before it goes down too leaves a full term that never opens.
+Its starting tail counted as possibly acknowledged, and no survivor had it. A primary now marks each term after the last that opened as short-handed.
+
 **Cost.** Such a shard opens after one copy from each surviving disk. A disk that is behind drops its own copy when it next joins. Two optional fields.
 
-**Tests.** `SplitOverARackTest.alsoIf…` and the two `andIf…`. The `disaster` seeds no longer let the operator give up a shard that is lost in this way.
+**Tests.** `SplitOverARackTest.alsoIf…` and the three `andIf…`. The `disaster` seeds no longer let the operator give up a shard that is lost in this way.

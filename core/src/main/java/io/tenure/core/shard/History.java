@@ -32,6 +32,18 @@ record History(List<TermSpan> spans) {
     return new History(result);
   }
 
+  /** The terms after that one never opened, and so acknowledged as little as short-handed ones. */
+  History unopenedAfter(long term) {
+    return new History(
+        spans.stream()
+            .map(
+                span ->
+                    span.getTerm() > term
+                        ? span.toBuilder().setShortHanded(true).clearInherited().build()
+                        : span)
+            .toList());
+  }
+
   /** The positions at which a term after that one may have acknowledged a whole record. */
   Ranges savedAfter(long term) {
     Ranges saved = Ranges.NONE;

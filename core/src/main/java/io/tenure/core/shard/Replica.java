@@ -258,6 +258,11 @@ public final class Replica {
     return Math.max(0, expectedBytes - disk.bytes());
   }
 
+  /** No term after that one has opened, or will. It is durable from the next {@link #lead}. */
+  public void noteLastOpened(long opened) {
+    history = history.unopenedAfter(opened);
+  }
+
   /** Starts a term as its primary, whose own tail is the term's. */
   public TermStart lead(long newTerm, boolean shortHanded, boolean vouching) {
     if (!vouching) {

@@ -9,11 +9,15 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.CopyRequest;
+import io.tenure.core.wire.ShardBatch;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,6 +59,30 @@ class SplitOverARackTest {
 
     assertThat(grantedAfterARebuild())
         .isEqualTo(IDS.stream().map(id -> IDS.indexOf(id) < 8 ? "shield" : "sword").toList());
+  }
+
+  @Test
+  void andIfATermWithTheSubstituteNeverOpened() {
+    build("sword");
+    withholdPagesAfter(0);
+    List<Machine<Node>> rack = List.of(group.host("a/h1"), group.host("a/h4"));
+    SimNetwork.Fault deaf =
+        world
+            .network()
+            .drop(flight -> flight.body() instanceof ShardBatch && rack.contains(flight.to()));
+    IDS.forEach(id -> game.activate("inventory", id, Claim.FAIL).then(game::release));
+    world.runFor(Duration.ofMillis(20));
+    rack.getFirst().powerOff();
+    world.runUntil(
+        () ->
+            group.host("a/h2").get().shards().map().states().stream()
+                .anyMatch(state -> Terms.hosts(state.getNext()).contains("h4")));
+    world.runFor(Duration.ofMillis(20));
+    rack.getLast().powerOff();
+    deaf.heal();
+    standIn(false);
+
+    assertThat(grantedAfterARebuild()).hasSameSizeAs(IDS).containsOnly("sword");
   }
 
   /** The first page passes over where the records were written, since their grants came later. */

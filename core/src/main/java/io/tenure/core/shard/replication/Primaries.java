@@ -134,6 +134,10 @@ public final class Primaries {
         }
         replica.dropUnvouched();
       }
+      // A rebuilt map may have forgotten terms, and an early one commits without having opened.
+      if (state.hasNext() && !state.getRecovering() && !state.hasEarly()) {
+        replica.noteLastOpened(state.getOpen().getNumber());
+      }
       enter(replica, term);
     }
     Primary primary = byShard.get(shard.packed());
