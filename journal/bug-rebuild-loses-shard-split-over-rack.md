@@ -21,6 +21,9 @@ a substitute can cover the position of a write and have the record only in its g
 **What it missed at first,** found by the storage tester, a model, under load. A rack-mate that is named as substitute just before it goes down too leaves a full term that never opens.
 Its starting tail counted as possibly acknowledged, and no survivor had it. A primary now marks each term after the last that opened as short-handed.
 
+The same tester tore the rack-mate's last write. A disk in doubt was not believed to have its own term's records. Where records are vouched for it now is, since each acknowledged one
+is followed by another write, with a mark of its own. A ruined record on the rack-mate still makes the shard lost, by reading.
+
 **Cost.** Such a shard opens after one copy from each surviving disk. A disk that is behind drops its own copy when it next joins. Two optional fields.
 
-**Tests.** `SplitOverARackTest.alsoIf…` and the three `andIf…`. The `disaster` seeds no longer let the operator give up a shard that is lost in this way.
+**Tests.** `SplitOverARackTest.alsoIf…` and the four `andIf…`. The `disaster` seeds no longer let the operator give up a shard that is lost in this way.

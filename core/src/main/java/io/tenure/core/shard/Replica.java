@@ -164,12 +164,13 @@ public final class Replica {
 
   /**
    * Where nothing is {@link #unheard}, in a log that goes on from this one by that history. Having
-   * been a member, it has all that its own last term acknowledged.
+   * been a member, it has all that its own last term acknowledged. A disk in doubt may have lost
+   * its last write, but the word that vouches for a record is a later write than the record's.
    *
    * @param agreed how far the two logs are the same
    */
   private Ranges heardOf(History theirs, long agreed, long committed) {
-    long memberOf = disk.committed() > 0 && !inDoubt ? term : 0;
+    long memberOf = disk.committed() > 0 && (!inDoubt || unvouchedFrom > 0) ? term : 0;
     return Ranges.NONE
         .plus(0, committed)
         .minus(theirs.savedAfter(memberOf).minus(0, agreed))
@@ -311,10 +312,10 @@ public final class Replica {
       }
     }
     long committed = Math.max(disk.committed(), start.getCommitted());
+    heard = heardOf(theirs, disk.committed(), committed);
     history = theirs;
     unvouchedFrom = start.getUnvouchedFrom();
     shortRecords = new ShortRecords(start.getShortKeys());
-    heard = heardOf(theirs, disk.committed(), committed);
     gaps = gaps.plus(disk.committed(), committed);
     expectedBytes = start.getBytes();
     disk.reset(meta(), committed, Math.max(committed, Math.min(agreed, disk.last())));

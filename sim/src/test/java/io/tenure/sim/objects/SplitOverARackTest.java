@@ -85,6 +85,26 @@ class SplitOverARackTest {
     assertThat(grantedAfterARebuild()).hasSameSizeAs(IDS).containsOnly("sword");
   }
 
+  @Test
+  void andIfTheRackMatesLastWriteWasTorn() {
+    String large = "s".repeat(20_000);
+    build(large);
+    withholdPagesAfter(0);
+    List<Holding> held =
+        IDS.stream().map(id -> world.await(game.activate("inventory", id, Claim.FAIL))).toList();
+    Machine<Node> first = group.host("a/h1");
+    first.disk().garbleTornPages();
+    first.disk().onNextWrite(() -> world.after(Duration.ZERO, first::powerOff));
+    held.forEach(each -> game.write(each, large));
+    world.runUntil(() -> !first.running());
+    standIn(false);
+
+    List<String> granted = grantedAfterARebuild();
+
+    assertThat(world.probe("store_torn_write")).isPositive();
+    assertThat(granted).map(large::equals).hasSameSizeAs(IDS).containsOnly(true);
+  }
+
   /** The first page passes over where the records were written, since their grants came later. */
   @Test
   void andIfTheSubstituteHadBeenFilledInPart() {
