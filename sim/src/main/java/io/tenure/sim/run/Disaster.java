@@ -88,7 +88,7 @@ final class Disaster {
     if ((wasAlone(cluster) || !calm || mayBeReplacing) && isInDoubt()) {
       world.count("operator_keep_older");
       var keep = new Change.KeepOlder(cluster, controller.clusterId());
-      insist(() -> group.change(cluster, keep));
+      insist(() -> world.await(group.persist(() -> group.inject(survivor, keep))));
       giveUpWhatHasStandbys(survivor);
     }
   }
