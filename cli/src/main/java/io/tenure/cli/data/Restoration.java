@@ -5,6 +5,7 @@ import io.tenure.cli.HostClient;
 import io.tenure.core.backup.Restores;
 import io.tenure.core.backup.Source;
 import io.tenure.host.api.BackupRoutes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -24,6 +25,9 @@ final class Restoration {
 
   /** Each is asked about at every seat. */
   private static final int BATCH_IDS = 32;
+
+  /** A full disk has many refusals, such as a standby's, so any that lasts is taken for one. */
+  private static final Duration ROOM_AFTER = Duration.ofSeconds(5);
 
   private final HostClient named;
   private final BackupFolder folder;
@@ -221,14 +225,14 @@ final class Restoration {
   }
 
   private void put(Restores.Plan plan, Entrances entrances, String step, Object body) {
+    long began = System.nanoTime();
     Supplier<Boolean> saves =
         () -> {
           try {
             call(entrances, step, body, Map.class);
             return true;
           } catch (CommandFailure failure) {
-            if (plan.makesRoom()
-                && String.valueOf(failure.getMessage()).contains(Restores.CANNOT_SAVE)) {
+            if (plan.makesRoom() && System.nanoTime() - began > ROOM_AFTER.toNanos()) {
               return false;
             }
             throw failure;

@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores that stall, are refused, or meet another group than the one that was saved. */
 class RestoreTest {
@@ -178,22 +180,28 @@ class RestoreTest {
     assertThat(players.load("inventory", "bob")).isEqualTo("NOT_FOUND");
   }
 
-  @Test
-  void disksNeedNotHoldTheBackupBesideWhatItReplaces() throws IOException {
-    start("group", ONE + "quota: 64MiB\n");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void disksNeedNotHoldTheBackupBesideWhatItReplaces(boolean ofAStandby) throws IOException {
+    start(
+        "group",
+        ofAStandby
+            ? TWO.replace("deu: {hosts: 1}", "deu: {hosts: 1, quota: 64MiB}")
+            : ONE + "quota: 64MiB\n");
+    String type = ofAStandby ? "escrow" : "inventory";
     String large = "x".repeat(1 << 20);
     List<String> ids = IntStream.range(0, 34).mapToObj(i -> "p" + i).toList();
-    ids.forEach(id -> players.save("inventory", id, large));
+    ids.forEach(id -> players.save(type, id, large));
     backUp();
     for (String id : ids) {
-      players.save("inventory", id, "ruined");
-      until(() -> players.save("inventory", "junk-" + id, large));
+      players.save(type, id, "ruined");
+      until(() -> players.save(type, "junk-" + id, large));
     }
 
     operator.run("restore --overwrite", backup);
 
-    assertThat(ids).allMatch(id -> players.load("inventory", id).equals(large));
-    assertThat(players.load("inventory", "junk-p0")).isEqualTo("NOT_FOUND");
+    assertThat(ids).allMatch(id -> players.load(type, id).equals(large));
+    assertThat(players.load(type, "junk-p0")).isEqualTo("NOT_FOUND");
   }
 
   private void start(String name, String topology) throws IOException {

@@ -39,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  * meanwhile.
  */
 public final class Restores {
-  /** Begins the reason of a step that waits for room or for replicas. */
-  public static final String CANNOT_SAVE = "waiting to save: ";
-
   private final WorkScheduler work;
   private final GroupMember group;
   private final ConfigView configView;
@@ -362,7 +359,7 @@ public final class Restores {
     throw refusal.code() == ErrorCode.RULES_UNMET
         ? new Refusal(
             ErrorCode.CHANGE_PENDING,
-            CANNOT_SAVE
+            "waiting to save: "
                 + refusal.reason()
                 + ". If that lasts, add hosts or `class apply` rules that can be met, and run this again")
         : refusal;
