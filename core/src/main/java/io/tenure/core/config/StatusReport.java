@@ -40,7 +40,7 @@ final class StatusReport {
 
   GroupStatus make(boolean settled) {
     Map<Long, Seat> latest = new LinkedHashMap<>();
-    configuration.getSeatsList().forEach(seat -> latest.put(seat.getClusterId(), seat));
+    Seats.joinings(configuration).forEach(seat -> latest.put(seat.getClusterId(), seat));
     var clusters = new ArrayList<GroupStatus.Cluster>();
     var safe = new ArrayList<String>();
     for (Seat seat : latest.values()) {
@@ -96,7 +96,7 @@ final class StatusReport {
 
   /** Calling the name safe to switch off would point the operator at the rebuilt cluster. */
   private boolean replaced(Seat seat) {
-    return configuration.getSeatsList().stream()
+    return Seats.joinings(configuration).stream()
         .anyMatch(
             other -> other.getId() > seat.getId() && other.getCluster().equals(seat.getCluster()));
   }

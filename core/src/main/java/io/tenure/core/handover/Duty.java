@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Gate;
 import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.Places;
 import io.tenure.core.record.ConfigView;
@@ -103,7 +104,7 @@ record Duty(
     return role == Role.SHIP
         && configView.unfinished(configView.chain(table, subject)).stream()
             .flatMap(list -> list.getMembersList().stream())
-            .allMatch(keeper -> configView.seat(keeper).getRemovedVersion() == 0);
+            .allMatch(keeper -> Seats.stillKeeps(configView.group().configuration(), keeper));
   }
 
   /** Whether its records may go to the heir as a {@link Lending}. */

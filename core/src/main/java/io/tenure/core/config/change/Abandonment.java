@@ -13,6 +13,8 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,7 +30,8 @@ final class Abandonment {
   static void apply(Configuration.Builder next, String name, Surroundings world) {
     List<Seat> seats = unheardIfAny(retiredSeats(next, name), world);
     beginEra(next);
-    requireOutwaited(next.getLeases(), seats.getLast(), world);
+    Seat latest = Collections.max(seats, Comparator.comparingLong(Seat::getRemovedVersion));
+    requireOutwaited(next.getLeases(), latest, world);
     var handovers = new Handovers(next.build(), world);
     requireNothingToSave(handovers, seats);
     seats.stream()
@@ -73,7 +76,7 @@ final class Abandonment {
     if (named.isEmpty()) {
       throw invalid("no cluster named %s has ever been joined", name);
     }
-    throw named.getLast().getRemovedVersion() == 0
+    throw named.stream().anyMatch(seat -> seat.getRemovedVersion() == 0)
         ? invalid("%s is joined; only a retired cluster can be abandoned", name)
         : invalid("%s is already abandoned", name);
   }

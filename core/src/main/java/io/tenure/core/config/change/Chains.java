@@ -38,11 +38,12 @@ public final class Chains {
     for (int slot = 0; slot < DirectorySlots.COUNT; slot++) {
       slots.add(chain(ChainId.DIRECTORY, slot));
     }
-    var chooser = new DirectorySlots(joined, world, slots.stream().map(Chains::members).toList());
+    List<Seat> keepers = joined.stream().map(seat -> Seats.keeperFor(next, seat)).toList();
+    var chooser = new DirectorySlots(keepers, world, slots.stream().map(Chains::members).toList());
     chooser.fill();
     if (next.getUpgradedVersion() != 0) {
       List<Seat> added =
-          joined.stream().filter(seat -> seat.getJoinedVersion() == next.getVersion()).toList();
+          keepers.stream().filter(seat -> seat.getJoinedVersion() == next.getVersion()).toList();
       chooser.shareWith(added, slot -> slots.get(slot).getListsCount() == 1);
     }
     for (int slot = 0; slot < DirectorySlots.COUNT; slot++) {

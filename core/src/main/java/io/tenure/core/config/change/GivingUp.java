@@ -2,6 +2,7 @@ package io.tenure.core.config.change;
 
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
+import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.LostShards;
@@ -21,12 +22,28 @@ import java.util.TreeSet;
  * to seats that will never grant again, and a record that is missing from the new seat really does
  * not exist. Handover then saves all that can be saved, from the cluster's other shards and from
  * other clusters' copies.
+ *
+ * <p>The directory has no owners. If it alone has lost anything, the cluster keeps its seat and its
+ * sessions, and only its places in the directory pass to a new {@linkplain Seats#keeperFor keeper}.
  */
 final class GivingUp {
   private GivingUp() {}
 
   /** Returns the change's summary. The next configuration's chains have been pruned. */
   static String apply(Configuration.Builder next, Change.GiveUp change) {
+    ShardLoss loss = record(next, change);
+    // An earlier release would give the places back to the seat that forgot.
+    if (Gate.isOpen(next)
+        && loss.getTablesList().stream().allMatch(lost -> lost.getTable() == ChainId.DIRECTORY)) {
+      replaceKeeper(next, change.clusterId());
+    } else {
+      replaceSeat(next, change.clusterId());
+    }
+    return summary(change, loss);
+  }
+
+  /** Notes what is lost, and begins an era. */
+  static ShardLoss record(Configuration.Builder next, Change.GiveUp change) {
     if (change.shards().isEmpty() && change.ruined().isEmpty()) {
       throw invalid(
           "%s has no lost shard. A shard is lost only once each of its hosts has come back without"
@@ -34,23 +51,41 @@ final class GivingUp {
               + " while all of its shard's hosts, and former ones, are up or were declared lost",
           change.cluster());
     }
-    long cluster = change.clusterId();
     ShardLoss.Builder loss =
         ShardLoss.newBuilder()
             .setVersion(next.getVersion())
-            .setClusterId(cluster)
+            .setClusterId(change.clusterId())
             .setShardCount(change.shardCount());
     var tables = new TreeSet<>(change.shards().keySet());
     tables.addAll(change.ruined().keySet());
     tables.forEach(table -> loss.addTables(lost(next, change, table)));
     next.addLosses(loss);
     Abandonment.beginEra(next);
+    return loss.build();
+  }
+
+  static void replaceSeat(Configuration.Builder next, long cluster) {
     Seat last = Seats.of(next, cluster);
     if (last != null) {
       int heir = next.getSeatsCount() + 1;
       next.addSeats(last.toBuilder().setId(heir).setJoinedVersion(next.getVersion()));
       next.getSeatsBuilder(last.getId() - 1).setRemovedVersion(next.getVersion()).setHeir(heir);
     }
+  }
+
+  private static void replaceKeeper(Configuration.Builder next, long cluster) {
+    Seat seat = Seats.of(next, cluster);
+    if (seat != null) {
+      next.addSeats(
+          seat.toBuilder()
+              .setId(next.getSeatsCount() + 1)
+              .setJoinedVersion(next.getVersion())
+              .setRemovedVersion(next.getVersion())
+              .setHeir(seat.getId()));
+    }
+  }
+
+  private static String summary(Change.GiveUp change, ShardLoss loss) {
     int count = change.shards().values().stream().mapToInt(List::size).sum();
     int records = loss.getTablesList().stream().mapToInt(GivingUp::ruinedRecords).sum();
     var parts = new ArrayList<String>();

@@ -16,8 +16,8 @@ final class Rebuilding {
   private Rebuilding() {}
 
   /**
-   * The cluster may have forgotten any of its directory votes, so it gives those up. That also
-   * begins an era and gives it a new seat, to which its objects are handed over one by one.
+   * The cluster may have forgotten any of its directory votes, so it gives those up. That begins an
+   * era. It also takes a new seat, to which its objects are handed over one by one.
    */
   static String apply(Configuration.Builder next, Change.Rebuilt change, Surroundings world) {
     Rebuild facts = change.facts();
@@ -27,9 +27,10 @@ final class Rebuilding {
     }
     List<Integer> all = IntStream.range(0, change.shardCount()).boxed().toList();
     var directory = new TreeMap<>(Map.of(ChainId.DIRECTORY, all));
-    GivingUp.apply(
+    GivingUp.record(
         next,
         new Change.GiveUp(change.cluster(), facts.getClusterId(), change.shardCount(), directory));
+    GivingUp.replaceSeat(next, facts.getClusterId());
     next.addRebuilds(facts.toBuilder().setVersion(next.getVersion()));
     return "rebuild " + change.cluster();
   }

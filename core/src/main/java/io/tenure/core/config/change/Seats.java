@@ -33,6 +33,32 @@ public final class Seats {
     return null;
   }
 
+  /** Every joining, in order: the seats, but for those that only keep places in the directory. */
+  public static List<Seat> joinings(ConfigurationOrBuilder configuration) {
+    return configuration.getSeatsList().stream().filter(seat -> !isOnlyKeeper(seat)).toList();
+  }
+
+  /**
+   * The seat as which a joined cluster is on the directory's lists. That is its own, until it gives
+   * up some of the directory and nothing else.
+   */
+  static Seat keeperFor(ConfigurationOrBuilder configuration, Seat joined) {
+    return configuration.getSeatsList().reversed().stream()
+        .filter(seat -> isOnlyKeeper(seat) && seat.getHeir() == joined.getId())
+        .findFirst()
+        .orElse(joined);
+  }
+
+  /** Whether a member of a directory list is what some joined cluster is on new lists as. */
+  public static boolean stillKeeps(ConfigurationOrBuilder configuration, int member) {
+    Seat joined = of(configuration, byId(configuration, member).getClusterId());
+    return joined != null && keeperFor(configuration, joined).getId() == member;
+  }
+
+  private static boolean isOnlyKeeper(Seat seat) {
+    return seat.getRemovedVersion() == seat.getJoinedVersion();
+  }
+
   public static Seat byId(ConfigurationOrBuilder configuration, int id) {
     return configuration.getSeats(id - 1);
   }
