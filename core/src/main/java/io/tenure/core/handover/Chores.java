@@ -14,11 +14,12 @@ import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.session.Sessions;
+import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +30,7 @@ public final class Chores {
   private final ConfigView configView;
   private final ClusterRpc rpc;
   private final Bequests bequests;
-  private final Sessions sessions;
+  private final ClusterSessions sessions;
   private final SeatRecords records;
   private final Carrier carrier;
   private final Shipper shipper;
@@ -40,7 +41,7 @@ public final class Chores {
       ConfigView configView,
       ClusterRpc rpc,
       Bequests bequests,
-      Sessions sessions,
+      ClusterSessions sessions,
       SeatRecords records,
       Carrier carrier,
       Shipper shipper,
@@ -202,34 +203,49 @@ public final class Chores {
   }
 
   private Async<Done> recommit(ServedShard served, Key key, Duty duty) {
-    return records.inBackground(
-        served,
-        key.subject(),
-        key.id(),
-        record -> {
-          Head head = record.head();
-          return isBehind(head, duty) ? record.changeHead(head.toBuilder()) : Async.DONE;
-        });
+    return records
+        .inBackground(
+            served,
+            key.subject(),
+            key.id(),
+            record -> {
+              Head head = record.head();
+              Async<Done> commit =
+                  isBehind(head, duty) ? record.changeHead(head.toBuilder()) : Async.DONE;
+              return commit.map(_ -> head);
+            })
+        .then(head -> noteOwners(served, List.of(head)));
   }
 
   private Async<Set<String>> recommitAll(ServedShard served, List<Scanned> lot, Duty duty) {
-    return records.inBatch(
-        served,
-        batch -> {
-          for (Scanned each : lot) {
-            batch.offer(
-                each.key(),
-                record -> {
-                  Head head = record.head();
-                  if (isBehind(head, duty)) {
-                    batch.changeHead(record, head.toBuilder());
-                    return true;
-                  }
-                  return head.getKind() != Head.Kind.NONE && !head.getUnconfirmed();
-                });
-          }
-          return batch.commit();
-        });
+    var met = new ArrayList<Head>();
+    return records
+        .inBatch(
+            served,
+            batch -> {
+              for (Scanned each : lot) {
+                batch.offer(
+                    each.key(),
+                    record -> {
+                      Head head = record.head();
+                      met.add(head);
+                      if (isBehind(head, duty)) {
+                        batch.changeHead(record, head.toBuilder());
+                        return true;
+                      }
+                      return head.getKind() != Head.Kind.NONE && !head.getUnconfirmed();
+                    });
+              }
+              return batch.commit();
+            })
+        .then(left -> noteOwners(served, met).map(_ -> left));
+  }
+
+  /** Their grants may be from before the class was protected. */
+  private Async<Done> noteOwners(ServedShard served, List<Head> heads) {
+    return sessions.noteOwners(
+        served.table(),
+        heads.stream().filter(Head::getOwned).map(Head::getSession).distinct().toList());
   }
 
   private static boolean isBehind(Head head, Duty duty) {

@@ -50,6 +50,7 @@ public final class ClusterSessions implements Sessions {
   private final SessionTable table;
   private final Witnesses witnesses;
   private final Function<SessionCommand, Async<SessionResult>> commit;
+  private final EarlyGrants earlyGrants;
   private final Set<Async<?>> forwarded = new LinkedHashSet<>();
   private @Nullable Leases leases;
 
@@ -70,6 +71,7 @@ public final class ClusterSessions implements Sessions {
             SessionCommand.getDefaultInstance(),
             SessionResult.getDefaultInstance(),
             SessionSnapshot.getDefaultInstance());
+    earlyGrants = new EarlyGrants(ports.scheduler(), controller, group, table, commit);
     controller.onLeadership(this::leadershipChanged);
     table.onRevocation(
         tenancy -> {
@@ -92,6 +94,12 @@ public final class ClusterSessions implements Sessions {
   /** Live sessions, as of this host's table. */
   public int count() {
     return table.ids().size();
+  }
+
+  /** Completes once the controller knows that a sweep has met grants of these in the table. */
+  public Async<Done> noteOwners(int ofTable, List<Long> owners) {
+    return Async.all(owners.stream().map(this::catchUp).toList())
+        .then(_ -> earlyGrants.note(ofTable, owners));
   }
 
   /** Oldest first, as of this host's table. */
@@ -169,7 +177,8 @@ public final class ClusterSessions implements Sessions {
             .setLabel(label)
             .setPrincipal(principal);
     if (controller.clusterRuns(Release.V0_3_1)) {
-      open.setStandingTables(group.standingClasses().stream().mapToLong(Session::bit).sum());
+      long standing = group.standingClasses().stream().mapToLong(Session::bit).sum();
+      open.setStandingTables(standing).setUnmetTables(~standing);
     }
     return commit
         .apply(SessionCommand.newBuilder().setOpen(open).build())

@@ -89,6 +89,8 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
       case END -> end(command.getEnd());
       case REVOKE -> revoke(position, command.getRevoke());
       case DISMISS -> dismiss(command.getDismiss());
+      case MET -> met(command.getMet());
+      case SWEPT -> swept(command.getSwept());
       case FORGET_REVOCATIONS -> forget(command.getForgetRevocations());
       case RECOVERY_OUTWAITED -> outwaited(command.getRecoveryOutwaited());
       case CHANGE_NOT_SET -> DONE;
@@ -105,7 +107,8 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
               .setId(session.id())
               .setLabel(session.label())
               .setPrincipal(session.principal())
-              .setStandingTables(session.standingTables()));
+              .setStandingTables(session.standingTables())
+              .setUnmetTables(session.unmetTables()));
     }
     for (Map<Tenancy, Long> ofSession : revocations.values()) {
       ofSession.forEach(
@@ -128,7 +131,11 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
       sessions.put(
           entry.getId(),
           new Session(
-              entry.getId(), entry.getLabel(), entry.getPrincipal(), entry.getStandingTables()));
+              entry.getId(),
+              entry.getLabel(),
+              entry.getPrincipal(),
+              entry.getStandingTables(),
+              entry.getUnmetTables()));
     }
     ids().forEach(lastHeard::opened);
     before.removeAll(ids());
@@ -160,7 +167,13 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     }
     long id = Ids.session(open.getSeat(), position);
     sessions.put(
-        id, new Session(id, open.getLabel(), open.getPrincipal(), open.getStandingTables()));
+        id,
+        new Session(
+            id,
+            open.getLabel(),
+            open.getPrincipal(),
+            open.getStandingTables(),
+            open.getUnmetTables()));
     lastHeard.opened(id);
     return SessionResult.newBuilder().setSession(id).build();
   }
@@ -179,6 +192,25 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   private SessionResult dismiss(long session) {
     if (sessions.containsKey(session)) {
       dismissed.add(session);
+    }
+    return DONE;
+  }
+
+  private SessionResult met(SessionCommand.Met met) {
+    for (long id : met.getSessionsList()) {
+      Session session = sessions.get(id);
+      if (session != null) {
+        sessions.put(id, session.metIn(met.getTable()));
+      }
+    }
+    return DONE;
+  }
+
+  private SessionResult swept(SessionCommand.Swept swept) {
+    for (Session session : all()) {
+      if (Ids.seatOf(session.id()) == swept.getSeat()) {
+        sessions.put(session.id(), session.swept(swept.getTables()));
+      }
     }
     return DONE;
   }

@@ -15,14 +15,31 @@ public interface Sessions {
    *
    * @param principal who opened it, by certificate; empty without TLS
    * @param standingTables a {@link #bit} for each class that had {@code survive: cluster} when it
-   *     was opened; none if a release before 0.3.1 had a hand in that
+   *     was opened, or in which it has no {@linkplain EarlyGrants early grant}
+   * @param unmetTables one for each other class in which no sweep has met a grant of its. Both are
+   *     empty if a release before 0.3.1 had a hand in its opening
    */
-  record Session(long id, String label, String principal, long standingTables) {
+  record Session(long id, String label, String principal, long standingTables, long unmetTables) {
     static long bit(ObjectClass type) {
-      return 1L << (type.getTable() - 1);
+      return bit(type.getTable());
     }
 
-    /** Whether every grant to this session in the class says that it needs standing. */
+    static long bit(int table) {
+      return 1L << (table - 1);
+    }
+
+    Session metIn(int table) {
+      return new Session(id, label, principal, standingTables, unmetTables & ~bit(table));
+    }
+
+    Session swept(long tables) {
+      return new Session(
+          id, label, principal, standingTables | (unmetTables & tables), unmetTables & ~tables);
+    }
+
+    /**
+     * Whether every grant that this session has or gets in the class says that it needs standing.
+     */
     public boolean alwaysNeedsStanding(ObjectClass type) {
       return type.getAlwaysSurvivedCluster() || (standingTables & bit(type)) != 0;
     }

@@ -19,6 +19,8 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A class gains {@code survive: cluster} while an object is held, whose cluster then retires. */
@@ -60,19 +62,76 @@ class ProtectedWhileHeldTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "older-http-session-evicted: its whole lease is cut to the standing",
-      withExceptions = AssertionError.class)
   void soDoesOneThatIsOlderThanAnotherClassesProtection() {
     start(ofSeconds(10), Release.CURRENT);
     group.change("b", apply("mail", false));
     assertKeptWhenCutOffAfter(apply("mail", true));
   }
 
+  @Test
+  void soDoesOneThatHadLetGoOfThatClassesObjects() {
+    start(ofSeconds(10), Release.CURRENT);
+    group.change("b", apply("mail", false));
+    SimClient owner = group.client("a").likeHttp();
+    Holding held = hold(owner);
+    world.await(owner.release(holdMail(owner)));
+    group.change("b", apply("mail", true));
+    world.runFor(ofSeconds(20));
+    Holding later = holdMail(owner);
+
+    assertKeptWhenCutOff(held);
+    assertThat(later.isOwned()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "older-http-session-evicted: its whole lease is cut to the standing",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatHeldOneOfThemAtTheTime() {
+    start(ofSeconds(10), Release.CURRENT);
+    group.change("b", apply("mail", false));
+    SimClient owner = group.client("a").likeHttp();
+    Holding held = hold(owner);
+    holdMail(owner);
+    group.change("b", apply("mail", true));
+    world.runFor(ofSeconds(20));
+
+    assertKeptWhenCutOff(held);
+  }
+
+  /** Whichever host leads, and whichever serves the shard, is restarted as the sweep goes on. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 11, 12, 13, 30})
+  void anEarlyGrantIsNotOverlookedAfterRestarts(int seconds) {
+    start(ofSeconds(10), Release.CURRENT);
+    Holding old = hold(group.client("a").likeHttp());
+    group.change("b", PROTECT);
+    world.runFor(ofSeconds(seconds));
+    for (var host : group.hosts("a")) {
+      host.kill();
+      host.start();
+      world.runFor(ofSeconds(4));
+    }
+    world.runFor(ofSeconds(30));
+    assertThat(old.isOwned()).isTrue();
+
+    group.isolate(group.site("a"));
+    world.runFor(ofSeconds(21));
+    assertThat(old.isOwned()).isFalse();
+  }
+
+  private Holding holdMail(SimClient owner) {
+    return world.await(owner.activate("mail", "m", Claim.FAIL.orCreate()));
+  }
+
   private void assertKeptWhenCutOffAfter(Change change) {
     Holding held = hold(group.client("a").likeHttp());
     group.change("b", change);
     world.runFor(ofSeconds(20));
+    assertKeptWhenCutOff(held);
+  }
+
+  private void assertKeptWhenCutOff(Holding held) {
     group.isolate(group.site("a"));
     world.runFor(ofSeconds(60));
     assertThat(held.isOwned()).isTrue();
