@@ -7,10 +7,23 @@ the earlier one for grants that were told otherwise, and the only way to say so 
 
 **Fixed.** A class that had `survive: cluster` from the start no longer counts, if it was added to an upgraded group.
 
-**Tried,** on paper. Revoking just those grants when the cut comes needs every primary's list of them, at the moment when some may be down, and the lease must be short until all have answered.
-Revoking them at the change would evict owners where no fault is. Leaving the lease long gives two owners.
+Nor does a class in which the session held nothing when it was protected. The sweep that gives the class its standbys already pins each shard and reads every record, again under each new primary.
+It now notes the owners that it meets in the controller's log. Once the list is finished, the leader logs that the other sessions have no earlier grant (`EarlyGrants`).
+That is a log entry of its own, since a voter that renews may hear of the list's end before it has the notes.
 
-Two more designs, neither built. The controller could log which classes each session has claimed in, so that only those shorten its lease; that puts a commit before each session's first claim in a class, and helps no session from before the upgrade.
-Or a sweep of the class could show, after the protection has settled, that a session has no earlier grant left; that reads every record, and must be fenced against each change of primary.
+**Wrong guess.** Such a sweep was thought to need a pass and a fence of its own.
 
-**Tests.** `ProtectedWhileHeldTest.soDoesOneThatIsOlderThanAClassWhichWasAlwaysProtected`, which failed before. `soDoesOneThatIsOlderThanAnotherClassesProtection` is expected to fail.
+**Cost.** A commit at the controller for each lot of records with an owner that is not yet noted, and one at the end. Two new session commands and a field, used only once the cluster runs 0.3.1. Claims pay nothing.
+
+**Still open** for a session that held an object of the class during the sweep, even after it lets go; for every older session until the sweep ends; and for one from before the upgrade.
+So a game server that always holds objects of the class gains nothing. No code was run for these.
+
+| Considered | Why not |
+|---|---|
+| Revoke just the earlier grants when the cut comes | It needs every primary's list of them when some may be down, or all of them in the controller's log |
+| Revoke them at the change | That evicts owners where no fault is |
+| Leave the lease long | Two owners |
+| Log the classes that each session claims in | A commit before each first claim, and it spares fewer sessions |
+
+**Tests.** In `ProtectedWhileHeldTest`, `soDoesOneThatIsOlderThanAClassWhichWasAlwaysProtected` and `soDoesOneThatIsOlderThanAnotherClassesProtection` failed before.
+`anEarlyGrantIsNotOverlookedAfterRestarts` fails if the sweep notes nobody. `soDoesOneThatHeldOneOfThemAtTheTime` is expected to fail.
