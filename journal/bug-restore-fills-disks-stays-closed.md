@@ -9,7 +9,7 @@
 **Fix.** The first put that has been refused for 5 s starts a sweep that drops every state which is yet to be rewritten. Its tombstones keep their versions, so the outcome is the same.
 A restore that replaces an unfinished one skips that check.
 
-**First attempt.** Only `RULES_UNMET` began that sweep. A tester, a model, filled the standbys' disks first, which is told as `UNAVAILABLE`, and the group stayed closed.
+**First attempt.** Only `RULES_UNMET` began that sweep. A tester, a model, filled the standbys' disks first, which is told as `UNAVAILABLE`, and the group stayed closed. So it did with `--ids`, for which nothing was dropped.
 
 **Not taken.** Refusing beforehand would need the size of the union, which takes a comparison of every object. Always dropping first would double every restore's writes.
 

@@ -113,8 +113,7 @@ final class Restoration {
         cluster -> load(plan, cluster, Objects.requireNonNull(homes.get(cluster)), tick));
     loadAbsent(plan);
     progress.accept("Deleting the objects that the backup does not have");
-    sideBySide(plan.sources(), source -> sweep(plan, source, "clear"));
-    selection.ids().forEach((className, ids) -> clear(plan, className, List.copyOf(ids)));
+    sweep(plan, "clear");
   }
 
   void open(Restores.Plan plan) {
@@ -195,6 +194,12 @@ final class Restoration {
     each.accept(batch);
   }
 
+  /** Takes one kind of step for all that is selected. */
+  private void sweep(Restores.Plan plan, String kind) {
+    sideBySide(plan.sources(), source -> sweep(plan, source, kind));
+    selection.ids().forEach((className, ids) -> sweep(plan, className, List.copyOf(ids), kind));
+  }
+
   private void sweep(Restores.Plan plan, Source source, String kind) {
     var entrances = new Entrances(named, source.cluster());
     var workers = new Workers(CALLS_AT_ONCE);
@@ -213,13 +218,13 @@ final class Restoration {
     workers.finish();
   }
 
-  private void clear(Restores.Plan plan, String className, List<String> ids) {
+  private void sweep(Restores.Plan plan, String className, List<String> ids, String kind) {
     var entrances = new Entrances(named, null);
     var workers = new Workers(CALLS_AT_ONCE);
     for (int from = 0; from < ids.size(); from += BATCH_IDS) {
       List<String> batch = ids.subList(from, Math.min(ids.size(), from + BATCH_IDS));
       var step = new BackupRoutes.ClearIds(plan.restore(), className, batch);
-      workers.run(() -> post(entrances, "clear-ids", step, Map.class));
+      workers.run(() -> post(entrances, kind + "-ids", step, Map.class));
     }
     workers.finish();
   }
@@ -249,7 +254,7 @@ final class Restoration {
     if (!madeRoom) {
       madeRoom = true;
       progress.accept("Making room, by dropping the states that the backup replaces");
-      sideBySide(plan.sources(), source -> sweep(plan, source, "room"));
+      sweep(plan, "room");
     }
   }
 

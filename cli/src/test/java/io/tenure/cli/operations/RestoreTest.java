@@ -14,11 +14,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restores that stall, are refused, or meet another group than the one that was saved. */
 class RestoreTest {
@@ -181,8 +182,9 @@ class RestoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void disksNeedNotHoldTheBackupBesideWhatItReplaces(boolean ofAStandby) throws IOException {
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void disksNeedNotHoldTheBackupBesideWhatItReplaces(boolean ofAStandby, boolean byId)
+      throws IOException {
     start(
         "group",
         ofAStandby
@@ -198,7 +200,12 @@ class RestoreTest {
       until(() -> players.save(type, "junk-" + id, large));
     }
 
-    operator.run("restore --overwrite", backup);
+    Path listed =
+        Files.write(
+            folder.resolve("ids.txt"),
+            ids.stream().flatMap(id -> Stream.of(type + "/" + id, type + "/junk-" + id)).toList());
+
+    operator.run("restore --overwrite" + (byId ? " --force --ids " + listed : ""), backup);
 
     assertThat(ids).allMatch(id -> players.load(type, id).equals(large));
     assertThat(players.load(type, "junk-p0")).isEqualTo("NOT_FOUND");

@@ -67,7 +67,7 @@ final class Clearer {
                             ? advance(
                                 new Pass(served, request.getForRoom()), request.getClearRest())
                             : clear(
-                                    served,
+                                    new Pass(served, request.getForRoom()),
                                     request.getSubject(),
                                     request.getId(),
                                     request.getClearRest())
@@ -123,13 +123,14 @@ final class Clearer {
                 .getHolderSince()) {
       return Async.DONE;
     }
-    return pass.forRoom()
-        ? records.toRestore(
-            served, key.subject(), key.id(), record -> rewriter.dropState(record, restore))
-        : clear(served, key.subject(), key.id(), restore);
+    return clear(pass, key.subject(), key.id(), restore);
   }
 
-  private Async<Done> clear(ServedShard served, int seat, String id, long restore) {
+  private Async<Done> clear(Pass pass, int seat, String id, long restore) {
+    ServedShard served = pass.served();
+    if (pass.forRoom()) {
+      return records.toRestore(served, seat, id, record -> rewriter.dropState(record, restore));
+    }
     int table = served.table();
     if (rewriter.firstHomeIfMinted(id) == 0
         || configView.chains(table).stream()
@@ -182,15 +183,16 @@ final class Clearer {
           : Async.DONE;
     }
     return Survey.LATEST.compare(other.head(), latest) < 0
-        ? clearAt(table, other.seat(), id, restore)
+        ? clearAt(table, other.seat(), id, restore, false)
         : Async.DONE;
   }
 
   /** Has a seat's holder clear its record of one id. */
-  Async<Done> clearAt(int table, int seat, String id, long restore) {
+  Async<Done> clearAt(int table, int seat, String id, long restore, boolean forRoom) {
     return rpc.askHolder(
             ClusterRpc.request(table, seat, id)
                 .setPriority(ClusterRequest.Priority.SWEEP)
+                .setForRoom(forRoom)
                 .setClearRest(restore))
         .map(cleared -> Done.DONE);
   }

@@ -315,6 +315,15 @@ public final class Restores {
 
   /** The same for single objects, at every seat that may have a record of them. */
   public Async<Done> clear(long restore, String className, List<String> ids) {
+    return sweep(restore, className, ids, false);
+  }
+
+  /** Drops the states of single objects that have yet to be replaced. */
+  public Async<Done> makeRoom(long restore, String className, List<String> ids) {
+    return sweep(restore, className, ids, true);
+  }
+
+  private Async<Done> sweep(long restore, String className, List<String> ids, boolean forRoom) {
     ids.forEach(Refusals::checkId);
     return group
         .catchUp(restore)
@@ -324,7 +333,7 @@ public final class Restores {
               var cleared = new ArrayList<Async<Done>>();
               for (ListChain chain : configView.chains(table)) {
                 for (String id : ids) {
-                  cleared.add(clearer.clearAt(table, chain.getSubject(), id, restore));
+                  cleared.add(clearer.clearAt(table, chain.getSubject(), id, restore, forRoom));
                 }
               }
               return Async.all(cleared);

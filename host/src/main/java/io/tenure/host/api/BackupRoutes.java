@@ -177,6 +177,11 @@ public final class BackupRoutes implements RouteSet {
         ClearIds.class,
         (_, body) -> restores.clear(body.restore(), body.className(), batch(body.ids())));
     router.post(
+        "/v1/restore/room-ids",
+        Role.OPERATOR_STEP,
+        ClearIds.class,
+        (_, body) -> restores.makeRoom(body.restore(), body.className(), batch(body.ids())));
+    router.post(
         "/v1/restore/finish",
         Role.OPERATOR,
         Finish.class,

@@ -91,6 +91,8 @@ class RestoreLimitsTest {
     Keeper.Backup backup = loseARackAfterTheClosing();
     assertThatThrownBy(() -> keeper.restore(backup)).hasMessageContaining("add hosts");
     assertThat(stage.group.configurations().latest().hasRestore()).isTrue();
+    assertThat(stage.refusal(stage.group.client("b").activate("inventory", "bob", Claim.FAIL)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
 
     var lost = stage.group.hosts("a").getLast();
     switch (way) {
