@@ -9,6 +9,7 @@ import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** A claimant's call under one request number. Notices may overtake its grant, so it keeps them. */
@@ -18,6 +19,10 @@ final class Activation extends Call {
   private final Claimant claimant;
   private final long number;
   private final Set<Claimant> askers = new HashSet<>();
+
+  /** Those that queued before this was sent, so that its answer is from within their calls too. */
+  private final List<Claimant> behind;
+
   private long wantedEpoch;
   private long revokedEpoch;
   private boolean revoked;
@@ -29,6 +34,7 @@ final class Activation extends Call {
     this.session = slot.session();
     this.claimant = claimant;
     this.number = number;
+    behind = slot.queued();
   }
 
   Claimant claimant() {
@@ -143,6 +149,7 @@ final class Activation extends Call {
       claimant.sessionEnded(slot.name(), unknown);
       return;
     }
+    share(verdict.getFailure());
     if (unknown) {
       withdraw();
     } else if (wantedEpoch != 0) {
@@ -165,6 +172,21 @@ final class Activation extends Call {
   private boolean needsNewNumber(boolean unknown) {
     Failure last = lastFailure();
     return claimant.mints() ? last.getCode() == ErrorCode.INVALID : unknown && Failures.gone(last);
+  }
+
+  /** One round trip each would take most of a long queue past its time. */
+  private void share(Failure refusal) {
+    for (Claimant other : behind) {
+      boolean wouldGetIt =
+          switch (refusal.getCode()) {
+            case OWNED -> other.outOfPatience();
+            case NOT_FOUND -> !other.claim().create();
+            default -> false;
+          };
+      if (wouldGetIt) {
+        slot.turnAway(other, refusal);
+      }
+    }
   }
 
   private void withdraw() {

@@ -6,7 +6,9 @@ import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,10 @@ final class Slot {
   private final Session session;
   private final ObjectName name;
   private final List<Claimant> queue = new ArrayList<>();
+
+  /** When each claimant's earliest timer is due. Timers cannot be cancelled, so few are set. */
+  private final Map<Claimant, Long> alarms = new HashMap<>();
+
   private @Nullable Activation activation;
   private @Nullable Holding holding;
   private boolean leaving;
@@ -80,6 +86,10 @@ final class Slot {
   /** The object was not to be had until then, which does not count against those who queue. */
   void waitedUntil(long nanos) {
     queue.forEach(claimant -> claimant.waitedUntil(nanos));
+  }
+
+  List<Claimant> queued() {
+    return List.copyOf(queue);
   }
 
   boolean isBehind(Claimant claimant, Activation underWay) {
@@ -266,9 +276,17 @@ final class Slot {
 
   private void expire(Claimant claimant) {
     inquireIfDue(claimant);
+    long delay = Math.max(0, timeLeft(claimant));
+    long due = session.context().now() + delay;
+    Long set = alarms.get(claimant);
+    if (set != null && due - set >= 0) {
+      return;
+    }
+    alarms.put(claimant, due);
     after(
-        Math.max(0, timeLeft(claimant)),
+        delay,
         () -> {
+          alarms.remove(claimant, due);
           inquireIfDue(claimant);
           if (timeLeft(claimant) > 0 && queue.contains(claimant)) {
             expire(claimant);

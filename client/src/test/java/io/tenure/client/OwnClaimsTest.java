@@ -12,6 +12,7 @@ import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Response;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,36 @@ class OwnClaimsTest {
     assertThat(second.code).isNull();
     rig.next(ACTIVATE).refuse(ErrorCode.NOT_FOUND);
     assertThat(second.code).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OWNED", "NOT_FOUND"})
+  void thoseThatQueueShareARefusalThatWasAskedForAfterTheyCame(ErrorCode code) {
+    var results = Stream.generate(() -> rig.activate("p", Claim.FAIL)).limit(100).toList();
+    var creator = rig.activate("p", Claim.WAIT.orCreate());
+
+    rig.next(ACTIVATE).refuse(code);
+    assertThat(results).filteredOn(each -> each.code != null).hasSize(1);
+    rig.next(ACTIVATE).refuse(code);
+
+    assertThat(results).allMatch(each -> each.code == code);
+    assertThat(creator.code).isNull();
+  }
+
+  @Test
+  void aTurnSetsNoTimerForEachThatQueues() {
+    Holding owner = rig.hold("p", 1);
+    var results = Stream.generate(() -> rig.activate("p", Claim.WAIT)).limit(100).toList();
+    int before = rig.timersSet();
+
+    for (var next : results) {
+      owner.release(new Rig.Result<>());
+      rig.next(RELEASE).succeed();
+      rig.next(ACTIVATE).grant(owner.epoch() + 1);
+      owner = next.value;
+    }
+
+    assertThat(rig.timersSet() - before).isLessThan(10 * results.size());
   }
 
   @Test

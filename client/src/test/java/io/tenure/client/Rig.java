@@ -191,6 +191,10 @@ final class Rig implements ClientPorts {
     }
   }
 
+  int timersSet() {
+    return timers.size();
+  }
+
   void pass(long millis) {
     long end = now + millis * 1_000_000;
     while (!timers.isEmpty() && timers.peek().due() <= end) {
