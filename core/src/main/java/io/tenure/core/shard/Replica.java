@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A disk <i>covers</i> a committed position if it has that entry's record or the key was changed
  * again later. So a disk that covers them all has the latest of every record, whichever disks it
- * took them from.
+ * took them from. That holds only while those later changes stay in its log, so it takes a page
+ * only if its log has all that the page <i>rests on</i>, and never cuts its tail below that.
  *
  * <p>Tombstones up to the <i>horizon</i> are forgotten. A disk that missed one of them cannot learn
  * what to remove, so on meeting a later horizon it gives up everything below it.
@@ -47,6 +48,7 @@ public final class Replica {
   private ShortRecords shortRecords;
   private long horizon;
   private long unvouchedFrom;
+  private long pagesRestOn;
   private boolean inDoubt;
   private long promised;
   private long joinsAt;
@@ -68,6 +70,7 @@ public final class Replica {
     shortRecords = new ShortRecords(meta.getShortKeys());
     horizon = meta.getHorizon();
     unvouchedFrom = meta.getUnvouchedFrom();
+    pagesRestOn = meta.getRestsOn();
     inDoubt = meta.getInDoubt();
     if (horizon > 0) {
       disk.forgetTombstones(horizon);
@@ -128,17 +131,31 @@ public final class Replica {
    * They may have shown the state before it, and cannot have shown this one.
    */
   public void dropUnvouched() {
-    if (unvouchedFrom == 0) {
-      return;
+    long first = firstUnvouched();
+    if (first <= disk.last()) {
+      probe.count("shard_unvouched_dropped");
+      disk.reset(meta(), disk.committed(), first - 1);
     }
+  }
+
+  /** The first whole record that cannot have committed; the next position if there is none. */
+  private long firstUnvouched() {
+    long at = unvouchedFrom == 0 ? Long.MAX_VALUE : Math.max(unvouchedFrom, knownCommitted() + 1);
     Store.Tail tail = disk.tail();
-    for (long at = Math.max(unvouchedFrom, disk.committed() + 1); at <= disk.last(); at++) {
-      if (tail.front(at).getKind() == ShardEntry.Kind.PUT) {
-        probe.count("shard_unvouched_dropped");
-        disk.reset(meta(), disk.committed(), at - 1);
-        return;
-      }
+    while (at <= disk.last() && tail.front(at).getKind() != ShardEntry.Kind.PUT) {
+      at++;
     }
+    return Math.min(at, disk.last() + 1);
+  }
+
+  /** A page shows how far its source had committed, which may be into this disk's tail. */
+  private long knownCommitted() {
+    return Math.max(disk.committed(), Math.min(pagesRestOn, disk.last()));
+  }
+
+  /** The latest change that may have replaced a record at a position that this disk covers. */
+  private long restsOn() {
+    return Math.max(pagesRestOn, Ranges.NONE.plus(0, disk.committed()).minus(gaps).last());
   }
 
   /** A change to them is durable from the next {@link #lead}. */
@@ -266,11 +283,8 @@ public final class Replica {
 
   /** Starts a term as its primary, whose own tail is the term's. */
   public TermStart lead(long newTerm, boolean shortHanded, boolean vouching) {
-    if (!vouching) {
-      unvouchedFrom = 0;
-    } else if (unvouchedFrom == 0 || unvouchedFrom > disk.last()) {
-      unvouchedFrom = disk.last() + 1;
-    }
+    // The heads before it may have committed, and an incomplete member gets them as whole records.
+    unvouchedFrom = vouching ? firstUnvouched() : 0;
     promised = newTerm;
     term = newTerm;
     inDoubt = false;
@@ -303,7 +317,7 @@ public final class Replica {
     joinsAt = start.getLast();
     var theirs = new History(start.getHistoryList());
     long agreed = history.agreement(theirs, Math.min(disk.last(), start.getLast()));
-    if (agreed < disk.committed()) {
+    if (agreed < knownCommitted()) {
       startOver(start);
     } else {
       disk.commit(Math.min(agreed, start.getCommitted()));
@@ -384,8 +398,20 @@ public final class Replica {
 
   /** The first stretch of what the asker lacks that this disk covers. */
   public CopyPage offer(CopyRequest request, int maxBytes) {
+    CopyPage page = firstStretch(request, maxBytes);
+    if (!page.hasRange()) {
+      return page;
+    }
+    long restsOn = restsOn();
+    return page.toBuilder()
+        .setRestsOn(restsOn)
+        .addAllHistory(restsOn > request.getCommitted() ? history.spans() : List.of())
+        .build();
+  }
+
+  private CopyPage firstStretch(CopyRequest request, int maxBytes) {
     long agreed = agreement(request);
-    if (agreed < Math.min(disk.committed(), request.getCommitted())) {
+    if (agreed < Math.min(knownCommitted(), request.getCommitted())) {
       return CopyPage.getDefaultInstance();
     }
     // A former member may never have heard that the end of its tail was committed.
@@ -450,7 +476,7 @@ public final class Replica {
     if (!fits(request, page)) {
       return false;
     }
-    raiseHorizon(page.getHorizon());
+    relyOn(page);
     Ranges missing = missing();
     for (ShardEntry record : page.getRecordsList()) {
       if (missing.contains(record.getPosition())) {
@@ -478,7 +504,7 @@ public final class Replica {
     if (!fits(request, page)) {
       return false;
     }
-    raiseHorizon(page.getHorizon());
+    relyOn(page);
     page.getRecordsList().forEach(disk::merge);
     store.sync(synced);
     return true;
@@ -488,7 +514,22 @@ public final class Replica {
     return page.hasRange()
         && request.getHorizon() == horizon
         && page.getHorizon() <= disk.committed()
-        && agreement(request) >= request.getCommitted();
+        && agreement(request) >= request.getCommitted()
+        && (page.getRestsOn() <= request.getCommitted() || hasLogBehind(page));
+  }
+
+  /** A member always has. One that was left out, or is on another branch, may not. */
+  private boolean hasLogBehind(CopyPage page) {
+    return history.agreement(new History(page.getHistoryList()), disk.last()) >= page.getRestsOn();
+  }
+
+  /** Comes before the page's records, since a crash may keep only some of them. */
+  private void relyOn(CopyPage page) {
+    if (page.getRestsOn() > pagesRestOn) {
+      pagesRestOn = page.getRestsOn();
+      disk.setMeta(meta());
+    }
+    raiseHorizon(page.getHorizon());
   }
 
   /** Each that the page covers has come with its key, or was replaced, or was given up. */
@@ -523,6 +564,7 @@ public final class Replica {
     ruins = new Ruins(List.of());
     soughtInVain = List.of();
     horizon = 0;
+    pagesRestOn = 0;
   }
 
   private ByteString meta() {
@@ -538,6 +580,7 @@ public final class Replica {
         .addAllHeard(hasGaps() ? heard.list() : List.of())
         .setHorizon(horizon)
         .setUnvouchedFrom(unvouchedFrom)
+        .setRestsOn(pagesRestOn)
         .setInDoubt(inDoubt)
         .build()
         .toByteString();
