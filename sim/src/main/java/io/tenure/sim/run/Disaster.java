@@ -6,6 +6,9 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Outage;
 import io.tenure.core.wire.ShardBatch;
+import io.tenure.core.wire.ShardBatchAck;
+import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.wire.ShardRun;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.BrokenInvariant;
 import io.tenure.sim.group.ConfigurationWatch;
@@ -15,6 +18,8 @@ import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /**
  * Two of a cluster's three racks are destroyed, often after working on without the third. An
@@ -156,8 +161,52 @@ final class Disaster {
     world.after(Duration.ofMillis(1), unsent::heal);
   }
 
+  /**
+   * A primary hangs once it has committed a grant or release, before it has said so. The disaster
+   * comes as a rack-mate joins in its place. Gives what wakes the primary.
+   */
+  private Runnable hangUntilASubstituteJoins(Machine<Node> primary, List<Machine<Node>> rack) {
+    world.count("fault_survivor_hangs");
+    mayBeReplacing = true;
+    await(1, flight -> flight.from().equals(primary) && hasRun(flight, Disaster::hasAHead));
+    await(2, flight -> flight.to().equals(primary) && flight.body() instanceof ShardBatchAck);
+    world.runFor(dice.millis(1, 3));
+    primary.pause();
+    await(1, flight -> rack.contains(flight.to()) && hasRun(flight, ShardRun::hasStart));
+    SimNetwork.Fault unopened =
+        world
+            .network()
+            .drop(flight -> flight.body() instanceof ShardBatchAck && rack.contains(flight.from()));
+    world.runFor(dice.millis(1, 100));
+    return () -> {
+      unopened.heal();
+      primary.resume();
+    };
+  }
+
+  /** Runs until so many such messages have been sent, if that is soon. */
+  private void await(int count, Predicate<SimNetwork.Flight> wanted) {
+    var seen = new AtomicInteger();
+    world
+        .network()
+        .watch(flight -> seen.addAndGet(seen.get() < count && wanted.test(flight) ? 1 : 0));
+    world.runWithin(Duration.ofSeconds(10), () -> seen.get() >= count);
+  }
+
+  private static boolean hasRun(SimNetwork.Flight flight, Predicate<ShardRun> wanted) {
+    return flight.body() instanceof ShardBatch batch
+        && batch.getRunsList().stream().anyMatch(wanted);
+  }
+
+  private static boolean hasAHead(ShardRun run) {
+    return run.getEntriesList().stream().anyMatch(entry -> entry.getKind() == ShardEntry.Kind.HEAD);
+  }
+
   /** Has the rack miss a while of the cluster's work, or not. Gives what ends its absence. */
   private Runnable keepAway(List<Machine<Node>> rack) {
+    if (rack.size() > 1 && dice.oneIn(3)) {
+      return hangUntilASubstituteJoins(dice.pick(rack), rack);
+    }
     if (dice.oneIn(4)) {
       return () -> {};
     }
