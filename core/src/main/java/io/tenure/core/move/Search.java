@@ -141,6 +141,26 @@ final class Search {
       if (!head.getUnconfirmed()) {
         best = best.orLater(Lead.from(chain.getSubject(), head));
       }
+      best = best.orLater(keptThroughARebuild(chain));
+    }
+    return best;
+  }
+
+  /**
+   * While nothing can be saved, nothing is fetched from another cluster, not even a pointer back
+   * here. So the search starts at a record that is yet to be handed over.
+   */
+  private Lead keptThroughARebuild(ListChain chain) {
+    Lead best = Lead.firstHome(0);
+    if (parts.arrivals().holdsSinceARebuild(served.table(), chain.getSubject())
+        && !served.canSave()) {
+      for (KeeperList list : parts.configView().unfinished(chain)) {
+        var key = new Key(Key.Kind.HOME, chain.getSubject(), list.getHolderSince(), claim.getId());
+        Head head = served.read(key.bytes(), Head.getDefaultInstance());
+        if (head.getKind() == Head.Kind.HELD && !head.getUnconfirmed()) {
+          best = best.orLater(Lead.from(chain.getSubject(), head));
+        }
+      }
     }
     return best;
   }

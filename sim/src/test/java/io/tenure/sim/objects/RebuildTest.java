@@ -3,6 +3,7 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
@@ -187,6 +188,19 @@ class RebuildTest {
       assertThat(IDS).map(id -> stage.get("c", type, id)).containsOnly("sword");
       IDS.forEach(id -> stage.put("a", type, id, "shield"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"inventory", "escrow"})
+  void soAreThoseThatWereMintedInAnotherCluster(String type) {
+    begin(3, "a", "b", "c");
+    Holding minted = stage.await(stage.client("b").mint(type, ByteString.copyFromUtf8("gem")));
+    stage.await(stage.client("b").release(minted));
+    stage.put("a", type, minted.id(), "sword");
+    stage.run(3);
+    rebuildWithNoReplacements();
+
+    assertThat(stage.get("a", type, minted.id())).isEqualTo("sword");
   }
 
   @Test
