@@ -127,11 +127,7 @@ public final class Acceptor {
 
   private void requireUpToDate(ServedShard served, ClusterRequest request) {
     KeeperList current = ConfigView.current(configView.chain(served.table(), request.getSubject()));
-    // A proposer that knows of a lost shard leaves that keeper's answer out of its quorums.
-    boolean unawareOfLoss =
-        request.getVersion() < configView.version()
-            && configView.losses().forgot(request.getToSeat(), served.table(), request.getId());
-    if (current.getIndex() != request.getList() || unawareOfLoss) {
+    if (current.getIndex() != request.getList()) {
       throw Refusals.superseded();
     }
     DirectoryCall call = request.getDirectory();

@@ -38,7 +38,9 @@ final class Bundles {
   /** What the commit of a parcel's item costs later, as so many bytes of state. */
   private static final int ITEM_BYTES = 256;
 
-  private record Destination(int seat, int table, int shard, ClusterRequest.Priority priority) {}
+  /** A bundle goes under the version of its first request, so all must have the same. */
+  private record Destination(
+      int seat, int table, int shard, ClusterRequest.Priority priority, long version) {}
 
   private record Rider(ClusterRequest request, Async<ClusterAnswer> result) {}
 
@@ -76,7 +78,13 @@ final class Bundles {
     }
     int shards = shardsOf(request.getToSeat());
     int shard = Ids.shard(Ids.hash(request.getId()), shards);
-    var to = new Destination(request.getToSeat(), request.getTable(), shard, request.getPriority());
+    var to =
+        new Destination(
+            request.getToSeat(),
+            request.getTable(),
+            shard,
+            request.getPriority(),
+            request.getVersion());
     gathered.computeIfAbsent(to, _ -> new ArrayList<>()).add(rider);
     return rider.result();
   }
@@ -170,13 +178,10 @@ final class Bundles {
 
   private void dispatch(List<Rider> riders) {
     ClusterRequest.Builder bundle = riders.getFirst().request().toBuilder();
-    for (Rider rider : riders.subList(1, riders.size())) {
-      bundle.addRiders(rider.request());
-      bundle.setVersion(Math.max(bundle.getVersion(), rider.request().getVersion()));
-    }
     // The first request is always answered, so it is not kept: it may be a large one.
     Async<ClusterAnswer> first = riders.getFirst().result();
     List<Rider> others = List.copyOf(riders.subList(1, riders.size()));
+    others.forEach(rider -> bundle.addRiders(rider.request()));
     int seat = bundle.getToSeat();
     Work kind = isPatient(bundle) ? kindOf(bundle) : Work.HANDOVER;
     Async.attempt(() -> carrier.apply(bundle.build()))

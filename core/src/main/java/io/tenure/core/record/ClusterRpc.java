@@ -92,7 +92,10 @@ public final class ClusterRpc {
     return ClusterRequest.newBuilder().setTable(table).setSubject(subject).setId(id);
   }
 
-  /** The handler runs under the sender's configuration or a later one. */
+  /**
+   * The handler runs under the sender's configuration or a later one, and only if the sender knows
+   * of whatever the shard has lost.
+   */
   public void serve(ClusterRequest.KindCase kind, Handler handler) {
     handlers.put(kind, handler);
   }
@@ -254,6 +257,14 @@ public final class ClusterRpc {
     var handler = (request.hasParcel() ? parcelHandlers : handlers).get(request.getKindCase());
     if (handler == null) {
       throw misdirected();
+    }
+    // A sender that has not heard of a loss would take the lack of a record for proof.
+    if (request.getVersion() < configView.version()
+        && configView
+            .losses()
+            .gone()
+            .wentAfter(request.getVersion(), request.getToSeat(), served.table(), served.index())) {
+      throw Refusals.superseded();
     }
     return handler.answer(served, request);
   }

@@ -40,6 +40,15 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
     return anyLoss(member, table, (_, lost) -> lost.getIndexesList().contains(index));
   }
 
+  /** Whether it was abandoned, or gave that shard up, in a later version than that one. */
+  public boolean wentAfter(long version, int member, int table, int index) {
+    return (isAbandoned(member) && !new Gone(configuration, version).isAbandoned(member))
+        || anyLoss(
+            member,
+            table,
+            (loss, lost) -> loss.getVersion() > version && lost.getIndexesList().contains(index));
+  }
+
   /** Whether it has given up that shard with all that was in it, and not just damaged records. */
   public boolean emptiedShard(int member, int table, int index) {
     return anyLoss(
