@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Owners save more than a disk can take. Of three hosts, none can stand in for another. */
 class SlowReplicasTest {
@@ -77,7 +79,19 @@ class SlowReplicasTest {
   @Test
   void savesGoOnThoughEverySyncTakesOverASecond() {
     start(3);
-    group.hosts().forEach(host -> host.disk().latency(Duration.ofMillis(1_200)));
+    saveWithEverySyncTaking(Duration.ofMillis(1_200));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 700", "5, 1200", "8, 400"})
+  void norIsAnyHostSetAsideForADiskAsSlowAsTheRest(int hosts, int syncMillis) {
+    start(hosts);
+    saveWithEverySyncTaking(Duration.ofMillis(syncMillis));
+    assertThat(world.probe("shard_host_set_aside")).isZero();
+  }
+
+  private void saveWithEverySyncTaking(Duration sync) {
+    group.hosts().forEach(host -> host.disk().latency(sync));
     var outcomes = new ArrayList<Boolean>();
     for (int round = 0; round < 96; round++) {
       game.write(held.get(round), "sword")

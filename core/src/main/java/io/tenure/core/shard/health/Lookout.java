@@ -31,8 +31,6 @@ public final class Lookout {
   /** After this long a peer is complained of whatever the others do. */
   private static final long STUCK_NANOS = SECONDS.toNanos(2);
 
-  private static final long SLOW_SYNC_NANOS = STUCK_NANOS / 4;
-
   /** A leader of 0.2.0 takes any complaint to mean this much. */
   private static final long QUIET_IN_0_2_NANOS = MILLISECONDS.toNanos(500);
 
@@ -47,8 +45,7 @@ public final class Lookout {
   private final SlowPeers slowPeers;
   private final Map<ShardMember, Long> complainedAtTick = new HashMap<>();
   private final Set<Address> broken = new LinkedHashSet<>();
-  private LongSupplier ownDiskStuckNanos = () -> 0;
-  private long ownDiskLaboursUntilNanos;
+  private final OwnDisk ownDisk;
   private long ticks;
   private long tickDueNanos;
   private boolean ticking;
@@ -60,14 +57,14 @@ public final class Lookout {
     this.controller = controller;
     this.roster = roster;
     this.health = health;
-    slowPeers = new SlowPeers(ports, controller, timers);
-    ownDiskLaboursUntilNanos = ports.scheduler().nowNanos();
+    ownDisk = new OwnDisk(ports.scheduler());
+    slowPeers = new SlowPeers(ports, controller, timers, ownDisk);
     messenger.onDisconnect(this::disconnected);
   }
 
   /** The reading is for how long the disk has been over its present write. */
   public void watchOwnDisk(LongSupplier stuckNanos) {
-    ownDiskStuckNanos = stuckNanos;
+    ownDisk.watch(stuckNanos);
   }
 
   public PeerTimer timer(ShardMember peer) {
@@ -113,9 +110,7 @@ public final class Lookout {
     noteOwnStall();
     ticking = false;
     ticks++;
-    if (ownDiskStuckNanos.getAsLong() >= SLOW_SYNC_NANOS) {
-      ownDiskLaboursUntilNanos = ports.scheduler().nowNanos() + PeerTimer.REMEMBERED_NANOS;
-    }
+    ownDisk.tick();
     timers.removeIf(PeerTimer::closed);
     complainedAtTick.values().removeIf(then -> ticks - then >= TICKS_BETWEEN_REPEATS);
     PeerComplaint.Builder complaint = PeerComplaint.newBuilder();
@@ -141,17 +136,25 @@ public final class Lookout {
     }
     ports.probe().count("shard_peer_late");
     // A host with a slow disk is still better than none, and more so if this one's is slow too.
-    long now = ports.scheduler().nowNanos();
-    boolean slowDisks = timer.labours(now) || now - ownDiskLaboursUntilNanos < 0;
+    boolean slowDisks = timer.labours(ports.scheduler().nowNanos()) || ownDisk.labours();
     if (timer.stuckNanos() >= (slowDisks ? 2 : 1) * STUCK_NANOS) {
       into.addStuck(timer.peer);
       return true;
     }
-    if (!standsOut(timer, quiet, Math.max(leastQuietNanos(), Lateness.quietNanos(usual.ofAny())))) {
+    if (!standsOut(timer, quiet, Math.max(leastQuietNanos(), quietLimitNanos(timer, usual)))) {
       return false;
     }
     into.addLate(timer.peer).setUsualNanos(usual.ofAny());
     return true;
+  }
+
+  /** A peer that says it is syncing is not silent, so it must also be late enough to be slow. */
+  private long quietLimitNanos(PeerTimer timer, Usual usual) {
+    long ofOwnDisk = ownDisk.longestNanosDuring(timer.quietNanos());
+    long limit = Lateness.quietNanos(Math.max(usual.ofAny(), ofOwnDisk));
+    return timer.syncing()
+        ? Math.max(limit, Lateness.slowNanos(Math.max(usual.ofAny(), ownDisk.longestNanos())))
+        : limit;
   }
 
   private boolean standsOut(PeerTimer timer, long tookNanos, long limitNanos) {

@@ -1,5 +1,6 @@
 package io.tenure.core.shard.health;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.port.Scheduler;
@@ -9,6 +10,9 @@ import io.tenure.core.wire.ShardMember;
 public final class PeerTimer {
   /** A peer that labours answers promptly whenever it has caught up, so that is remembered. */
   static final long REMEMBERED_NANOS = SECONDS.toNanos(5);
+
+  /** A peer that is syncing says so about three times in this. */
+  private static final long WORD_LAPSE_NANOS = MILLISECONDS.toNanos(750);
 
   /** So many bytes under way may double the time that an answer takes. */
   private static final long BYTES_THAT_DOUBLE = 256 << 10;
@@ -34,6 +38,7 @@ public final class PeerTimer {
 
   private long nextTimedNanos;
   private long laboursUntilNanos;
+  private long syncingUntilNanos;
   private boolean closed;
 
   PeerTimer(ShardMember peer, Scheduler scheduler, Lookout lookout) {
@@ -42,6 +47,7 @@ public final class PeerTimer {
     this.lookout = lookout;
     laboursUntilNanos = scheduler.nowNanos();
     nextTimedNanos = laboursUntilNanos;
+    syncingUntilNanos = laboursUntilNanos;
   }
 
   public Sent sent(long bytesUnderWay, boolean syncs) {
@@ -82,6 +88,7 @@ public final class PeerTimer {
 
   /** The peer has the oldest batch, and its disk has been over its present write for so long. */
   public void stillSyncing(long stuckNanos) {
+    syncingUntilNanos = scheduler.nowNanos() + WORD_LAPSE_NANOS;
     int worked = quietTicks - (int) Math.min(quietTicks, stuckNanos / Lateness.TICK_NANOS);
     workedTicks = Math.max(workedTicks, worked);
     if (workedTicks * Lateness.TICK_NANOS >= Lateness.QUIET_NANOS) {
@@ -117,6 +124,11 @@ public final class PeerTimer {
 
   boolean busy() {
     return underWay > 0;
+  }
+
+  /** Whether it has just said that it waits for its disk. */
+  boolean syncing() {
+    return scheduler.nowNanos() - syncingUntilNanos < 0;
   }
 
   void tick() {

@@ -20,15 +20,17 @@ final class SlowPeers {
   private final Ports ports;
   private final Controller controller;
   private final List<PeerTimer> timers;
+  private final OwnDisk ownDisk;
   private final RecentAnswers recent = new RecentAnswers();
   private final Map<ShardMember, Long> complainedAtNanos = new HashMap<>();
   private long stallNanos;
   private long stalledAtNanos;
 
-  SlowPeers(Ports ports, Controller controller, List<PeerTimer> timers) {
+  SlowPeers(Ports ports, Controller controller, List<PeerTimer> timers, OwnDisk ownDisk) {
     this.ports = ports;
     this.controller = controller;
     this.timers = timers;
+    this.ownDisk = ownDisk;
   }
 
   void record(PeerTimer timer, long tookNanos) {
@@ -53,6 +55,7 @@ final class SlowPeers {
     if (usual == RecentAnswers.UNKNOWN) {
       return null;
     }
+    usual = Math.max(usual, ownDisk.longestNanosDuring(tookNanos));
     // If this host is short of CPU, it may be the one that makes the answers late.
     long limit =
         Lateness.slowNanos(usual) + Math.max(controller.ownGraceNanos(), latestStallNanos());
