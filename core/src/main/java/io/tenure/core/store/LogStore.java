@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,6 +89,13 @@ public final class LogStore implements Store {
   @Override
   public void sync(Runnable synced) {
     marks.sync(synced);
+  }
+
+  @Override
+  public void timedSync(LongConsumer synced) {
+    var loggedAtNanos = new long[1];
+    log.sync(() -> loggedAtNanos[0] = ports.scheduler().nowNanos());
+    sync(() -> synced.accept(ports.scheduler().nowNanos() - loggedAtNanos[0]));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.tenure.core.wire.ShardEntry;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,11 @@ public interface Store {
    * pass for a torn write. Syncs are shared.
    */
   void sync(Runnable synced);
+
+  /** As {@link #sync}, and tells for how many nanoseconds the changes waited after their write. */
+  default void timedSync(LongConsumer synced) {
+    sync(() -> synced.accept(0));
+  }
 
   /**
    * After a {@link #sync}, calls back once that holds even if its proof is damaged as well. It

@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.sim.group.SimClient;
@@ -14,6 +16,7 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +86,26 @@ class NoisyHostsTest {
       group.hosts().forEach(host -> host.disk().latency(ofMillis(16)));
       for (int call = 0; call < 400; call++) {
         game.mint("inventory").then(game::release);
+        world.runFor(ofMillis(1));
+      }
+    }
+    assertThat(world.probe("shard_host_set_aside")).isZero();
+  }
+
+  /** The store writes a large state and then its mark, so each delay of the disk shows twice. */
+  @Test
+  void norForADiskThatIsBrieflyAFewMillisecondsSlower() {
+    start(12);
+    List<Holding> held =
+        Stream.generate(() -> world.await(game.mint("inventory"))).limit(500).toList();
+    group.hosts().forEach(host -> host.disk().latency(ofMillis(1)));
+    var state = new byte[16_000];
+    for (Machine<Node> host : group.hosts()) {
+      host.disk().latency(ofMillis(5));
+      world.after(ofMillis(300), () -> host.disk().latency(ofMillis(1)));
+      for (Holding holding : held) {
+        dice.nextBytes(state);
+        game.write(holding, ByteString.copyFrom(state));
         world.runFor(ofMillis(1));
       }
     }

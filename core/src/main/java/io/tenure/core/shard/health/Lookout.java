@@ -83,10 +83,10 @@ public final class Lookout {
     ports.scheduler().after(Lateness.QUIET_NANOS, this::announceStopping);
   }
 
-  void answered(PeerTimer timer, long tookNanos, boolean evidence) {
+  void answered(PeerTimer timer, long tookNanos, long waitedNanos, boolean evidence) {
     noteOwnStall();
     slowPeers.record(timer, tookNanos);
-    PeerComplaint complaint = evidence ? slowPeers.weigh(timer, tookNanos) : null;
+    PeerComplaint complaint = evidence ? slowPeers.weigh(timer, tookNanos, waitedNanos) : null;
     if (complaint != null && health.verdict(timer.peer.getHost()) == null) {
       send(complaint);
     }

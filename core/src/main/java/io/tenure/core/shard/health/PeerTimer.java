@@ -62,8 +62,9 @@ public final class PeerTimer {
    * count.
    *
    * @param oldest whether no earlier one is unanswered. A stuck disk still answers reads
+   * @param markingNanos how long the peer waited for its mark, once the batch was in its log
    */
-  public void answered(Sent batch, boolean oldest) {
+  public void answered(Sent batch, boolean oldest, long markingNanos) {
     if (oldest) {
       endQuiet();
     }
@@ -82,8 +83,9 @@ public final class PeerTimer {
     if (took >= Lateness.QUIET_NANOS) {
       laboursUntilNanos = now + REMEMBERED_NANOS;
     }
-    // A peer that is sent large states should not seem slow.
-    lookout.answered(this, took / (1 + batch.bytes() / BYTES_THAT_DOUBLE), evidence);
+    // A peer should not seem slow for being sent large states, nor for writing twice in a row.
+    long charged = Math.max(0, took - markingNanos) / (1 + batch.bytes() / BYTES_THAT_DOUBLE);
+    lookout.answered(this, charged, took, evidence);
   }
 
   /** The peer has the oldest batch, and its disk has been over its present write for so long. */

@@ -49,13 +49,17 @@ final class SlowPeers {
     return ports.scheduler().nowNanos() - stalledAtNanos < LATELY_NANOS ? stallNanos : 0;
   }
 
-  /** Null unless the answer is late itself, so that a peer is not accused of its past. */
-  @Nullable PeerComplaint weigh(PeerTimer timer, long tookNanos) {
+  /**
+   * Null unless the answer is late itself, so that a peer is not accused of its past.
+   *
+   * @param tookNanos the part of the wait that is held against the peer
+   */
+  @Nullable PeerComplaint weigh(PeerTimer timer, long tookNanos, long waitedNanos) {
     long usual = tookNanos > Lateness.slowNanos(0) ? recent.usualNanos(timer) : 0;
     if (usual == RecentAnswers.UNKNOWN) {
       return null;
     }
-    usual = Math.max(usual, ownDisk.longestNanosDuring(tookNanos));
+    usual = Math.max(usual, ownDisk.longestNanosDuring(waitedNanos));
     // If this host is short of CPU, it may be the one that makes the answers late.
     long limit =
         Lateness.slowNanos(usual) + Math.max(controller.ownGraceNanos(), latestStallNanos());

@@ -81,15 +81,15 @@ public final class Backup {
     long id = batch.getId();
     if (needsSync) {
       unanswered.untilSynced(from.address(), id);
-      store.sync(() -> messenger.send(from.address(), ack(id, remarks, tables)));
+      store.timedSync(marking -> messenger.send(from.address(), ack(id, remarks, tables, marking)));
     } else {
-      messenger.send(from.address(), ack(id, remarks, tables));
+      messenger.send(from.address(), ack(id, remarks, tables, 0));
     }
   }
 
   /** The disk is judged only now, with all of the batch on it. */
-  private ShardBatchAck ack(long id, List<RunRemark> remarks, int[] tables) {
-    ShardBatchAck.Builder ack = ShardBatchAck.newBuilder().setId(id);
+  private ShardBatchAck ack(long id, List<RunRemark> remarks, int[] tables, long markingNanos) {
+    ShardBatchAck.Builder ack = ShardBatchAck.newBuilder().setId(id).setMarkingNanos(markingNanos);
     for (int index = 0; index < tables.length; index++) {
       RunRemark remark = remarks.get(index);
       String objection =

@@ -166,7 +166,7 @@ final class Link {
     }
     Prefetcher.inGroups(answered, lookahead::forAdvancing, Primary::advance);
     if (!flight.early) {
-      timer.answered(flight.timed, flights.indexOf(flight) == 0);
+      timer.answered(flight.timed, flights.indexOf(flight) == 0, ack.getMarkingNanos());
       land(flight);
       arrears.clear(flight.lot);
     }
