@@ -17,7 +17,17 @@ Four runs of `repair` on a machine that was short of CPU, where the load from ot
 
 **What is left.** A verdict needs about 75 ms of late answers, and a host that is collecting, compacting or sharing its core gives those. Until such a spell ends,
 its peers see just what they see of a host that has fallen sick. `SickHostsTest` demands that a host which sends 20 ms late be out in 350 ms, so no judge can pass that and also sit out a
-spell of half a second. Waiting for some seconds would keep the promise of 10 s, at the price of that much longer a bad p99 beside a sick host. Asking the accused what it is busy with was not tried.
+spell of half a second. Waiting for some seconds would keep the promise of 10 s, at the price of that much longer a bad p99 beside a sick host. Asking the accused what it is busy with was not tried, and would help only where it knows.
+
+**The two runs.** Twelve simulated hosts carry the load of `SickHostsTest`, with seed 1. One sends 20 ms late: in one run for 0.5 s, in the other for good.
+The worlds' fingerprints are equal at 350 and 498 ms, and differ at 600. It is the same with 40 ms. So whatever any host knows or is asked by 350 ms, the accused included, is the same in both.
+
+**An attempt.** The leader was made to wait until two witnesses had kept their complaints up for 0.6 s. That spares the spell, but misses the 350 ms, so it was not kept.
+
+| Verdict after, ms | 20 ms late for 0.5 s | For good | 40 ms late for 0.5 s | For good |
+|---|---|---|---|---|
+| As it is | 136 | 136 | 156 | 156 |
+| Waiting | None | 838 | None | 858 |
 
 A wrong verdict loses nothing and refuses no write. But moving the shards is work, and under heavy load it can begin a rush.
 

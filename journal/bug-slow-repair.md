@@ -10,10 +10,22 @@
 
 **Cause.** Nothing stalls. In each new run, at most 201 of about 2,300 replicas were left to copy some 63 s after the loss. But the benchmark counts every replica that waits or is being copied, and
 [healthy hosts are set aside](bug-busy-spell-sets-aside.md) more often than in 0.3.0, for answers of 19 to 73 ms. Each verdict makes over a thousand replicas wait for that host, through its probation and its warming up.
-The one slow run of 0.3.0 had such a verdict after the loss too. Why there are more of them was not traced; the second sync is the suspect.
+The one slow run of 0.3.0 had such a verdict after the loss too.
+
+**Why there were more verdicts.** The judge's limits were set for answers that take one write. A backup now writes its log and then a mark, so each delay of its disk showed twice.
+It now says how long it waited for the mark, and the primary leaves that out. Doubling the limits instead would also have excused a host that sends late.
+
+Verdicts in five simulated runs of 6 s, on 12 hosts at 2,000 saves a second. Each disk takes 1 ms, but longer for 0.3 s about every 6 s.
+
+| Slow spell, and state | 0.3.0 | Before | Now |
+|---|---|---|---|
+| 7 ms, 1 kB | 10 | 17 | 11 |
+| 5 ms, 16 kB | 0 | 9 | 0 |
+
+The simulator's computing is free, so it cannot show whether the added work of a save causes verdicts too.
 
 **One real delay.** A shard also waited for a substitute that was set aside or lost, though that had no copy yet. Such a host is no longer waited for.
 
-**Cost.** A host that is lost again while it is catching up has those replicas rebuilt at once. The benchmark was not run again.
+**Cost.** A host that is lost again while it is catching up has those replicas rebuilt at once. An answer that waited for a mark is a few bytes longer. The benchmark was not run again.
 
-**Test.** `layout.RepairTest.aSubstituteThatIsSetAsideJustBeforeThenIsNotWaitedFor`.
+**Test.** `layout.RepairTest.aSubstituteThatIsSetAsideJustBeforeThenIsNotWaitedFor`, and `NoisyHostsTest.norForADiskThatIsBrieflyAFewMillisecondsSlower`.

@@ -15,7 +15,7 @@
 
 Saves that succeeded of 96 small ones, ten a second, in the simulator with seed 1. There a sync takes from half to twice the time given.
 
-| Slow disks | Sync | 0.3.0 | Before | Now |
+| Slow disks | Sync | 0.3.0 | Before | With those four |
 |---|---|---|---|---|
 | One of 3 | 1.2 s | 95 | 0 | 96 |
 | All 3 | 0.7 s | 39 | 20 | 72 |
@@ -27,9 +27,21 @@ Saves that succeeded of 96 small ones, ten a second, in the simulator with seed 
 
 With one disk of three at 0.7 s, shards stalled six times before, and never on 0.3.0 or now.
 
-**What is left.** A save still takes about three times as long as in 0.3.0, and a client gives up after 15 s. Where every disk is slow, some hosts are also set aside at random.
-The rows for 5 hosts, and for 3 at 0.7 s, had such verdicts, and stalls. Presumably the new terms wait for the controller's slow disks.
+**A fifth cause: verdicts at random.** In the rows for 5 hosts, and for 3 at 0.7 s, hosts were set aside. A primary compared the peers that it had just asked with others that it had last timed
+before the disks slowed: "1291 ms, where others take 2 ms". The controller then had to write to its slow disks, its leader lost office, and all hosts lost their leases for seconds.
+The guess that the second sync caused these verdicts was wrong: 0.3.0 gives two or three as well, but its shorter saves mostly outlast them.
+
+A primary now also compares a peer with its own disk, which is given the same entries. And a peer that says it is syncing is called quiet only if it is late enough to be slow.
+Doing this for quiet peers alone still left a `slow` verdict in 2 runs of 12.
+
+| Saved of 96, all 5 disks slow | 0.3.0, seeds 1 to 3 | Before, seed 1 of a later commit | Now, seeds 1 to 8 |
+|---|---|---|---|
+| 0.7 s | 61, 87, 96 | 61 | 96, with no verdict |
+| 1.2 s | 81, 90, 86 | 51 | 96, with no verdict |
+
+**What is left.** A save still takes about three times as long as in 0.3.0, and a client gives up after 15 s. The controller is no better on such disks, if something else makes it write.
 
 **Cost.** Four small messages a second to each primary from a backup whose disk is that slow. Older hosts pass them over, and send none.
+A primary whose own disk is slow is a lenient witness for as long, and up to 5 s more towards a peer that is syncing.
 
-**Test.** `SlowReplicasTest.savesGoOnThoughEverySyncTakesOverASecond`.
+**Test.** `SlowReplicasTest.savesGoOnThoughEverySyncTakesOverASecond` and `norIsAnyHostSetAsideForADiskAsSlowAsTheRest`.
