@@ -17,19 +17,32 @@ class BusyClusterTest {
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
 
   @Test
+  void whenHalfTheHostsAreSlowNoneIsReplaced() {
+    noneIsReplaced(2);
+    assertThat(world.probe("shard_lateness_put_down_to_load")).isPositive();
+  }
+
+  /** Each witness sees this on its own disk, so the leader need not hear of it. */
+  @Test
   void whenEveryHostIsSlowNoneIsReplaced() {
+    noneIsReplaced(1);
+    assertThat(world.probe("shard_lateness_shared")).isPositive();
+  }
+
+  private void noneIsReplaced(int oneSlowDiskIn) {
     group.addCluster("use", 24, 4);
     group.init(128);
     group.found(List.of("use"), List.of(SimGroup.INVENTORY));
     group.awaitServing();
     SimClient game = group.client("use");
     world.await(game.session());
-    group.hosts().forEach(host -> host.disk().latency(Duration.ofMillis(250)));
+    for (int at = 0; at < group.hosts().size(); at += oneSlowDiskIn) {
+      group.hosts().get(at).disk().latency(Duration.ofMillis(250));
+    }
     for (int round = 0; round < 300; round++) {
       IntStream.range(0, 20).forEach(_ -> game.mint("inventory").then(game::delete));
       world.runFor(Duration.ofMillis(100));
     }
-    assertThat(world.probe("shard_lateness_put_down_to_load")).isPositive();
     assertThat(world.probe("shard_host_blamed")).isZero();
     assertThat(world.probe("shard_host_set_aside")).isZero();
     group.check();
