@@ -39,10 +39,10 @@ final class HostLease {
   private final SeatLease standing = new SeatLease();
 
   /** The same, or as another host knows it. That is enough for owners, but not for granting. */
-  private final SeatLease ownersStanding = new SeatLease();
+  private final SeatLeases ownersStanding = new SeatLeases();
 
   /** What the owners have after it, if the seat was retired while it answered. */
-  private final SeatLease parting = new SeatLease();
+  private final SeatLeases parting = new SeatLeases();
 
   private final Set<Integer> partedSeats = new HashSet<>();
   private final PastStanding pastStanding;
@@ -100,16 +100,22 @@ final class HostLease {
   /** Until the time after which an heir waits no longer, whatever it has heard. */
   long longestPartingNanos(int seat) {
     Configuration held = parts.held().get();
-    if (seat == 0 || seat != ownersStanding.seat() || seat > held.getSeatsCount()) {
+    if (seat == 0 || seat > held.getSeatsCount()) {
       return 0;
     }
     Duration extra = Parting.extraTime(Seats.byId(held, seat), parts.settings());
-    return ownersStanding.leftWithGraceNanos(extra.toNanos(), parts.nowNanos());
+    return ownersStanding.of(seat).leftWithGraceNanos(extra.toNanos(), parts.nowNanos());
+  }
+
+  /** Of a seat that this host knows to have had standing. Negative while that lasts. */
+  long standingOverForNanos(int seat) {
+    return ownersStanding.of(seat).overForNanos(parts.nowNanos());
   }
 
   long savingLeftNanos() {
-    return ownersStanding.leftWithGraceNanos(
-        parts.settings().isolationLimit().toNanos(), parts.nowNanos());
+    return ownersStanding
+        .latest()
+        .leftWithGraceNanos(parts.settings().isolationLimit().toNanos(), parts.nowNanos());
   }
 
   /**
@@ -173,8 +179,9 @@ final class HostLease {
       standing.extend(reply.getSeat(), end);
       ownersStanding.extend(reply.getSeat(), end);
     }
-    if (reply.getPartingLeftNanos() > 0) {
-      parting.extend(reply.getPartingSeat(), sentNanos + reply.getPartingLeftNanos());
+    for (HostLeaseReply.Parting given : reply.getPartingsList()) {
+      parting.extend(given.getSeat(), sentNanos + given.getLeftNanos());
+      ownersStanding.extend(given.getSeat(), sentNanos - given.getStandingOverForNanos());
     }
     partedSeats.addAll(reply.getPartedSeatsList());
     pastStanding.learn();

@@ -110,10 +110,8 @@ final class LeaseGrantor {
         host.peer(),
         new Given(request.getVersion(), now),
         (old, next) -> new Given(Math.max(old.version(), next.version()), now));
-    SeatLease parting = partings.won();
     return reply
-        .setPartingSeat(parting.seat())
-        .setPartingLeftNanos(parting.leftNanos(parting.seat(), now))
+        .addAllPartings(partings.won())
         .addAllPartedSeats(partings.parted())
         .setSeat(standing.seat())
         .setStandingLeftNanos(standing.leftNanos(standing.seat(), now))

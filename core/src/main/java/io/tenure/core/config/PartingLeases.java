@@ -5,6 +5,7 @@ import io.tenure.core.config.change.Parting;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.HostLeaseReply;
 import io.tenure.core.wire.PartingReply;
 import io.tenure.core.wire.PartingRequest;
 import io.tenure.core.wire.Seat;
@@ -26,7 +27,7 @@ final class PartingLeases {
   private final Parts parts;
   private final Acceptor acceptor;
   private final HostLease hostLease;
-  private final SeatLease won = new SeatLease();
+  private final SeatLeases won = new SeatLeases();
   private final Map<Integer, Long> grantedAtNanos = new HashMap<>();
   private final Set<Integer> parted = new TreeSet<>();
   private long leadingSinceNanos;
@@ -43,9 +44,19 @@ final class PartingLeases {
             PartingRequest.class, PartingReply.class, PartingRequest::getTo, this::answer);
   }
 
-  /** What this host has won as the leader of a retired cluster. */
-  SeatLease won() {
-    return won;
+  /** What this host has won as the leader of a retired cluster, and has not run out. */
+  List<HostLeaseReply.Parting> won() {
+    long now = parts.nowNanos();
+    return won.all().stream()
+        .filter(lease -> lease.overForNanos(now) < 0)
+        .map(
+            lease ->
+                HostLeaseReply.Parting.newBuilder()
+                    .setSeat(lease.seat())
+                    .setLeftNanos(lease.leftNanos(lease.seat(), now))
+                    .setStandingOverForNanos(hostLease.standingOverForNanos(lease.seat()))
+                    .build())
+        .toList();
   }
 
   /** The seats that have records to hand over, and whose parting this leader knows to be over. */

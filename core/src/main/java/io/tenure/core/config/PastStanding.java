@@ -20,10 +20,10 @@ final class PastStanding {
 
   private final Parts parts;
   private final Roster roster;
-  private final SeatLease standing;
+  private final SeatLeases standing;
   private long asked;
 
-  PastStanding(Parts parts, Roster roster, SeatLease standing) {
+  PastStanding(Parts parts, Roster roster, SeatLeases standing) {
     this.parts = parts;
     this.roster = roster;
     this.standing = standing;
@@ -34,7 +34,9 @@ final class PastStanding {
 
   /** Asks the next few hosts, unless this one knows already. */
   void learn() {
-    if (standing.seat() != 0 || !everJoined() || !parts.controller().clusterRuns(Release.V0_3_1)) {
+    if (standing.latest().seat() != 0
+        || !everJoined()
+        || !parts.controller().clusterRuns(Release.V0_3_1)) {
       return;
     }
     List<Roster.Host> others =
@@ -66,9 +68,10 @@ final class PastStanding {
   }
 
   private PastStandingReply answer() {
+    SeatLease latest = standing.latest();
     return PastStandingReply.newBuilder()
-        .setSeat(standing.seat())
-        .setOverForNanos(standing.overForNanos(parts.nowNanos()))
+        .setSeat(latest.seat())
+        .setOverForNanos(latest.overForNanos(parts.nowNanos()))
         .build();
   }
 }

@@ -1,6 +1,7 @@
 package io.tenure.sim.objects;
 
 import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -19,6 +20,7 @@ import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -185,6 +187,52 @@ class MinuteToSaveTest {
     world.runFor(ofSeconds(34));
 
     assertThat(held.isOwned()).isTrue();
+  }
+
+  @Test
+  void andTheClustersBeingAddedAgain() {
+    addAgainInTheMinute(_ -> {});
+  }
+
+  @Test
+  void evenIfEachOfItsHostsThenRestarts() {
+    addAgainInTheMinute(
+        group -> {
+          for (Machine<Node> host : group.hosts("a")) {
+            host.kill();
+            host.start();
+            group.world().runFor(ofSeconds(8));
+          }
+        });
+  }
+
+  @Test
+  void orItIsRetiredOnceMore() {
+    addAgainInTheMinute(group -> group.change("b", new Change.Retire(List.of("a"), false, "b")));
+  }
+
+  private static void addAgainInTheMinute(Consumer<SimGroup> then) {
+    SimGroup group = SimGroup.serving(1, List.of("a", "b", "c"));
+    World world = group.world();
+    SimClient client = group.client("a");
+    Holding held = world.await(client.activate("escrow", "x", Claim.FAIL.orCreate()));
+    group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    long minuteEnds = world.nowNanos() + ofSeconds(59).toNanos();
+    group.change("b", new Change.Add(List.of("a")));
+    world.runFor(ofSeconds(4));
+    then.accept(group);
+    world.runFor(ofNanos(minuteEnds - world.nowNanos()));
+
+    assertThat(held.isOwned()).isTrue();
+    world.await(client.write(held, "last"));
+
+    // It hears of no end, so only its leases can stop it.
+    group.isolate(List.<Machine<?>>of(client.machine()));
+    Holding taken =
+        world.await(group.client("c", ofMinutes(2)).activate("escrow", "x", Claim.WAIT));
+    assertThat(held.isOwned()).isFalse();
+    assertThat(Stage.text(taken)).isEqualTo("last");
+    group.check();
   }
 
   @Test
