@@ -38,6 +38,7 @@ public final class Countersigns {
   private final Paced rounds;
   private Async<Done> next = new Async<>();
   private long signedNanos;
+  private boolean lastSigned;
 
   public Countersigns(
       Scheduler scheduler, Messenger messenger, Controller controller, Roster roster) {
@@ -51,8 +52,7 @@ public final class Countersigns {
   }
 
   /**
-   * While the voters have been answering, they are asked beside the call. Otherwise they are asked
-   * first, so that a refusal leaves no doubt.
+   * The voters are asked beside the call, or {@link #asksFirst before it}.
    *
    * @param unsigned the answer to a call that succeeded, but was not countersigned
    */
@@ -63,7 +63,7 @@ public final class Countersigns {
     }
     Async<Done> signed = next;
     rounds.request();
-    if (scheduler.nowNanos() - signedNanos >= Timings.OWNER_PATIENCE_NANOS) {
+    if (asksFirst()) {
       return signed.then(_ -> call.get());
     }
     return call.get()
@@ -72,6 +72,16 @@ public final class Countersigns {
                 signed.handle(
                     _ -> Async.of(result),
                     refusal -> Async.refused(new Refusal(unsigned, refusal.reason()))));
+  }
+
+  /**
+   * Asking first makes a refusal leave no doubt, so it is done unless the voters have just
+   * answered. Among hosts short of CPU it may add seconds to the call, and no answer is ever that
+   * fresh. There it is enough that they signed the last round.
+   */
+  private boolean asksFirst() {
+    return scheduler.nowNanos() - signedNanos >= Timings.OWNER_PATIENCE_NANOS
+        && (!lastSigned || controller.graceNanos() == 0);
   }
 
   private void beginRound() {
@@ -86,6 +96,7 @@ public final class Countersigns {
     Runnable signed =
         () -> {
           signedNanos = scheduler.nowNanos();
+          lastSigned = true;
           round.complete(Done.DONE);
         };
     controller
@@ -100,9 +111,11 @@ public final class Countersigns {
               if (round.isDone()) {
                 return;
               }
-              if (scheduler.nowNanos() - beganNanos < Timings.OWNER_PATIENCE_NANOS) {
+              long patience = Timings.OWNER_PATIENCE_NANOS + controller.graceNanos();
+              if (scheduler.nowNanos() - beganNanos < patience) {
                 scheduler.after(RETRY_NANOS, () -> ask(round, beganNanos));
               } else {
+                lastSigned = false;
                 round.refuse(
                     unavailable("most of the controller's voters do not vouch for this host"));
               }
