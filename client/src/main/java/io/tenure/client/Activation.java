@@ -181,6 +181,8 @@ final class Activation extends Call {
           switch (refusal.getCode()) {
             case OWNED -> other.outOfPatience();
             case NOT_FOUND -> !other.claim().create();
+            case LOST -> !other.claim().acceptLoss();
+            case STRANDED -> true;
             default -> false;
           };
       if (wouldGetIt) {

@@ -6,9 +6,7 @@ import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +18,8 @@ final class Slot {
   private final ObjectName name;
   private final List<Claimant> queue = new ArrayList<>();
 
-  /** When each claimant's earliest timer is due. Timers cannot be cancelled, so few are set. */
-  private final Map<Claimant, Long> alarms = new HashMap<>();
+  /** When the queue is next looked at. Timers cannot be cancelled, so none holds a claimant. */
+  private @Nullable Long alarm;
 
   private @Nullable Activation activation;
   private @Nullable Holding holding;
@@ -278,22 +276,25 @@ final class Slot {
     inquireIfDue(claimant);
     long delay = Math.max(0, timeLeft(claimant));
     long due = session.context().now() + delay;
-    Long set = alarms.get(claimant);
-    if (set != null && due - set >= 0) {
+    if (alarm == null || due - alarm < 0) {
+      alarm = due;
+      after(delay, () -> ring(due));
+    }
+  }
+
+  private void ring(long due) {
+    if (alarm == null || alarm != due) {
       return;
     }
-    alarms.put(claimant, due);
-    after(
-        delay,
-        () -> {
-          alarms.remove(claimant, due);
-          inquireIfDue(claimant);
-          if (timeLeft(claimant) > 0 && queue.contains(claimant)) {
-            expire(claimant);
-          } else {
-            turnAway(claimant, held() ? owned() : tooLate());
-          }
-        });
+    alarm = null;
+    for (Claimant claimant : queued()) {
+      inquireIfDue(claimant);
+      if (timeLeft(claimant) > 0 && queue.contains(claimant)) {
+        expire(claimant);
+      } else {
+        turnAway(claimant, held() ? owned() : tooLate());
+      }
+    }
   }
 
   private void inquireIfDue(Claimant claimant) {
