@@ -2,15 +2,19 @@ package io.tenure.sim.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BusyClusterTest {
   private final World world = new World(1);
@@ -18,26 +22,38 @@ class BusyClusterTest {
 
   @Test
   void whenHalfTheHostsAreSlowNoneIsReplaced() {
-    noneIsReplaced(2);
+    noneIsReplaced(2, BusyClusterTest::slowDisk);
     assertThat(world.probe("shard_lateness_put_down_to_load")).isPositive();
   }
 
   /** Each witness sees this on its own disk, so the leader need not hear of it. */
   @Test
   void whenEveryHostIsSlowNoneIsReplaced() {
-    noneIsReplaced(1);
+    noneIsReplaced(1, BusyClusterTest::slowDisk);
     assertThat(world.probe("shard_lateness_shared")).isPositive();
   }
 
-  private void noneIsReplaced(int oneSlowDiskIn) {
+  @Test
+  @ExpectedToFail(
+      value = "all-late-excludes: a network that is slow for all is taken for silent hosts",
+      withExceptions = AssertionError.class)
+  void norWhenEveryHostSendsLate() {
+    noneIsReplaced(1, host -> host.sendLate(Duration.ofMillis(250)));
+  }
+
+  private static void slowDisk(Machine<Node> host) {
+    host.disk().latency(Duration.ofMillis(250));
+  }
+
+  private void noneIsReplaced(int oneHostIn, Consumer<Machine<Node>> slow) {
     group.addCluster("use", 24, 4);
     group.init(128);
     group.found(List.of("use"), List.of(SimGroup.INVENTORY));
     group.awaitServing();
     SimClient game = group.client("use");
     world.await(game.session());
-    for (int at = 0; at < group.hosts().size(); at += oneSlowDiskIn) {
-      group.hosts().get(at).disk().latency(Duration.ofMillis(250));
+    for (int at = 0; at < group.hosts().size(); at += oneHostIn) {
+      slow.accept(group.hosts().get(at));
     }
     for (int round = 0; round < 300; round++) {
       IntStream.range(0, 20).forEach(_ -> game.mint("inventory").then(game::delete));
