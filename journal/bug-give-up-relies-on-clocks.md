@@ -8,7 +8,7 @@ the object was started again.
 **Cause.** A write needed only the shard's members, and a give-up needs only the controller. The two had no host in common, so only a lease stood between them.
 
 **Fix.** An owner's write, read or delete succeeds only once a majority of the voters, asked after it came, has said that its host is on the roster (`Countersigns`). A voter that has the loss in its log, applied or not, does not say so.
-The voters are asked beside the commit, and calls that come together share a round. A host that has had no answer in the last second asks first, so that its refusal is `UNAVAILABLE` and not `UNKNOWN`.
+The voters are asked beside the commit, and calls that come together share a round. A host that has had no answer in the last second asks first, so that its refusal is `UNAVAILABLE` and not `UNKNOWN`. That [proved too slow](bug-stalling-hosts-save-nothing.md) among hosts short of CPU.
 
 **Wrong guess.** It was thought that no write could then outlast an election. The voters answer without a leader, as they do for sessions.
 

@@ -28,9 +28,11 @@ The leases then lasted, but in 19 seeds of 20 writes failed half a minute after 
 and a starved one is nearly always paused. It now leaves out the longest, and the others only until it has read some host's beat again. That takes 7 to 9 s.
 
 **Still open.** At those stalls a write takes several seconds. Of 400 that were sent 30 s after the loss 13 outlasted their 15 s, and of 400 a minute later 2 did. The owner then loses that object.
+[Countersigning beside the commit](bug-stalling-hosts-save-nothing.md) made that rarer, and did not end it: of 90 seeds with 40 saves each, 6 had such a save before and 3 after.
+In 3 more, before and after, the whole session ended, between 47 and 156 s after the loss, and its owners were evicted. Why was not traced.
 
 **Tried.** The election takes 6 to 19 s, as voters stand on stale pre-votes against the one that they have just backed. Ignoring pre-votes for a while after voting made that 6 to 12 s in twelve seeds. It was not kept: it changes every election under load, and the writes that fail a minute later have another cause.
 
 **Cost.** A renewal sends each voter one more message, shared among all that come within 5 ms. A session expires about 0.1 s later. In a starved cluster more renewals come from the voters, and so without `wanted`.
 
-**Tests.** `StarvedHostsTest.soItDoesWhateverTheTiming`, and in `SessionsTest` those that name the voters. `leasesOutlastThatWithTheLongestStallsToo` has the seeds that failed before the last two changes. `andWithTheLongestStallsThatArePromised`, which also writes, is expected to fail.
+**Tests.** `StarvedHostsTest.soItDoesWhateverTheTiming`, and in `SessionsTest` those that name the voters. `leasesOutlastThatWithTheLongestStallsToo` has the seeds that failed before the last two changes. `andWithTheLongestStallsThatArePromised`, which also writes, is expected to fail, at present by seed 4's session. It accepts only those two failures, and makes its other checks on every seed.

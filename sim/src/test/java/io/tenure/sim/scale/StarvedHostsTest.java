@@ -8,6 +8,8 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ShardBatch;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.BrokenInvariant;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -15,6 +17,7 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -83,11 +86,31 @@ class StarvedHostsTest {
   }
 
   private void loseTheLeadersRackWhileStarved(long longestMillis) {
+    assertThat(failedSavesWithoutTheLeadersRack(longestMillis)).isEmpty();
+  }
+
+  /** Returns those that ran out of time or outlasted their session, and checks all else. */
+  private List<ErrorCode> failedSavesWithoutTheLeadersRack(long longestMillis) {
     int lost = keepLeasesWithoutTheLeadersRack(longestMillis);
-    held.forEach(holding -> world.await(game.write(holding, "after")));
+    var failed = new ArrayList<ErrorCode>();
+    for (Holding holding : held) {
+      try {
+        world.await(game.write(holding, "after"));
+      } catch (Refusal refusal) {
+        failed.add(refusal.code());
+      }
+    }
+    assertThat(failed).isSubsetOf(ErrorCode.UNKNOWN, ErrorCode.SESSION_EXPIRED);
     assertThat(world.probe("controller_host_down")).isEqualTo(lost);
     assertThat(world.probe("shard_host_blamed")).isLessThanOrEqualTo(lost);
-    group.check("use");
+    try {
+      group.check("use");
+    } catch (BrokenInvariant broken) {
+      if (!broken.name().equals("NO_EVICTION") || !failed.contains(ErrorCode.SESSION_EXPIRED)) {
+        throw broken;
+      }
+    }
+    return failed;
   }
 
   /** Returns how many hosts were lost. */
@@ -124,12 +147,16 @@ class StarvedHostsTest {
 
   @Test
   @ExpectedToFail(
-      value = "starved-rack-evicts: with stalls of over a second, a write outlasts its 15 s",
-      withExceptions = {Refusal.class, AssertionError.class})
-  void andWithTheLongestStallsThatArePromised() {
+      value = "starved-rack-evicts: with stalls of over a second, a write or a renewal is too late",
+      withExceptions = TimeoutException.class)
+  void andWithTheLongestStallsThatArePromised() throws TimeoutException {
+    var failed = new ArrayList<ErrorCode>();
     for (long seed = 1; seed <= 20; seed++) {
       found(seed);
-      loseTheLeadersRackWhileStarved(1_400);
+      failed.addAll(failedSavesWithoutTheLeadersRack(1_400));
+    }
+    if (!failed.isEmpty()) {
+      throw new TimeoutException("saves failed: " + failed);
     }
   }
 
