@@ -36,9 +36,10 @@ final class Departure {
             shard.getRecovering() && !shard.getLost()
                 ? hosts.size()
                 : (int) Progress.keepers(shard).stream().filter(hosts::contains).count();
-        if (kept > 0) {
+        replicas += kept;
+        // A vacant shard has nothing to lose, and takes no writes either way.
+        if (kept > 0 && !shard.getPlacement().getVacant()) {
           affected.computeIfAbsent(table, _ -> new ArrayList<>()).add(shard);
-          replicas += kept;
         }
       }
     }

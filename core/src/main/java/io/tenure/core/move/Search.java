@@ -22,6 +22,7 @@ import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.IfOwned;
+import java.util.ArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -151,18 +152,27 @@ final class Search {
    * here. So the search starts at a record that is yet to be handed over.
    */
   private Lead keptThroughARebuild(ListChain chain) {
-    Lead best = Lead.firstHome(0);
-    if (parts.arrivals().holdsSinceARebuild(served.table(), chain.getSubject())
-        && !served.canSave()) {
-      for (KeeperList list : parts.configView().unfinished(chain)) {
-        var key = new Key(Key.Kind.HOME, chain.getSubject(), list.getHolderSince(), claim.getId());
+    Head head = served.canSave() ? Head.getDefaultInstance() : sinceARebuild(chain.getSubject());
+    return head.getKind() == Head.Kind.HELD && !head.getUnconfirmed()
+        ? Lead.from(chain.getSubject(), head)
+        : Lead.firstHome(0);
+  }
+
+  /** The latest record that this shard has for a seat from before a rebuild; else a blank. */
+  private Head sinceARebuild(int earlier) {
+    if (parts.arrivals().holdsSinceARebuild(served.table(), earlier)) {
+      ListChain chain = parts.configView().chain(served.table(), earlier);
+      var lists = new ArrayList<>(parts.configView().unfinished(chain));
+      lists.addFirst(ConfigView.current(chain));
+      for (KeeperList list : lists) {
+        var key = new Key(Key.Kind.HOME, earlier, list.getHolderSince(), claim.getId());
         Head head = served.read(key.bytes(), Head.getDefaultInstance());
-        if (head.getKind() == Head.Kind.HELD && !head.getUnconfirmed()) {
-          best = best.orLater(Lead.from(chain.getSubject(), head));
+        if (head.getKind() != Head.Kind.NONE) {
+          return head;
         }
       }
     }
-    return best;
+    return Head.getDefaultInstance();
   }
 
   private boolean isHere(Lead lead) {
@@ -188,7 +198,9 @@ final class Search {
   }
 
   private Async<Grant.Builder> fetch(Lead lead) {
-    if (!parts.arrivals().holdsSinceARebuild(served.table(), lead.seat())) {
+    // Only a state is installed unsaved. A tombstone or blank would be left between the two seats.
+    Head.Kind kept = sinceARebuild(lead.seat()).getKind();
+    if (kept != Head.Kind.HELD && kept != Head.Kind.MOVED) {
       parts.records().requireRoom(served, seat);
     }
     // Within a cluster, the pointer itself waits for a standby.

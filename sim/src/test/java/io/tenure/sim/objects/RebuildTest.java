@@ -204,6 +204,21 @@ class RebuildTest {
   }
 
   @Test
+  void butARefusedClaimForADeletedNameLeavesItToTheOtherClusters() {
+    begin(3, "a", "b", "c");
+    stage.await(stage.client("a").delete(stage.hold("a", "inventory", "p")));
+    rebuild();
+    stage.awaitHandover("a");
+    others().getFirst().kill();
+    stage.run(10);
+
+    assertThat(stage.refusal(stage.client("a").activate("inventory", "p", Claim.FAIL.orCreate())))
+        .isEqualTo(ErrorCode.RULES_UNMET);
+
+    assertThat(stage.hold("b", "inventory", "p").grant().getCreated()).isTrue();
+  }
+
+  @Test
   void aSecondRebuildThatForgetsThoseGrantsRepeatsNoEpoch() {
     begin(3, "a", "b", "c");
     IDS.forEach(id -> stage.put("a", "inventory", id, "sword"));

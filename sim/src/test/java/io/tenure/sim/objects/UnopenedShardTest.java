@@ -1,6 +1,7 @@
 package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.client.Claim;
 import io.tenure.core.Node;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster a is rebuilt beside one that has no hosts for a class. */
 class UnopenedShardTest {
@@ -104,6 +106,30 @@ class UnopenedShardTest {
         .isNotEmpty()
         .allSatisfy(
             state -> assertThat(Terms.hosts(state.getOpen())).containsOnly("h4", "h5", "h6"));
+  }
+
+  @Test
+  void itKeepsNoHostFromStopping() {
+    stage.group.addHost("b", Map.of("rack", "spare")).start();
+    addClassThatOnlyACanPlace();
+    stage.run(60);
+
+    for (Machine<Node> host : stage.group.hosts("b")) {
+      assertThat(stage.await(host.get().layout().safeToStop(host.name())).reasons()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "small-cluster-stops-restore: it is asked whether it can save",
+      withExceptions = AssertionError.class)
+  void itHoldsNoRestoreUp() {
+    addClassThatOnlyACanPlace();
+    stage.put("a", "mail", "p", "letter");
+    var keeper = new Keeper(stage.group, () -> stage.group.hosts("a").getFirst(), Keeper.PATIENCE);
+    Keeper.Backup backup = keeper.backup();
+
+    assertThat(catchThrowable(() -> keeper.restore(backup))).isNull();
   }
 
   private List<String> backup() {
