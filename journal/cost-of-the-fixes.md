@@ -1,6 +1,6 @@
 # What the fixes of 0.3.1 cost
 
-Against 0.3.0, the main job does 43% fewer cycles per core-second. When a rack is killed, the longest write takes 0.73 s where it took 0.39 s,
+Against 0.3.0, the main job does [48% fewer](#the-latest-timing) cycles per core-second. On an earlier build, when a rack is killed, the longest write takes 0.73 s where it took 0.39 s,
 and the repair takes 36 s where it took 1.5 s. These are medians of three runs. For each, every new run was worse than every old one. Only [the repair](bug-slow-repair.md) was traced.
 
 Since the [earlier timing](#the-earlier-timing), a write takes two syncs and three round trips in a row inside its cluster
@@ -8,7 +8,7 @@ Since the [earlier timing](#the-earlier-timing), a write takes two syncs and thr
 
 ## Method
 
-Old is 26dc97f (0.3.0) and new is df9459af; later commits are not timed. Each was built with `bin/tenure --help` and ran its own `bench/run`, whose two sections here are the same in both.
+Old is 26dc97f (0.3.0) and new is df9459af, unless a section says otherwise. Each was built with `bin/tenure --help` and ran its own `bench/run`, whose two sections here are the same in both.
 They ran in turn, old first, three times each, with no warm-up run. Each section had a fresh virtual machine with 32 AMD EPYC cores and 126 GiB that ran nothing else,
 on hardware shared with other tenants. The first pair of each section took about a minute longer from start to end than the others. No run is left out.
 
@@ -41,6 +41,20 @@ No call was refused and nothing was evicted.
 
 The [targets](performance-of-0.2.md) are 1 s for the longest write, which all runs meet, and 1.5 for the last row, which one old run and all new runs miss.
 The load stops 85 s after the loss, so the new build's repairs ended without load, and the last row covers only their first part.
+
+## The latest timing
+
+The same `cycles` command and method, with aff5d4bc as new. That adds the store's ledger and the voters' [countersignature](bug-give-up-relies-on-clocks.md) of every save. Later commits are not timed. No call was refused.
+
+| Run | Cycles per core-second, old | aff5d4bc | Cycles a second, old | aff5d4bc | p99 in ms, old | aff5d4bc |
+|---|---|---|---|---|---|---|
+| 1 | 20,650 | 11,040 | 80,370 | 44,850 | 40 | 56 |
+| 2 | 20,760 | 10,890 | 80,810 | 44,030 | 39 | 55 |
+| 3 | 23,340 | 8,111 | 90,880 | 33,600 | 35 | 82 |
+| Median | 20,760 | 10,890 | 80,810 | 44,030 | 39 | 56 |
+| Change | | -48% | | -46% | | +44% |
+
+All three new runs are below those of df9459af, but on another machine, so a further loss is likely and not shown. Why the third is the worst was not traced.
 
 ## The earlier timing
 
