@@ -12,4 +12,6 @@ A small file goes the same way, and then fails its checksum. The identity and a 
 
 **Left as it was.** A failed read through a mapping, which names no file. A file that cannot even be opened, which is mostly a matter of permissions.
 
+**Cost.** One more restart before a bad page is passed over.
+
 **Tests.** `BadPagesTest` and `FolderDiskTest.soIsOneThatTwoProcessesInARowCannotRead`. Each fails without its part of the fix.

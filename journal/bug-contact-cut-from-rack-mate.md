@@ -6,4 +6,6 @@
 
 **Fix.** The [bypass](bug-leader-cut-from-wan.md) also covers calls that are passed on to a primary inside a cluster. Trying another contact would have mended only the other cluster's requests.
 
+**Cost.** One more hop for such calls while the cut lasts; not timed.
+
 **Test.** `OneHostsFaultTest.aContactThatCannotReachARackMateStillPassesRequestsOnToIt`.

@@ -9,6 +9,8 @@ Found by the tester of libraries, a model.
 **Fix.** The system's own words for no space, or for a user's quota, count too. The host then gives up `RESERVE`, whose inode is enough for each small file's draft, and after that waits.
 The JDK gives no error number, so in a locale that translates those words the host still stops.
 
+**Cost.** None.
+
 **Test.** `RoomTest.aDiskCanBeFullWithBytesToSpare`.
 
 ## In other languages

@@ -7,4 +7,6 @@
 **Cause and fix.** Those of [its twin](bug-export-fails-for-ever-after-rebuild.md): the restore asked the rebuilt seat about the id, and `Verification` filled the blank with a pointer
 that was on no trail. The tester's script passes since that fix, with no further change.
 
+**Cost.** None beyond its twin's.
+
 **Test.** `RebuildTest.aSeatThatAnObjectNeverCameToKeepsNoPointerToIt`.

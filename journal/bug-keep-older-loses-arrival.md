@@ -11,4 +11,6 @@ been written, but that is what the operator has agreed to.
 
 **Left.** That happens at the first claim. A backup that was taken before then [recorded the object as `LOST`](bug-backup-loses-kept-arrival.md).
 
+**Cost.** None.
+
 **Test.** `KeptArrivalTest`.

@@ -7,4 +7,6 @@ saves in eight shards did no harm.
 
 The cause and the fix are those of [the run of large saves](bug-restart-runs-out-of-memory.md).
 
+**Cost.** That of the same fix.
+
 **Tests.** `LargeTailTest.aHostStartsThoughEveryShardEndsInALargeSave`, and `LargeStatesTest.aTailLargerThanTheHeapOutlastsACompactionAndARestart`.

@@ -8,4 +8,6 @@ Found by the model that fixed [the same for states](bug-restore-meets-damaged-re
 
 **Checks changed.** The test wanted the first restore to succeed. It now wants that one to name the way out, and the second to restore the object.
 
+**Cost.** A give-up, and a second run of the restore.
+
 **Test.** `AcrossARestoreTest.aHeadThatIsDamagedOnceTheGroupIsClosedDoesNotKeepItSo`.

@@ -8,4 +8,6 @@ Found by `StarvedHostsTest`, once commit marks had shifted its timing. It happen
 
 **Fix.** A witness also allows for how late its 25 ms tick has run in the last second. None of the 100 seeds then set a host aside.
 
+**Cost.** A host that has just stood still is slower to accuse another; not timed.
+
 **Test.** `StarvedHostsTest.aStarvedClusterKeepsItsLeaderItsHostsAndItsOwners`.

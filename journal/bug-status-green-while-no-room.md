@@ -10,4 +10,6 @@ Found by the tester of the storage fixes, a model, three times of three. It came
 
 **Not taken.** Counting the host as past its bound: one large state would then stop all the small saves that still fit.
 
+**Cost.** A shard can be reported as unmet for up to ten minutes after one large state was refused.
+
 **Test.** `DiskBurstTest.aStateThatIsLargerThanAShare…`.
