@@ -14,6 +14,8 @@
 | Was retired, and may still have owners | `NOT_JOINED`, as before the cluster was added again | Keeps its minute |
 | Has handed everything over, or was ended by a give-up or a rebuild | `UNAVAILABLE`, until the session has ended | Is dismissed. It can save until its lease ends, and its next renewal tells its client to open another |
 
+One whose seat has handed everything over [is now told at once](bug-added-again-claims-unavailable.md).
+
 | Not taken | Why |
 |---|---|
 | Refuse the claim and leave the session alone in every case | Released clients open a new session only when the old one ends, so a give-up would refuse every claim for a minute |

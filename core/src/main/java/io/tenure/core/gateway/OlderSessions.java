@@ -12,7 +12,7 @@ import io.tenure.protocol.wire.ErrorCode;
 
 /**
  * Refuses the claims of a live session whose cluster has taken a new seat. A client drops all that
- * it holds at {@code SESSION_EXPIRED}, so that is said only once it is true.
+ * it holds at {@code SESSION_EXPIRED}, so that is said only once the session can do nothing more.
  */
 record OlderSessions(ConfigView configView, ClusterSessions sessions) {
   boolean includes(long session) {
@@ -23,7 +23,8 @@ record OlderSessions(ConfigView configView, ClusterSessions sessions) {
   /** Unless it has its minute to save, the session is ended, so that its client opens another. */
   <T> Async<T> refuseClaim(long session) {
     Seat seat = configView.seat(Ids.seatOf(session));
-    if (!configView.isOurs(seat.getHeir()) && mayStillOwn(seat)) {
+    boolean retired = !configView.isOurs(seat.getHeir());
+    if (retired && mayStillOwn(seat)) {
       throw new Refusal(
           ErrorCode.NOT_JOINED,
           "cluster %s was retired after this session was opened; save, and open a new session"
@@ -32,7 +33,8 @@ record OlderSessions(ConfigView configView, ClusterSessions sessions) {
     return Refusals.harmless(sessions.dismiss(session))
         .map(
             ended -> {
-              throw ended
+              // All that a retired seat's sessions held is with its heir by now.
+              throw ended || retired
                   ? Refusals.sessionExpired()
                   : new Refusal(
                       ErrorCode.UNAVAILABLE,

@@ -43,18 +43,20 @@ class AddedAgainTest {
     stage.raw("a", Request.newBuilder().setRelease(held));
     retireAndAddAgain();
 
-    assertThatAClaimEndsIt();
+    assertThat(claim()).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(stage.raw("a", Stage.write(held, 1, "sword")).hasWritten()).isFalse();
+    assertThatItEnds();
   }
 
   @Test
   void soItDoesAfterAGiveUp() {
     new Forgetting(stage).giveUp("a", INVENTORY, 0);
 
-    assertThatAClaimEndsIt();
+    assertThat(claim()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThatItEnds();
   }
 
-  private void assertThatAClaimEndsIt() {
-    assertThat(claim()).isEqualTo(ErrorCode.UNAVAILABLE);
+  private void assertThatItEnds() {
     assertThat(renew().getFailure().getCode()).isEqualTo(ErrorCode.SESSION_EXPIRED);
     stage.run(12);
     assertThat(claim()).isEqualTo(ErrorCode.SESSION_EXPIRED);
