@@ -3,6 +3,8 @@ package io.tenure.examples;
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
+import io.tenure.client.TenureException;
+import java.lang.System.Logger.Level;
 
 /** A login that takes a player over from wherever they were, in this region or another. */
 public final class Login {
@@ -15,6 +17,12 @@ public final class Login {
 
     /** The inventory is no longer this server's. Stop play; what was not saved cannot be. */
     void disconnect();
+
+    /** The last save failed, or may have. The next server has what was saved before, at least. */
+    default void unsaved(Player player, TenureException failure) {
+      System.getLogger(Login.class.getName())
+          .log(Level.WARNING, "the last save of " + player.id() + " failed", failure);
+    }
   }
 
   private Login() {}
@@ -47,6 +55,8 @@ public final class Login {
             () -> {
               try (player) {
                 presence.leave(player);
+              } catch (TenureException failure) {
+                presence.unsaved(player, failure);
               }
             });
     return player;

@@ -3,8 +3,11 @@ package io.tenure.examples;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.tenure.client.Claim;
 import io.tenure.client.Tenure;
+import io.tenure.client.TenureException;
 import io.tenure.examples.FakeCluster.Fault;
+import io.tenure.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,15 +24,23 @@ class LoginDuringTradeTest {
   /** The game finds a gem as the player leaves, so that there is always a last save. */
   private static final class Game implements Login.Presence {
     final CompletableFuture<Void> left = new CompletableFuture<>();
+    final CompletableFuture<TenureException> unsaved = new CompletableFuture<>();
 
     @Override
     public void leave(Player player) {
+      Thread.currentThread()
+          .setUncaughtExceptionHandler((thread, thrown) -> unsaved.completeExceptionally(thrown));
       player.play(LoginDuringTradeTest::withGem);
       left.complete(null);
     }
 
     @Override
     public void disconnect() {}
+
+    @Override
+    public void unsaved(Player player, TenureException failure) {
+      unsaved.complete(failure);
+    }
   }
 
   @ParameterizedTest
@@ -104,6 +115,20 @@ class LoginDuringTradeTest {
         assertThat(accepted.join()).isFalse();
       }
       assertThat(allItems(cluster)).containsExactly("sword");
+    }
+  }
+
+  @Test
+  void aLastSaveThatFailsIsToldToTheGame() throws IOException {
+    var game = new Game();
+    try (var cluster = TradesTest.stocked();
+        var server = Tenure.connect(cluster.address());
+        var elsewhere = Tenure.connect(cluster.address())) {
+      Login.takeOver(server, "ann", game);
+      // The second login's claim is the first call, and the last save the second.
+      cluster.plan(Fault.DIES_BEFORE, 1);
+      var unused = elsewhere.activateAsync(Login.INVENTORIES, "ann", Claim.TAKE);
+      assertThat(game.unsaved.join().code()).isEqualTo(ErrorCode.FORBIDDEN);
     }
   }
 
