@@ -12,3 +12,4 @@
 **Cost.** None. A withdrawn claim from afar can still hold a free object up for 2.5 s.
 
 **Test.** `RemoteClaimsTest.waitsThatKeepBeingWithdrawnDoNotLockAFreeObject`, which failed before.
+A withdrawn `fail` claim had gone on polling behind a kept place, and the same change ends it: `aWithdrawnFailStopsWaitingBehindAKeptPlace`.

@@ -218,6 +218,24 @@ class RemoteClaimsTest {
     assertThat(answers).anyMatch(Response::hasGrant);
   }
 
+  @Test
+  void aWithdrawnFailStopsWaitingBehindAKeptPlace() {
+    Holding owner = stage.hold("a", "inventory", "p");
+    send("b", claim("b", IfOwned.WAIT));
+    stage.world.runFor(Duration.ofMillis(500));
+    stage.await(send("b", claim("b", IfOwned.WAIT).setWithdraw(true)));
+    stage.await(stage.client("a").release(owner));
+    Async<Response> behind = send("a", claim("a", IfOwned.FAIL));
+    stage.world.runFor(Duration.ofMillis(200));
+    assertThat(behind.isDone()).isFalse();
+
+    stage.await(send("a", claim("a", IfOwned.FAIL).setWithdraw(true)));
+    stage.world.runFor(Duration.ofMillis(100));
+
+    assertThat(behind.isDone()).isTrue();
+    assertThat(behind.now().getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void waitsThatAreOverLeaveRoomInTheLine(boolean withdrawn) {
