@@ -101,10 +101,11 @@ final class Batch {
    * overwrite.
    *
    * @param behind the batches, all of this segment, that the disk has still to sync before this one
+   * @param proves whether it may tell recovery that the others have synced
    */
-  void write(Deque<Batch> behind, int segmentBytes, Runnable synced) {
+  void write(Deque<Batch> behind, boolean proves, int segmentBytes, Runnable synced) {
     int firstFrame = offset == 0 ? SegmentHeader.BYTES : 0;
-    if (bytes() > firstFrame) {
+    if (proves && bytes() > firstFrame) {
       FrameCodec.openBatch(buffer, firstFrame, behind.size());
     }
     int end = offset + bytes();

@@ -94,6 +94,7 @@ final class CommitMarks {
         new Mark(LOG, markedEnd, ends.addTo(due.note())),
         () -> {
           marking = false;
+          log.marked();
           covered.forEach(Runnable::run);
           mark();
         });

@@ -68,6 +68,7 @@ final class Log {
   private long writeBeganNanos;
   private long headSinceNanos;
   private boolean settled;
+  private boolean marked;
   private boolean spacing;
   private boolean quick;
   private boolean pumpScheduled;
@@ -112,6 +113,14 @@ final class Log {
         segment.header,
         Segment.offsetOf(syncedEnd),
         new Parity.Patch(lastPage.offset(), copy));
+  }
+
+  /**
+   * A mark of this process has synced. Until then no batch says that those before it have: it may
+   * garble their page, of which there is no copy yet, and nobody has been told of them.
+   */
+  void marked() {
+    marked = true;
   }
 
   /** Told, soon after, of each new segment. */
@@ -371,7 +380,7 @@ final class Log {
       if (lastWrite != null && batch.offset > 0) {
         batch.follow(lastWrite);
       }
-      batch.write(atDisk, segmentLimit, () -> written(began));
+      batch.write(atDisk, marked, segmentLimit, () -> written(began));
       lastWrite = batch.written(lastWrite);
       atDisk.add(batch);
     }

@@ -47,6 +47,29 @@ class LogEndTest {
     assertKeptForGood(record);
   }
 
+  /** As in a new store, or one that was just upgraded from a release with no marks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsThatTakenForDamageBeforeTheFirstMark(boolean upgraded) {
+    ShardEntry old = rig.put(1, 1, 100);
+    if (upgraded) {
+      rig.world.runFor(Duration.ofMillis(100));
+      rig.restart();
+    }
+    ShardEntry hit = rig.put(2, 7, 1_000);
+    rig.world.runFor(Duration.ofMillis(100));
+    rig.put(3, 7, 1_000);
+    rig.world.runFor(Duration.ofMillis(100));
+    rig.machine.powerOff();
+    assertThat(disk.list()).noneMatch(name -> name.startsWith("mark-"));
+    String file = upgraded ? "log-2" : "log-1";
+    disk.spoil(file, LogBytes.offsetOf(disk, file, hit.getHead()), 512, Spoiling.GARBLED);
+
+    assertKeptForGood(old);
+    assertThat(rig.world.probe("store_log_gap")).isZero();
+    assertThat(rig.world.probe("store_replica_lost")).isZero();
+  }
+
   @Test
   void aSmallWriteAndItsMarkTakeOneSyncsTimeAndEitherKeepsIt() {
     rig.put(1, 1, 100);
