@@ -131,7 +131,7 @@ final class Recovery implements SegmentReader.Visitor {
       case ROLL_CALL -> {
         hadMarks |= RollCall.tellsOfMarks(frame);
         rollCall(frame.entry());
-        commitRuins(frame.entry());
+        commit(frame.entry());
       }
       case DROP -> {
         remove(frame.replica());
@@ -227,17 +227,12 @@ final class Recovery implements SegmentReader.Visitor {
     }
   }
 
-  /** Other replicas can do without knowing of their last commits. */
-  private void commitRuins(ShardEntry call) {
-    if (withRuins.isEmpty()) {
-      return;
-    }
+  /** Takes the commits that the ledger notes, as each replica's next frame would have. */
+  private void commit(ShardEntry call) {
     for (Listed line : Listed.decode(call.getBody())) {
-      if (line.what() == Listed.What.COMMIT && withRuins.contains(line.replica())) {
-        ReplicaState state = states.get(line.replica());
-        if (state.lastFrame() == line.address()) {
-          state.commit(line.committed());
-        }
+      ReplicaState state = line.what() == Listed.What.COMMIT ? states.get(line.replica()) : null;
+      if (state != null && state.lastFrame() == line.address()) {
+        state.commit(line.committed());
       }
     }
   }

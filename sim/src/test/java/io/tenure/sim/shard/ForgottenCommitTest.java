@@ -11,9 +11,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** After a save every member loses power, and one stays away with no substitute. */
 class ForgottenCommitTest extends OnSpareHosts {
   @Test
-  @ExpectedToFail(
-      value = "restarts-withhold-last-writes: a commit reaches the disk only with the next frame",
-      withExceptions = AssertionError.class)
   void anIdleShardsLastWriteIsNotTakenForAShortRecord() {
     cluster.save("k", "saved");
     cluster.world.runFor(ofSeconds(5));

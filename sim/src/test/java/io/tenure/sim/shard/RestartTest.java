@@ -185,7 +185,7 @@ class RestartTest extends OnSpareHosts {
     assertThat(cluster.onDisk(b, "k")).isEqualTo("only in tails");
   }
 
-  /** A commit writes nothing, so a member can have heard of one that the primary's disk forgot. */
+  /** A commit is not synced, so a member can have heard of one that the primary's disk forgot. */
   @Test
   void aRestartedPrimaryIsNotDeposedByItsOwnForgottenCommit() {
     cluster.save("old", "leaves the substitutes something to copy");
@@ -204,10 +204,12 @@ class RestartTest extends OnSpareHosts {
                         && asked.add(request));
     cluster.save("k", "one");
     cluster.read("k");
+    var beforeTheLedgerNotesIt = cluster.machine(a).disk().snapshot();
     cluster.copying = true;
     cluster.until(() -> !asked.isEmpty());
     long before = cluster.state(SHARD).getOpen().getMembers(0).getIncarnation();
     kill(a, d, e);
+    cluster.machine(a).disk().restore(beforeTheLedgerNotesIt);
     var unanswered = cluster.drop(ShardBatchAck.class, a);
     List.of(a, d, e).forEach(name -> cluster.machine(name).start());
     cluster.until(

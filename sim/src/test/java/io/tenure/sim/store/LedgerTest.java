@@ -94,6 +94,24 @@ class LedgerTest {
   }
 
   @Test
+  void aCommitThatNoFrameCarriedOutlastsRestartsAndGoesNoFurther() {
+    Store.Replica replica = rig.replica(1);
+    replica.append(rig.entry(Kind.PUT, 2, Rig.key(2), 100));
+    replica.append(rig.entry(Kind.PUT, 3, Rig.key(3), 100));
+    rig.rest();
+    replica.commit(2);
+    rig.rest();
+
+    for (int life = 0; life < 3; life++) {
+      rig.machine.restart();
+      assertThat(rig.replica(1).committed()).isEqualTo(2);
+      assertThat(rig.replica(1).last()).isEqualTo(3);
+      rig.put(2, 1, 100);
+      rig.rest();
+    }
+  }
+
+  @Test
   void aReplicaWhoseLatestMetadataIsRuinedIsDropped() {
     ByteString meta = rig.bytes(20);
     rig.replica(1).setMeta(Rig.key(1));
