@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import org.junit.jupiter.api.Test;
@@ -35,15 +36,50 @@ class LateClaimTest {
       value = "stray-grant: only the primary's memory has the withdrawal",
       withExceptions = AssertionError.class)
   void norByTheNextPrimary() {
-    for (var host : stage.group.hosts("use")) {
-      host.restart();
-      stage.run(4);
-    }
+    restartEveryHost();
 
     assertThat(lateCopy().hasGrant()).isFalse();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "stray-grant: a name with no record has nowhere to keep a withdrawal",
+      withExceptions = AssertionError.class)
+  void norDoesItCreateAnObjectThere() {
+    Activate.Builder creation = claim.toBuilder().setId("q").setCreate(true);
+    send(creation.clone().setWithdraw(true));
+    restartEveryHost();
+
+    assertThat(send(creation).hasGrant()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stray-grant: a record names only its last activation",
+      withExceptions = AssertionError.class)
+  void norIsOneThatWasGrantedAndReleased() {
+    Activate.Builder ended = claim.toBuilder().setRequest(2_001);
+    long epoch = send(ended).getGrant().getEpoch();
+    var hold = Hold.newBuilder().setClassName("inventory").setId("p").setEpoch(epoch);
+    stage.raw("use", Request.newBuilder().setRelease(hold.setSession(claim.getSession())));
+    stage.get("use", "inventory", "p");
+    restartEveryHost();
+
+    assertThat(send(ended).hasGrant()).isFalse();
+  }
+
+  private void restartEveryHost() {
+    for (var host : stage.group.hosts("use")) {
+      host.restart();
+      stage.run(4);
+    }
+  }
+
   private Response lateCopy() {
-    return stage.raw("use", Request.newBuilder().setActivate(claim));
+    return send(claim.toBuilder());
+  }
+
+  private Response send(Activate.Builder activate) {
+    return stage.raw("use", Request.newBuilder().setActivate(activate));
   }
 }

@@ -7,6 +7,7 @@ import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session has created an object without learning of it, and claims it under a new number. */
 class ReplacedCreationTest {
@@ -33,6 +34,17 @@ class ReplacedCreationTest {
             ? stray.toBuilder().setEpoch(second.getGrant().getEpoch()).build()
             : stray;
     assertThat(stage.raw("use", Request.newBuilder().setRead(told)).hasFailure()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "replaced-creation-refused: the primary cannot show that the creation was saved",
+      withExceptions = AssertionError.class)
+  void andItIsNotRefused() {
+    stage.group.hosts("use").getLast().kill();
+    stage.run(5);
+
+    assertThat(claimAgain().getGrant().getCreated()).isTrue();
   }
 
   private Response claimAgain() {

@@ -29,6 +29,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionsTest {
   private final SimGroup group = SimGroup.serving(1, List.of("use", "deu", "jpn"), "aus");
@@ -308,12 +309,7 @@ class SessionsTest {
 
   @Test
   void anOwnerIsAskedToSaveThoughTheLeaderHadNoRoomForTheNotice() {
-    long crowded = world.await(sessions.open("game-2", "bob")).getSession();
-    Sessions leader = host(true).get().sessions();
-    for (int id = 0; id < 100_000; id++) {
-      leader.tellWanted(tenancy().toBuilder().setSession(crowded).setId("q" + id).build());
-    }
-    world.runFor(ofMillis(500));
+    fillTheLeadersNotices();
     sessions.tellWanted(tenancy());
     sessions.revoke(tenancy());
     world.runFor(ofSeconds(1));
@@ -324,6 +320,27 @@ class SessionsTest {
     assertThat(asked.getTtlMs()).isBetween(7_000, 9_000);
     world.runFor(ofSeconds(2));
     assertThat(renew().getRevokedList()).containsExactly(tenancy());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "wait-untold-past-limit: the notices of other sessions take all the room",
+      withExceptions = AssertionError.class)
+  void soIsOneWhoseObjectIsOnlyWaitedFor() {
+    fillTheLeadersNotices();
+    sessions.tellWanted(tenancy());
+    world.runFor(ofSeconds(1));
+
+    assertThat(renew().getWantedList()).containsExactly(tenancy());
+  }
+
+  private void fillTheLeadersNotices() {
+    long crowded = world.await(sessions.open("game-2", "bob")).getSession();
+    Sessions leader = host(true).get().sessions();
+    for (int id = 0; id < 100_000; id++) {
+      leader.tellWanted(tenancy().toBuilder().setSession(crowded).setId("q" + id).build());
+    }
+    world.runFor(ofMillis(500));
   }
 
   @Test
