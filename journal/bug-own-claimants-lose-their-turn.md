@@ -9,9 +9,15 @@ sends nothing until that ends, so it has no place in the host's line. Release 0.
 
 **Fix.** Takes queue behind takes.
 
-**Open** as `own-claimant-is-passed`: the second part. The claim would have to be sent while the hold lasts, without `replace_own`, and its grant kept back until the hold's last call
-has been answered. That was not built. The claimant joins the line once the owner has let go, so it is late and not starved.
+**Open** as `own-claimant-is-passed`: the second part. The claimant joins the line once the owner has let go, so it is late and not starved.
+
+**The attempt.** The first claimant behind a hold sent its claim at once, without `replace_own` or `create`, and ignored the answer. In its turn it repeated that request number, and so got the grant or the place.
+The early claim was withdrawn if its claimant left or was passed by a take, and notices of its grant were kept for it. That passed `isNotPassedByALaterOne` and 40 seeds, but was not kept:
+
+- It failed `norIsTheSecondOfTwo`. Places for all would let one client fill the host's line of 256. And a take that passes them would leave lower numbers to be held after higher ones, so that a late copy with `replace_own` could replace a live hold.
+- By reading, the object is granted again as the last save commits. If that answer is lost, its repeat is `STALE_EPOCH` and the save `UNKNOWN`, where today a second login on the same server leaves it certain.
+- It took one more call for each turn, and five tests of the client's queue, which script its calls, failed. They were not looked into further.
 
 **Cost.** None.
 
-**Tests.** `TurnsTest.takesAreServedInOrderAndBeforeAnyWait`, which failed before. `OwnClaimantsTest` is expected to fail.
+**Tests.** `TurnsTest.takesAreServedInOrderAndBeforeAnyWait`, which failed before. Both cases of `OwnClaimantsTest` are expected to fail.

@@ -2,11 +2,13 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.Claim;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.sim.group.SimClient;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -62,7 +64,8 @@ class LateClaimTest {
     long epoch = send(ended).getGrant().getEpoch();
     var hold = Hold.newBuilder().setClassName("inventory").setId("p").setEpoch(epoch);
     stage.raw("use", Request.newBuilder().setRelease(hold.setSession(claim.getSession())));
-    stage.get("use", "inventory", "p");
+    SimClient next = stage.group.client("use");
+    stage.await(next.release(stage.await(next.activate("inventory", "p", Claim.FAIL))));
     restartEveryHost();
 
     assertThat(send(ended).hasGrant()).isFalse();

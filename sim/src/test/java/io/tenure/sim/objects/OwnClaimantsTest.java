@@ -28,4 +28,24 @@ class OwnClaimantsTest {
     assertThat(earlier.isDone()).isTrue();
     assertThat(later.isDone()).isFalse();
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "own-claimant-is-passed: nor has it one behind another claimant of its client",
+      withExceptions = AssertionError.class)
+  void norIsTheSecondOfTwo() {
+    Holding owner = stage.hold("a", "inventory", "p");
+    var first = stage.client("a").activate("inventory", "p", Claim.WAIT);
+    first.whenDone(stage.client("a")::release, refusal -> {});
+    var second = stage.client("a").activate("inventory", "p", Claim.WAIT);
+    stage.run(1);
+    var later = stage.group.client("a").activate("inventory", "p", Claim.WAIT);
+    stage.run(1);
+
+    stage.await(stage.client("a").release(owner));
+    stage.run(1);
+
+    assertThat(second.isDone()).isTrue();
+    assertThat(later.isDone()).isFalse();
+  }
 }
