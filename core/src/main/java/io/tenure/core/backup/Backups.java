@@ -1,6 +1,10 @@
 package io.tenure.core.backup;
 
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toSet;
+
 import io.tenure.core.catalog.Pages;
+import io.tenure.core.gossip.Places;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
@@ -16,6 +20,8 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.CutPageRequest;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.PageAnswer;
 import io.tenure.core.wire.PageRequest;
@@ -25,8 +31,10 @@ import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +115,7 @@ public final class Backups {
     configuration
         .getClassesList()
         .forEach(type -> holders.put(type.getName(), Holder.ofAll(configView, type.getTable())));
+    requireDirectoryInSight();
     List<LostIds> lostIds = configView.group().groupRuns(Release.V0_3_1) ? lostIds() : null;
     long id = ports.random().nextLong(1, 1L << 53);
     long version = configuration.getVersion();
@@ -121,6 +130,33 @@ public final class Backups {
                           throw Cut.broken(
                               "the cut was not made; run this again. " + refusal.reason());
                         }));
+  }
+
+  /**
+   * The {@link #entries} are read at the sources, in any order. So some of every majority that has
+   * one must be joined, and keep it.
+   */
+  private void requireDirectoryInSight() {
+    if (configView.group().configuration().getClassesList().stream()
+        .noneMatch(type -> configView.losses().mayHaveTakenAny(type.getTable()))) {
+      return;
+    }
+    for (ListChain chain : configView.chains(ShardId.DIRECTORY)) {
+      KeeperList current = ConfigView.current(chain);
+      for (KeeperList list : configView.unfinished(chain)) {
+        long leaving =
+            Places.keyIndex(list) != Places.keyIndex(current)
+                ? list.getMembersCount()
+                : list.getMembersList().stream()
+                    .filter(not(current.getMembersList()::contains))
+                    .count();
+        if (!list.getAbandoned() && leaving >= Places.majority(list)) {
+          throw new Refusal(
+              ErrorCode.CHANGE_PENDING,
+              "waiting for the directory to be handed over, as it alone knows some lost names; see `tenure status`");
+        }
+      }
+    }
   }
 
   private List<LostIds> lostIds() {
@@ -157,7 +193,7 @@ public final class Backups {
     var permits = new ArrayList<Permit>();
     for (Cursor cursor : cursors) {
       if (cursor.token() < 0) {
-        pages.add(entries(reading.source(), table, cursor).then(sieve::sift));
+        pages.add(entries(reading, table, cursor).then(sieve::sift));
         continue;
       }
       var request =
@@ -189,7 +225,8 @@ public final class Backups {
    * A name that never left a lost home is known only to the directory. That needs no cut, since no
    * name has begun at such a home since the loss.
    */
-  private Async<CutPage> entries(Source source, int table, Cursor cursor) {
+  private Async<CutPage> entries(Reading reading, int table, Cursor cursor) {
+    Source source = reading.source();
     long hash = Source.hashIn(cursor.shard(), source.shards());
     var request =
         PageRequest.newBuilder()
@@ -199,8 +236,10 @@ public final class Backups {
             .setLostOfTable(table);
     return rpc.ask(
             source.seat(), ClusterRequest.newBuilder().setTable(ShardId.DIRECTORY).setPage(request))
+        .then(answer -> configView.group().catchUp(answer.getVersion()).map(caughtUp -> answer))
         .map(
             answer -> {
+              requireSameKeepers(reading);
               long next = answer.getPage().getCursor();
               CutPage.Builder page = CutPage.newBuilder().setNext(next == 0 ? 0 : ~next);
               answer.getPage().getListedList().stream()
@@ -208,6 +247,17 @@ public final class Backups {
                   .forEach(listed -> page.addAbsencesBuilder().setId(listed.getId()));
               return page.build();
             });
+  }
+
+  /** The directory changes hands only when clusters come or go, and those it leaves forget it. */
+  private void requireSameKeepers(Reading reading) {
+    var atCut = new HashMap<Integer, Integer>();
+    reading.holders().forEach(holder -> atCut.putIfAbsent(holder.seat(), holder.member()));
+    Set<Integer> joined = configView.joined().stream().map(Seat::getId).collect(toSet());
+    if (!joined.equals(Set.copyOf(atCut.values()))) {
+      throw Cut.broken(
+          "clusters have come or gone since the cut, so lost names could be missed; run this again");
+    }
   }
 
   /** In place of a page that there is no room for, an empty one that has it asked for again. */

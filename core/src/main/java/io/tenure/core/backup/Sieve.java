@@ -144,7 +144,7 @@ final class Sieve {
   /**
    * What some holders had of a name.
    *
-   * @param finishedBelow a name that they lacked, but an earlier list than this has, was forgotten
+   * @param finishedBelow an id that they lacked, but an earlier list than this has, was forgotten
    */
   private record Found(Head head, int finishedBelow) {
     boolean outranks(Holder earlier) {
@@ -166,7 +166,10 @@ final class Sieve {
     return rpc.ask(holder.member(), request)
         .then(
             answer -> {
-              int finished = Math.max(finishedBelow, answer.getFinishedBelow());
+              int finished =
+                  configView.goesByFinishedMarks(id)
+                      ? Math.max(finishedBelow, answer.getFinishedBelow())
+                      : 0;
               return answer.getHead().getKind() == Head.Kind.NONE
                   ? latest(holders.subList(1, holders.size()), id, finished)
                   : Async.of(new Found(answer.getHead(), finished));

@@ -165,9 +165,7 @@ public final class Heir implements SeatRecords.Inheritance {
     @Nullable KeeperList nextList() {
       while (earlier.hasNext()) {
         KeeperList list = earlier.next();
-        // A mark keeps a forgotten id from coming back. No name is ever forgotten, and release
-        // 0.2.0 could write the mark too early.
-        if (list.getIndex() < finishedBelow && configView.minted(record.id()).isPresent()) {
+        if (list.getIndex() < finishedBelow && configView.goesByFinishedMarks(record.id())) {
           break;
         }
         if (isWrittenOff(list) && !isStillRead(list)) {

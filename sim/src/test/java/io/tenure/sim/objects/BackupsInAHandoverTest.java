@@ -1,0 +1,93 @@
+package io.tenure.sim.objects;
+
+import static io.tenure.sim.objects.Forgetting.DIRECTORY;
+import static io.tenure.sim.objects.Forgetting.INVENTORY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.core.backup.Backups;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.ShardMark;
+import io.tenure.sim.group.Keeper;
+import io.tenure.sim.world.SimNetwork;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A group moves from cluster a to cluster b. What its backup lacks, a restore would delete. */
+class BackupsInAHandoverTest {
+  private static final Keeper.Name NAME =
+      new Keeper.Name("inventory", Forgetting.idIn(INVENTORY, 0, "p"));
+
+  private final Stage stage = new Stage(List.of("a"), "b");
+  private final Forgetting forgetting = new Forgetting(stage);
+
+  @Test
+  void aLostNameIsRecordedThoughTheDirectoryHasYetToBeHandedOver() {
+    loseTheName();
+    SimNetwork.Fault stall =
+        forgetting.drop(
+            request ->
+                request.getTable() == DIRECTORY
+                    && request.getKindCase() != ClusterRequest.KindCase.PAGE);
+    moveToB();
+    stage.run(90);
+    stage.world.after(Duration.ofSeconds(30), stall::heal);
+
+    assertThat(keeper("b").backup().absences()).containsKey(NAME);
+  }
+
+  @Test
+  void aBackupFailsIfTheDirectoryLeavesBeforeItIsRead() {
+    loseTheName();
+    Keeper keeper = keeper("a");
+    Backups.Taken cut = keeper.cut();
+    moveToB();
+    stage.awaitHandover("b");
+    stage.run(60);
+
+    assertThatThrownBy(() -> assertThat(keeper.read(cut).absences()).containsKey(NAME))
+        .hasMessageContaining("run this again");
+    assertThat(keeper("b").backup().absences()).containsKey(NAME);
+  }
+
+  @Test
+  void aNameIsSavedThoughItsHeirHasAFalseMark() {
+    stage.put("a", "inventory", NAME.id(), "sword");
+    forgetting.drop(
+        request ->
+            request.getTable() == INVENTORY
+                && request.getPriority() == ClusterRequest.Priority.SWEEP
+                && !request.hasGenerationAtCut());
+    moveToB();
+    stage.run(5);
+    stage.await(
+        forgetting
+            .primary("b", new ShardId(INVENTORY, 0))
+            .mark(
+                ServedShard.seatMark(1).bytes(),
+                ShardMark.newBuilder().setFinishedBelow(1).build().toByteString()));
+
+    assertThat(keeper("b").backup().objects()).containsKey(NAME);
+  }
+
+  private void loseTheName() {
+    stage.put("a", "inventory", NAME.id(), "sword");
+    forgetting.giveUp("a", INVENTORY, 0);
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    assertThat(keeper("a").backup().absences()).containsKey(NAME);
+  }
+
+  private void moveToB() {
+    stage.group.change("a", new Change.Add(List.of("b")));
+    stage.run(5);
+    stage.retire("b", "a", "b");
+  }
+
+  private Keeper keeper(String cluster) {
+    return new Keeper(stage.group, () -> stage.group.hosts(cluster).getFirst(), Keeper.PATIENCE);
+  }
+}
