@@ -14,6 +14,6 @@ Another cluster's rebuild granted nothing if the small one had been retired, had
 **Wrong guess.** Borrowing hosts only for the first term. They could then never be drained or replaced, hence the mark.
 
 **Cost.** An empty replica on hosts that the rules exclude. Once the rules can be met, those hosts are leaving members for a moment, and get its first writes. If all of them are destroyed, the shard is lost
-like any other, though it had nothing. A rebuild drops the mark. An heir that cannot place a class still cannot take over that class's objects.
+like any other, though it had nothing. An heir that cannot place a class still cannot take over that class's objects.
 
 **Tests.** `UnopenedShardTest`.

@@ -1,14 +1,24 @@
-# Beside a class that a cluster cannot place, its hosts were not safe to stop, and no backup can be restored
+# Beside a class that a cluster cannot place, hosts could not be stopped or drained, and no backup restored
 
-**Found by** the tester of the rebuild's fixes, a model, three times of three on real hosts.
+**Found by** the tester of the rebuild's fixes, a model, three times of three on real hosts. The model that fixed it found the drain after a backup.
 
-**Cause.** Such a class's shards were given empty replicas, so that backups and handovers can ask them. `safe-to-stop` and `drain` took those for shards that would stop saving.
-A restore asks every shard of its classes whether it can save, and these never can.
+**Cause.** Such a class's shards are [vacant](bug-small-cluster-stops-backups.md): they have empty replicas on any hosts, so that backups and handovers can ask them. Little else knew of that.
 
-**Fix, in part.** A vacant shard keeps no host from stopping, and stalls no drain.
+| What | Why | Fix |
+|---|---|---|
+| `safe-to-stop` said no, and `drain` said "stalled" | They took them for shards that would stop saving | They pass them over |
+| A restore did not begin | It asks every shard of its classes whether it can save | The command says where it will put objects. A vacant shard elsewhere is not asked |
+| A drain never ended after a backup | The backup's mark had to be copied, and each host turned that away by the class's rules | The copy is judged as the directory's would be |
+| Nor after a rebuild | The planner dropped the mark, as the controller may have forgotten that the rules were met | The mark stays, but counts only once the disks have shown no term that the controller forgot |
 
-**Open.** The restore waits, with the group open and unchanged, until the class's rules can be met in every cluster. No fix has been tried. By reading, a rebuild also drops the mark that a shard is vacant.
+**Not taken.** Passing over every vacant shard. A restore that does have something for one would then close the group and wait.
 
-**Cost.** None.
+**Wrong guess.** Keeping the mark was thought to be enough for the drain. Its test still failed, which showed the copy's refusal.
 
-**Tests.** `UnopenedShardTest.itKeepsNoHostFromStopping`, which failed before; `itHoldsNoRestoreUp` is expected to fail.
+**Open.** A restore is still refused, with the group unchanged, if that cluster is a standby of the class, an heir or rebuilt, or if the backup has losses. Some of those could go through.
+One of two standbys need only take tombstones, but a cluster of too few hosts cannot, and a restore of minted ids would then never end.
+
+**Cost.** Three optional fields, and one in the command's private request. A refused `create` can make such a cluster a name's first home. If another group's backup has that name, the restore now
+closes the group before it waits for the class's rules (by reading).
+
+**Tests.** `UnopenedShardTest`: `itKeepsNoHostFromStopping`, `itHoldsNoRestoreUp`, `norFromBeingDrainedAfterABackup` and `norAfterARebuild` failed before. `norDoesItAsOneOfTwoStandbys` is expected to fail.

@@ -1,5 +1,9 @@
 package io.tenure.cli.data;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.core.backup.Restores;
@@ -11,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +37,7 @@ final class Restoration {
   private final HostClient named;
   private final BackupFolder folder;
   private final List<ClassSize> parts;
+  private final Map<String, String> homes;
   private final SavedLosses losses;
   private final Selection selection;
   private final Consumer<String> progress;
@@ -41,10 +47,16 @@ final class Restoration {
   /** The group's, when this run last looked or began one. Null at a host that does not say. */
   private @Nullable Integer era;
 
+  /**
+   * Begins nothing yet.
+   *
+   * @param homes for each cluster of the backup, the joined one that its objects go to
+   */
   Restoration(
       HostClient named,
       BackupFolder folder,
       List<ClassSize> parts,
+      Map<String, String> homes,
       SavedLosses losses,
       Selection selection,
       @Nullable Integer era,
@@ -53,6 +65,7 @@ final class Restoration {
     this.named = named;
     this.folder = folder;
     this.parts = parts;
+    this.homes = homes;
     this.losses = losses;
     this.selection = selection;
     this.progress = progress;
@@ -89,7 +102,17 @@ final class Restoration {
             : Stream.concat(selection.classes().stream(), selection.ids().keySet().stream())
                 .toList();
     Restores.Losses lost = era == null || onlyToLook ? null : losses.toRestore();
-    return new Restores.Begin(name, savedEra, replacing, era, only, lost);
+    return new Restores.Begin(
+        name, savedEra, replacing, era, only, lost, era == null ? null : homesByClass());
+  }
+
+  private Map<String, Set<String>> homesByClass() {
+    return parts.stream()
+        .collect(groupingBy(ClassSize::className, mapping(part -> home(part.cluster()), toSet())));
+  }
+
+  private String home(String savedIn) {
+    return Objects.requireNonNull(homes.get(savedIn));
   }
 
   /** Returns once every owner must have stopped. */
@@ -102,15 +125,12 @@ final class Restoration {
   /**
    * Makes the selected objects those of the backup.
    *
-   * @param homes for each cluster of the backup, the joined one that its objects go to
    * @param objects how many there are to put
    */
-  void rewrite(Restores.Plan plan, Map<String, String> homes, long objects) {
+  void rewrite(Restores.Plan plan, long objects) {
     var ticker = new Ticker(progress);
     Runnable tick = () -> ticker.accept(restored.sum() + " of " + objects + " objects restored");
-    sideBySide(
-        homes.keySet(),
-        cluster -> load(plan, cluster, Objects.requireNonNull(homes.get(cluster)), tick));
+    sideBySide(homes.keySet(), cluster -> load(plan, cluster, home(cluster), tick));
     loadAbsent(plan);
     progress.accept("Deleting the objects that the backup does not have");
     sweep(plan, "clear");

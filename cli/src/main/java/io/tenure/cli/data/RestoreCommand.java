@@ -191,7 +191,8 @@ public final class RestoreCommand implements Subcommand, Runnable {
       occupiedClass().ifPresent(RestoreCommand::refuseToOverwrite);
     }
     var steps =
-        new Restoration(named, folder, parts(), losses, selection, standing.era(), out::progress);
+        new Restoration(
+            named, folder, parts(), homes, losses, selection, standing.era(), out::progress);
     String first = mustBeEmpty ? look : name;
     steps.check(first, manifest.era(), unfinished);
     saved.apply(forceRules, false);
@@ -209,7 +210,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
           plan = steps.plan(name);
         }
         if (!plan.loaded()) {
-          steps.rewrite(plan, homes, objects);
+          steps.rewrite(plan, objects);
         }
       }
       steps.open(plan);

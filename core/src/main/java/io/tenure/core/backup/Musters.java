@@ -193,7 +193,8 @@ final class Musters {
       PrimaryHandle primary = shards.primary(shard);
       if (muster.getToRewriteList().contains(shard.table())
           && primary != null
-          && !primary.isFullyReplicated()) {
+          && !primary.isFullyReplicated()
+          && !(muster.getMayBeVacantList().contains(shard.table()) && shards.isVacant(shard))) {
         try {
           primary.requireRules();
         } catch (Refusal unmet) {

@@ -28,6 +28,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ public final class Restores {
    * @param seenEra the group's, when it was found fit to be restored
    * @param classes those that it touches; null for all
    * @param losses null if the backup does not say
+   * @param homes by class, the clusters that objects will be put in; null if any may be
    */
   public record Begin(
       String backup,
@@ -63,7 +65,8 @@ public final class Restores {
       @Nullable String replacing,
       @Nullable Integer seenEra,
       @Nullable List<String> classes,
-      @Nullable Losses losses) {}
+      @Nullable Losses losses,
+      @Nullable Map<String, Set<String>> homes) {}
 
   /**
    * What a backup says was lost, of all that is restored.
@@ -188,9 +191,34 @@ public final class Restores {
           "waiting for every host to run release 0.3.1, since the backup has objects that were lost");
     }
     // The look at whether it can save only spares an open group the closing.
-    List<Integer> tables =
-        present.hasRestore() ? List.of() : touched(begin).map(ObjectClass::getTable).toList();
-    return count(tables).map(all -> Done.DONE);
+    List<ObjectClass> types = present.hasRestore() ? List.of() : touched(begin).toList();
+    var asked = new ArrayList<Async<Musters.Present>>();
+    for (Seat seat : configView.joined()) {
+      Muster.Builder muster = count();
+      for (ObjectClass type : types) {
+        muster.addToRewrite(type.getTable());
+        if (onlyReplaces(begin, type, seat)) {
+          muster.addMayBeVacant(type.getTable());
+        }
+      }
+      asked.add(musters.ask(seat, muster.build()));
+    }
+    return Async.all(asked).map(all -> Done.DONE);
+  }
+
+  /**
+   * Whether a cluster is given nothing of a class but what replaces its own records. An heir or a
+   * standby also saves for other seats, and what was lost may be put anywhere.
+   */
+  private boolean onlyReplaces(Begin begin, ObjectClass type, Seat seat) {
+    Map<String, Set<String>> given = begin.homes();
+    Losses losses = begin.losses();
+    return given != null
+        && !given.getOrDefault(type.getName(), Set.of()).contains(seat.getCluster())
+        && (losses == null || !losses.any())
+        && configView.chains(type.getTable()).stream()
+            .filter(chain -> chain.getSubject() != seat.getId())
+            .noneMatch(chain -> ConfigView.current(chain).getMembersList().contains(seat.getId()));
   }
 
   /**
@@ -227,7 +255,8 @@ public final class Restores {
       throw new Refusal(ErrorCode.CHANGE_PENDING, "waiting for every host to close");
     }
     List<String> classes = present.getClassesList().stream().map(ObjectClass::getName).toList();
-    return count(List.of())
+    return musters
+        .askAll(configView.joined(), count().build())
         .map(
             all -> {
               int sessions = all.stream().mapToInt(each -> each.answer().getSessions()).sum();
@@ -374,14 +403,8 @@ public final class Restores {
         : refusal;
   }
 
-  private Async<List<Musters.Present>> count(List<Integer> toRewrite) {
-    return musters.askAll(
-        configView.joined(),
-        Muster.newBuilder()
-            .setStep(Muster.Step.COUNT)
-            .addAllToRewrite(toRewrite)
-            .setVersion(configView.version())
-            .build());
+  private Muster.Builder count() {
+    return Muster.newBuilder().setStep(Muster.Step.COUNT).setVersion(configView.version());
   }
 
   private static Refusal conflict(String why) {

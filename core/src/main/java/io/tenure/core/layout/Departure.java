@@ -1,6 +1,7 @@
 package io.tenure.core.layout;
 
 import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardState;
 import io.tenure.placement.Explainer;
 import io.tenure.placement.Placer;
@@ -38,7 +39,7 @@ final class Departure {
                 : (int) Progress.keepers(shard).stream().filter(hosts::contains).count();
         replicas += kept;
         // A vacant shard has nothing to lose, and takes no writes either way.
-        if (kept > 0 && !shard.getPlacement().getVacant()) {
+        if (kept > 0 && !Terms.isVacant(shard)) {
           affected.computeIfAbsent(table, _ -> new ArrayList<>()).add(shard);
         }
       }

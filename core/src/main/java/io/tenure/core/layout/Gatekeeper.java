@@ -13,6 +13,7 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.ShardState;
@@ -155,7 +156,8 @@ final class Gatekeeper implements HostPolicy {
     if (!placed) {
       return null;
     }
-    int table = shard.getPlacement().getTable();
+    // No host may meet a vacant shard's rules. Like the directory, it has no state to keep off one.
+    int table = Terms.isVacant(shard) ? ShardId.DIRECTORY : shard.getPlacement().getTable();
     if (Progress.waiting(shard)) {
       expect(ShardId.of(shard.getPlacement()), bytes);
       return null;

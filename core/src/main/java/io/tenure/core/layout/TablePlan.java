@@ -3,6 +3,7 @@ package io.tenure.core.layout;
 import io.tenure.core.layout.MoveBudget.Purpose;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.placement.Balancer;
@@ -223,7 +224,8 @@ final class TablePlan {
       boolean vacant = isVacant(shard, allowed);
       List<String> hosts = vacant ? withAnyHosts(allowed) : allowed;
       placer.move(placed, hosts);
-      record(shard, primaries.order(shard, hosts), false, vacant);
+      boolean undecided = shard.getRecovering() && shard.getPlacement().getVacant();
+      record(shard, primaries.order(shard, hosts), false, vacant || undecided);
       return null;
     }
     boolean same = best.size() == placed.size() && best.containsAll(placed);
@@ -341,7 +343,7 @@ final class TablePlan {
     // A rebuilt controller may have forgotten that the rules were met.
     return table.number() != ShardId.DIRECTORY
         && !shard.getRecovering()
-        && (shard.getPlacement().getVacant()
+        && (Terms.isVacant(shard)
             || (!shard.hasOpen()
                 && !shard.hasEarly()
                 && allowed.size() < Math.min(2, policy.replicas())));

@@ -257,6 +257,7 @@ public final class ShardMapMachine
     return (term.getEarly() ? state.toBuilder().setEarly(term) : state.toBuilder())
         .clearLost()
         .setNext(term)
+        .setMaybeOccupied(state.getMaybeOccupied() || issue.getMaybeOccupied())
         .clearFormer()
         .addAllFormer(former)
         .build();

@@ -32,6 +32,9 @@ public interface Shards {
   /** The configuration version that last gave the shard up; 0 if none has. */
   long givenUpIn(ShardId shard);
 
+  /** Whether the shard's rules have never been met here, so that it has no state. */
+  boolean isVacant(ShardId shard);
+
   /** False while this host's disk is too full for its copies to count toward a save. */
   boolean hasRoom();
 

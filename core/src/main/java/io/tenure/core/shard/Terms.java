@@ -102,6 +102,14 @@ public final class Terms {
     return state.getGivenUpIn() > 0 && !state.hasOpen() && !state.getRecovering();
   }
 
+  /**
+   * Whether the shard's rules have never been met, so that it has no state. A rebuilt controller
+   * may have forgotten that they were, which only the disks can tell.
+   */
+  public static boolean isVacant(ShardState state) {
+    return state.getPlacement().getVacant() && !state.getRecovering() && !state.getMaybeOccupied();
+  }
+
   /** Whether any of these hosts is placed, a member, or about to be one. */
   public static boolean involves(ShardState state, Set<String> hosts) {
     return !Collections.disjoint(hosts, state.getPlacement().getHostsList())

@@ -119,7 +119,13 @@ public final class Keeper {
                 !backup.absences().isEmpty(),
                 backup.lostIds(),
                 Objects.requireNonNullElse(inPart, List.of()));
-    var begin = new Restores.Begin(backup.name(), backup.era(), null, null, inPart, losses);
+    var homes = new HashMap<String, Set<String>>();
+    backup
+        .homes()
+        .forEach(
+            (name, home) ->
+                homes.computeIfAbsent(name.className(), _ -> new HashSet<>()).add(home));
+    var begin = new Restores.Begin(backup.name(), backup.era(), null, null, inPart, losses, homes);
     return call(service -> service.restores().begin(begin, "keeper"));
   }
 

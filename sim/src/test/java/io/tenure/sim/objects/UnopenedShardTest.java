@@ -1,19 +1,27 @@
 package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.client.Claim;
 import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.ControlFetch;
+import io.tenure.core.wire.ControlPush;
+import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.core.wire.ShardBatch;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -120,16 +128,119 @@ class UnopenedShardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "small-cluster-stops-restore: it is asked whether it can save",
-      withExceptions = AssertionError.class)
+  void norFromBeingDrainedAfterABackup() {
+    addClassThatOnlyACanPlace();
+    assertThat(backup()).isEmpty();
+
+    assertH3CanBeDrained();
+  }
+
+  @Test
+  void norAfterARebuild() {
+    addClassThatOnlyACanPlace();
+    rebuild("b");
+
+    assertH3CanBeDrained();
+  }
+
+  @Test
+  void aRebuildThatForgetsThatItSavedDoesNotTakeItForEmpty() {
+    addClassThatOnlyACanPlace();
+    ShardId shard = new ShardId(3, Ids.shard(Ids.hash("p"), 2));
+    Machine<Node> survivor = stage.group.host("b/h3");
+    SimNetwork.Fault deaf =
+        stage
+            .world
+            .network()
+            .drop(
+                f ->
+                    f.to().equals(survivor)
+                        ? f.body() instanceof RaftEnvelope || f.body() instanceof ControlPush
+                        : f.from().equals(survivor) && f.body() instanceof ControlFetch);
+    var relaxed = new ClassSpec("mail", 3, false, List.of("at most 1 per rack"));
+    stage.group.change("a", new Change.ApplyClasses(List.of(relaxed)));
+    stage.run(1);
+    stage.put("b", "mail", "p", "letter");
+    addClass(false);
+    assertThat(survivor.get().shards().isVacant(shard)).isTrue();
+    deaf.heal();
+
+    rebuild("b");
+    stage.group.change("b", new Change.KeepOlder("b", survivor.get().controller().clusterId()));
+    stage.run(10);
+
+    assertThat(survivor.get().shards().primaryAddress(shard)).isNotNull();
+    assertThat(survivor.get().shards().isVacant(shard)).isFalse();
+  }
+
+  private void assertH3CanBeDrained() {
+    stage.group.addHost("b", Map.of("rack", "r3")).start();
+    stage.run(60);
+    var layout = stage.group.node("b").layout();
+
+    stage.await(layout.drain("h3"));
+    stage.run(120);
+
+    assertThat(stage.group.node("b").shards().map().states())
+        .noneMatch(state -> Terms.involves(state, Set.of("h3")));
+  }
+
+  @Test
   void itHoldsNoRestoreUp() {
     addClassThatOnlyACanPlace();
     stage.put("a", "mail", "p", "letter");
-    var keeper = new Keeper(stage.group, () -> stage.group.hosts("a").getFirst(), Keeper.PATIENCE);
-    Keeper.Backup backup = keeper.backup();
+    Keeper.Backup backup = keeper(stage).backup();
+    stage.put("a", "mail", "p", "torn");
+    stage.put("a", "mail", "since", "card");
 
-    assertThat(catchThrowable(() -> keeper.restore(backup))).isNull();
+    assertThat(catchThrowable(() -> keeper(stage).restore(backup))).isNull();
+
+    stage.run(2);
+    assertThat(keeper(stage).backup().objects().values())
+        .map(object -> object.getState().toStringUtf8())
+        .containsExactly("letter");
+  }
+
+  @Test
+  void butOneThatHasObjectsForItIsRefusedWithTheGroupOpen() {
+    addClassThatOnlyACanPlace();
+    stage.put("a", "mail", "p", "letter");
+    Keeper.Backup backup = keeper(stage).backup();
+    backup.homes().replaceAll((_, _) -> "b");
+
+    assertRefusedWithTheGroupOpen(backup);
+  }
+
+  @Test
+  void asIsOneThatMayNeedItAsAnHeir() {
+    addClassThatOnlyACanPlace();
+    stage.retire("a", "c", "b");
+    stage.awaitHandover("a");
+
+    assertRefusedWithTheGroupOpen(keeper(stage).backup());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "small-cluster-stops-restore: a standby is asked whether it can save",
+      withExceptions = AssertionError.class)
+  void norDoesItAsOneOfTwoStandbys() {
+    List.of("a", "b").forEach(this::giveSsds);
+    addClass(true);
+    stage.put("a", "mail", "p", "letter");
+    Keeper.Backup backup = keeper(stage).backup();
+
+    assertThat(catchThrowable(() -> keeper(stage).restore(backup))).isNull();
+  }
+
+  private void assertRefusedWithTheGroupOpen(Keeper.Backup backup) {
+    assertThatThrownBy(() -> keeper(stage).restore(backup))
+        .hasMessageContaining("cluster b: waiting to save mail objects");
+    assertThat(stage.group.configurations().latest().hasRestore()).isFalse();
+  }
+
+  private static Keeper keeper(Stage of) {
+    return new Keeper(of.group, () -> of.group.hosts("a").getFirst(), Keeper.PATIENCE);
   }
 
   private List<String> backup() {
@@ -137,8 +248,7 @@ class UnopenedShardTest {
   }
 
   private static List<String> backup(Stage of) {
-    var keeper = new Keeper(of.group, () -> of.group.hosts("a").getFirst(), Keeper.PATIENCE);
-    return keeper.backup().objects().keySet().stream().map(Keeper.Name::id).toList();
+    return keeper(of).backup().objects().keySet().stream().map(Keeper.Name::id).toList();
   }
 
   @Test
@@ -157,13 +267,22 @@ class UnopenedShardTest {
   }
 
   private void addClassThatOnlyACanPlace() {
-    for (Machine<Node> host : stage.group.hosts("a")) {
+    giveSsds("a");
+    addClass(false);
+  }
+
+  private void giveSsds(String cluster) {
+    for (Machine<Node> host : stage.group.hosts(cluster)) {
       host.kill();
       stage.group.tags(host).put("disk", "ssd");
       host.start();
       stage.run(10);
     }
-    var mail = new ClassSpec("mail", 3, false, List.of("at most 1 per rack", "disk = ssd"));
+  }
+
+  private void addClass(boolean survivesCluster) {
+    var mail =
+        new ClassSpec("mail", 3, survivesCluster, List.of("at most 1 per rack", "disk = ssd"));
     stage.group.change("a", new Change.ApplyClasses(List.of(mail)));
     stage.run(10);
   }

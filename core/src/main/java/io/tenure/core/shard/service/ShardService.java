@@ -203,6 +203,12 @@ public final class ShardService implements Shards {
   }
 
   @Override
+  public boolean isVacant(ShardId shard) {
+    ShardState state = map.state(shard);
+    return state != null && Terms.isVacant(state);
+  }
+
+  @Override
   public boolean hasRoom() {
     return placementCheck.hasRoom();
   }

@@ -315,7 +315,7 @@ final class Succession {
     return state.hasOpen()
         ? Terms.hosts(state.getOpen()).stream()
             .allMatch(host -> host.equals(primary) || hosts.givenUp(host))
-        : (Terms.startsOver(state) || state.getPlacement().getVacant()) && hosts.isAlone(primary);
+        : (Terms.startsOver(state) || Terms.isVacant(state)) && hosts.isAlone(primary);
   }
 
   private static void addMember(

@@ -241,6 +241,11 @@ public final class TermIssuer implements Succession.Hosts {
           if (report.getTerm() > 0) {
             issue.addHolders(host);
           }
+          if (state.getRecovering()
+              && state.getPlacement().getVacant()
+              && report.getTerm() > state.getOpen().getNumber()) {
+            issue.setMaybeOccupied(true);
+          }
         });
     String chosen = Succession.latestDisk(state, asked, receipts.discount(state, answers), this);
     if (chosen != null) {
