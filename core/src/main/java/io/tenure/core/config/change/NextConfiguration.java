@@ -90,10 +90,14 @@ public final class NextConfiguration {
                 .formatted(slots.size(), DirectorySlots.COUNT, String.join(" or ", awaited)));
   }
 
-  /** A cluster that gives shards up changes its seat, and puts nothing more out of reach. */
+  /**
+   * Whether this version retires the seat's cluster. One that gives shards up changes its seat or
+   * its keeper, so the seat's own removal says nothing of that.
+   */
   private static boolean leavesWith(Configuration next, Seat seat) {
-    return seat.getRemovedVersion() == next.getVersion()
-        && Seats.of(next, seat.getClusterId()) == null;
+    return Seats.of(next, seat.getClusterId()) == null
+        && Seats.joinedIn(next, next.getVersion() - 1).stream()
+            .anyMatch(joined -> joined.getClusterId() == seat.getClusterId());
   }
 
   private static Stream<String> strandedObjects(Configuration next, Handovers handovers) {

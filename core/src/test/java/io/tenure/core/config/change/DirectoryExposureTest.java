@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.ListChain;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** No name can be created without the directory, so it counts toward what operators are told. */
@@ -54,6 +56,31 @@ class DirectoryExposureTest {
     globe.retire("a");
     globe.add("d");
     assertThat(NextConfiguration.newlyStranded(globe.now, globe)).isEmpty();
+  }
+
+  @Test
+  void alsoIfThatClusterOnceGaveUpPartOfIt() {
+    var globe = new Globe("a");
+    var lost = new TreeMap<>(Map.of(ChainId.DIRECTORY, List.of(0)));
+    globe.apply(new Change.GiveUp("a", globe.identify("a"), 2, lost));
+    globe.drainEverything();
+    globe.add("bc");
+    drainClasses(globe);
+    globe.dark.add("a");
+
+    assertThatThrownBy(() -> globe.apply(new Change.Retire(List.of("a"), false, null)))
+        .hasMessageContaining("new names in 16 of the 16 directory slots, until a returns");
+  }
+
+  @Test
+  void andOfObjectsThatAnEarlierSeatOfItHasYetToHandOver() {
+    var globe = new Globe("abc");
+    var lost = new TreeMap<>(Map.of(Globe.RACK, List.of(0)));
+    globe.apply(new Change.GiveUp("a", globe.identify("a"), 2, lost));
+    globe.dark.add("a");
+
+    assertThatThrownBy(() -> globe.apply(new Change.Retire(List.of("a"), false, null)))
+        .hasMessageContaining("the inventory objects held by a, until a returns");
   }
 
   private static List<String> unprotected(Globe globe) {
