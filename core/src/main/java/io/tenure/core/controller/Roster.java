@@ -39,6 +39,9 @@ public interface Roster {
    */
   boolean lost(String name);
 
+  /** Whether a host that was declared lost had this address. */
+  boolean lostAt(String address);
+
   /** The controller's voters, sorted, as its leader last published them. */
   List<String> voters();
 

@@ -266,7 +266,8 @@ final class RosterMachine
     return lostDisks.contains(disk);
   }
 
-  boolean lostAt(String address) {
+  @Override
+  public boolean lostAt(String address) {
     return lostAddresses.contains(address);
   }
 

@@ -126,6 +126,10 @@ public final class SeedPoll {
         .handle(
             reply -> answered(seed, reply, result),
             why -> {
+              // It was a host of this cluster, and its replacement may be waiting for this poll.
+              if (roster.lostAt(seed.text())) {
+                return Async.DONE;
+              }
               long former = knowledge.cards().groupOnceAt(seed, controller.clusterId());
               if (why.code() == ErrorCode.FORBIDDEN) {
                 result.unformed().add(seed);
