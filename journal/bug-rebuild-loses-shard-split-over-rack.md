@@ -22,7 +22,7 @@ a substitute can cover the position of a write and have the record only in its g
 Its starting tail counted as possibly acknowledged, and no survivor had it. A primary now marks each term after the last that opened as short-handed.
 
 The same tester tore the rack-mate's last write. A disk in doubt was not believed to have its own term's records. Where records are vouched for it now is, since each acknowledged one
-is followed by another write, with a mark of its own. A ruined record on the rack-mate still makes the shard lost, by reading.
+is followed by another write, with a mark of its own. A ruined record on the rack-mate has [an entry of its own](bug-ruined-rackmate-loses-shard.md).
 
 **Cost.** Such a shard opens after one copy from each surviving disk. A disk that is behind drops its own copy when it next joins. Two optional fields.
 

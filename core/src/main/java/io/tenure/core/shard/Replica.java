@@ -198,8 +198,15 @@ public final class Replica {
    * After a rebuild: does without its gaps, once it has what was {@link #unheard}. A survivor that
    * never came back lacks the same, and the layers above allow for that. The horizon passes them,
    * so that no other disk counts on a change that is now forgotten.
+   *
+   * @param unread what the disks that it took from had only as ruins. With too many it keeps its
+   *     gaps
    */
-  public void forgoGaps() {
+  public void forgoGaps(List<Ruin> unread) {
+    List<Long> own = damaged();
+    if (!ruins.addAll(unread.stream().filter(each -> !own.contains(each.getPosition())).toList())) {
+      return;
+    }
     probe.count("shard_gaps_forgone");
     gaps = Ranges.NONE;
     disk.setMeta(meta());
@@ -430,7 +437,7 @@ public final class Replica {
       }
     }
     CopyPage damaged = offerDamaged(new Ranges(request.getGapsList()).minus(withheld));
-    if (damaged.hasRange() || !request.getGathering() || !allRuins().isEmpty()) {
+    if (damaged.hasRange() || !request.getGathering()) {
       return damaged;
     }
     Ranges given =

@@ -34,7 +34,16 @@ final class Ruins {
   }
 
   boolean add(Ruin ruin) {
-    return ruins.size() < MOST && ruins.add(ruin);
+    return addAll(List.of(ruin));
+  }
+
+  /** Takes all of them, or none. */
+  boolean addAll(List<Ruin> more) {
+    if (ruins.size() + more.size() > MOST) {
+      return false;
+    }
+    ruins.addAll(more);
+    return true;
   }
 
   /** Returns those that were at such positions. */

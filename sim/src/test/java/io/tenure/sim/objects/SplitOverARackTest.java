@@ -4,11 +4,13 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.ShardBatch;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rack of two loses power and comes back host by host, just before the other racks are lost. */
 class SplitOverARackTest {
@@ -118,6 +121,52 @@ class SplitOverARackTest {
   }
 
   @Test
+  void aRuinedRecordOnTheRackMateCostsOnlyItself() {
+    build("sword");
+    save("ruined-name", "bow");
+    world.runFor(ofSeconds(5));
+    save("p0", "sword");
+    world.runFor(ofSeconds(5));
+    withholdPagesAfter(0);
+    standIn(true);
+    group.host("a/h1").disk().corrupt(ByteString.copyFromUtf8("ruined-name"));
+
+    assertThat(grantedAfterARebuild()).hasSameSizeAs(IDS).containsOnly("sword");
+    assertThat(world.probe("store_frame_ruined")).isPositive();
+    assertThat(shown("ruined-name")).isEqualTo("UNAVAILABLE");
+
+    world.await(group.persist(() -> group.node("a").giveUps().giveUp(null, "", "test", false)));
+    world.runFor(ofMinutes(3));
+    group.host("a/h4").powerOff();
+    world.runFor(ofSeconds(10));
+    assertThat(IDS).map(this::shown).containsOnly("sword");
+    assertThat(shown("ruined-name")).isEqualTo("LOST");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no-gathering-without-a-rebuild: a controller that works cannot be rebuilt",
+      withExceptions = AssertionError.class)
+  void theRackHasEveryWriteEvenIfTheControllerOutlivesTheOthers() {
+    build("sword");
+    withholdPagesAfter(0);
+    standIn(true);
+    // These take votes, and have yet to be filled.
+    List.of("r4", "r5").forEach(rack -> group.addHost("a", Map.of("rack", rack)).start());
+    world.runFor(ofSeconds(15));
+    List<String> lost = List.of("h2", "h3");
+    lost.forEach(name -> group.host("a/" + name).powerOff());
+    group.host("a/h1").start();
+    rebuilt = true;
+    world.runFor(ofSeconds(10));
+    world.await(group.persist(() -> group.node("a").controller().recover(lost, false)));
+    world.runFor(ofMinutes(1));
+
+    assertThat(group.node("a").shards().unavailable()).isEmpty();
+    assertThat(IDS).map(this::shown).containsOnly("sword");
+  }
+
+  @Test
   void withoutItsRackMateASubstituteIsLostAndAClaimIsToldSo() {
     build("sword");
     withholdPagesAfter(0);
@@ -138,6 +187,14 @@ class SplitOverARackTest {
     world.runFor(ofSeconds(30));
 
     assertThat(reasons).isNotEmpty().allMatch(reason -> reason.contains("LOST: no surviving disk"));
+  }
+
+  private String shown(String id) {
+    return world.await(
+        group
+            .client("b")
+            .activate("inventory", id, Claim.FAIL)
+            .handle(held -> Async.of(Stage.text(held)), why -> Async.of(why.code().name())));
   }
 
   /** The hosts that will be lost answer only so many requests for each shard. Counts them. */

@@ -13,11 +13,15 @@ import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
+import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.work.Timings;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 
 /**
  * After a rebuild, readies a primary that has gaps. The lost hosts may have had the only record of
@@ -49,7 +53,13 @@ public record Gathering(
     private final Async<Done> over;
     private final Queue<Roster.Host> sources = new ArrayDeque<>();
     private final long horizon;
+    private final Map<Long, Ruin> ruins = new TreeMap<>();
     private Ranges unheard;
+
+    /** Less what sources have heard that also have {@link #ruins}. */
+    private Ranges unheardEvenSo;
+
+    private boolean sourceHasRuins;
     private boolean interrupted;
 
     Round(long term, Replica replica, Async<Done> over) {
@@ -58,6 +68,7 @@ public record Gathering(
       this.over = over;
       horizon = replica.horizon();
       unheard = replica.unheard();
+      unheardEvenSo = unheard;
       ShardState state = map.state(replica.id);
       roster.hosts().stream()
           .filter(host -> !host.peer().name().equals(ports.self().name()))
@@ -70,12 +81,15 @@ public record Gathering(
       if (!isWanted() || !replica.hasGaps()) {
         over.complete(Done.DONE);
       } else if (source != null) {
+        sourceHasRuins = false;
         fetch(source, Ranges.NONE.plus(0, replica.disk().committed()));
       } else if (horizon != replica.horizon() || (interrupted && !unheard.isEmpty())) {
         ports.scheduler().after(RETRY_NANOS, () -> new Round(term, replica, over).next());
       } else {
         if (unheard.isEmpty()) {
-          replica.forgoGaps();
+          replica.forgoGaps(List.of());
+        } else if (unheardEvenSo.isEmpty()) {
+          replica.forgoGaps(List.copyOf(ruins.values()));
         }
         over.complete(Done.DONE);
       }
@@ -92,12 +106,18 @@ public record Gathering(
       if (!isWanted()) {
         next();
       } else if (!page.hasRange()) {
-        unheard = unheard.minus(Ranges.of(page.getHeardList()));
+        Ranges heard = Ranges.of(page.getHeardList());
+        unheard = sourceHasRuins ? unheard : unheard.minus(heard);
+        unheardEvenSo = unheardEvenSo.minus(heard);
         next();
       } else if (!placementCheck.hasRoom()) {
         interrupted = true;
         next();
       } else {
+        if (page.hasRuin()) {
+          sourceHasRuins = true;
+          ruins.put(page.getRuin().getPosition(), page.getRuin());
+        }
         Ranges rest = left.minus(Ranges.NONE.plus(page.getRange()));
         if (!replica.takeAll(request, page, () -> fetch(source, rest))) {
           next();
