@@ -9,6 +9,7 @@ so needed the class's rules to be met. And the emptied directory could not open 
 secured the new, and the carried state until it has been collected. Both of those still need the rules. A cluster's only host may start a shard by itself.
 
 **What that opened.** A second rebuild can forget those records, inherit the old one again, and repeat an epoch. So a record is raised by two more generations for each further rebuild that it has been through.
+A tester asked why a departure that was never made is not raised too. Its next grant follows an arrival on the full number of replicas, which no rebuild forgets (`RebuildTest.norDoesOneThatForgetsADeparture…`).
 
 **Tests that showed nothing.** Dropping the sweep's messages does not hold it up, as the heir is the same primary. The replacements have to be in one rack.
 

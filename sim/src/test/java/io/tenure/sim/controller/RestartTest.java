@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartTest {
   @ParameterizedTest
@@ -266,6 +267,24 @@ class RestartTest {
         .isFalse();
     rig.hosts.forEach(Machine::start);
     rig.settle();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "sole-voter-put-back: no other disk has the controller's log",
+      withExceptions = AssertionError.class)
+  void aSoleVoterThatIsPutBackDoesNotLeadWithoutWhatItForgot() {
+    Rig rig = Rig.formed(6, 2, 2);
+    Machine<Host> voter = rig.leader();
+    SimDisk.Snapshot backup = voter.disk().snapshot();
+    rig.write(voter, "committed");
+
+    rig.hosts.forEach(Machine::powerOff);
+    voter.disk().restore(backup);
+    rig.hosts.forEach(Machine::start);
+    rig.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(rig.leaders()).allMatch(host -> host.get().diary().lines.containsValue("committed"));
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster a is retired alive, and its heir b is lost before the handover is done. */
 class LostHeirTest {
@@ -51,6 +52,26 @@ class LostHeirTest {
     forgetting.lose("b", "d");
     stage.run(30);
     stage.darken("a");
+
+    assertThat(stage.shown("c", "inventory", ID)).isEqualTo("sword");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "asked-for-by-an-abandoned-heir: its sender cannot tell that the answer never came",
+      withExceptions = AssertionError.class)
+  void andOneThatItsHeirAskedForAndNeverGot() {
+    forgetting.stallSweeps();
+    stage.retire("c", "a", "b");
+    stage.run(2);
+    stage
+        .world
+        .network()
+        .drop(flight -> flight.from().cluster().equals("a") && flight.to().cluster().equals("b"));
+    stage.client("b").activate("inventory", ID, Claim.FAIL);
+    stage.run(2);
+
+    forgetting.lose("b", "c");
 
     assertThat(stage.shown("c", "inventory", ID)).isEqualTo("sword");
   }

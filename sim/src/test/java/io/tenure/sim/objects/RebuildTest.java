@@ -223,7 +223,44 @@ class RebuildTest {
     begin(3, "a", "b", "c");
     IDS.forEach(id -> stage.put("a", "inventory", id, "sword"));
     rebuildWithNoReplacements();
-    // Both replacements are in one rack, so nothing is saved or swept.
+    replaceInOneRackAndGoAway();
+    assertThat(IDS).map(id -> stage.get("a", "inventory", id)).containsOnly("sword");
+    rebuild();
+    stage.client("a");
+    stage.run(20);
+
+    assertThat(IDS).map(id -> stage.get("a", "inventory", id)).containsOnly("sword");
+  }
+
+  /** Its first grant is at its receiver, which has it on the full number of replicas. */
+  @Test
+  void norDoesOneThatForgetsADepartureThatTheFirstFoundUnmade() {
+    begin(3, "a", "b", "c");
+    survivor = primaryOfFirstShard(INVENTORY);
+    IDS.forEach(id -> stage.put("a", "inventory", id, "sword"));
+    List<String> ids = dropDeparturesToC();
+    SimNetwork.Fault uncollected =
+        stage.world.network().drop(f -> isAbout(f, ids) && f.to().cluster().equals("c"));
+    destroyTheOthers();
+    survivor.start();
+    rebuildWithNoReplacements();
+    replaceInOneRackAndGoAway();
+    uncollected.heal();
+    assertThat(ids).map(id -> stage.shown("a", "inventory", id)).containsOnly("RULES_UNMET");
+    assertThat(ids).map(id -> stage.get("c", "inventory", id)).containsOnly("sword");
+    rebuild();
+    stage.client("a");
+    stage.run(20);
+
+    assertThat(ids).map(id -> stage.get("b", "inventory", id)).containsOnly("sword");
+  }
+
+  private static boolean isAbout(SimNetwork.Flight flight, List<String> ids) {
+    return flight.body() instanceof ClusterRequest request && ids.contains(request.getId());
+  }
+
+  /** So nothing is saved or swept. One of the replacements is the next survivor. */
+  private void replaceInOneRackAndGoAway() {
     others().forEach(host -> stage.group.tags(host).put("rack", "new"));
     for (Machine<Node> replacement : others()) {
       replacement.start();
@@ -231,12 +268,6 @@ class RebuildTest {
     }
     survivor = others().getFirst();
     goAway();
-    assertThat(IDS).map(id -> stage.get("a", "inventory", id)).containsOnly("sword");
-    rebuild();
-    stage.client("a");
-    stage.run(20);
-
-    assertThat(IDS).map(id -> stage.get("a", "inventory", id)).containsOnly("sword");
   }
 
   private void rebuildWithNoReplacements() {

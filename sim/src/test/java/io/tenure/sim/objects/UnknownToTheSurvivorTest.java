@@ -15,6 +15,7 @@ import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.SimNetwork;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -164,6 +165,50 @@ class UnknownToTheSurvivorTest {
     rebuildFrom(stage, survivor);
 
     assertThat(shown(stage)).isEqualTo("sword");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rebuild-doubts-sound-survivors: the other cluster had yet to be told everything",
+      withExceptions = AssertionError.class)
+  void andOneWhoseCutEndedJustBeforeTheLoss() {
+    assertThat(shown(lostAsALongCutEnds())).isEqualTo("sword");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rebuild-doubts-sound-survivors: a restarted survivor cannot know what it missed",
+      withExceptions = AssertionError.class)
+  void aLoneClustersSurvivorThatOnlyRestartedIsBelieved() {
+    assertThat(shown(lostWithNoWitness())).isEqualTo("sword");
+  }
+
+  @Test
+  void bothAreRefusedOnlyUntilTheirCopiesAreKept() {
+    for (Stage stage : List.of(lostAsALongCutEnds(), lostWithNoWitness())) {
+      assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
+      long cluster = stage.group.node("a").controller().clusterId();
+      stage.group.change("a", new Change.KeepOlder("a", cluster));
+      assertThat(shown(stage)).isEqualTo("sword");
+    }
+  }
+
+  private static Stage lostAsALongCutEnds() {
+    var stage = Stage.of("a", "b");
+    stage.put("a", "inventory", "p", "sword");
+    SimNetwork.Fault cut = stage.group.isolate(stage.group.site("b"));
+    stage.run(20);
+    cut.heal();
+    stage.world.runFor(Duration.ofMillis(50));
+    rebuildFrom(stage, stage.group.host("a/h3"));
+    return stage;
+  }
+
+  private static Stage lostWithNoWitness() {
+    var stage = Stage.of("a");
+    stage.put("a", "inventory", "p", "sword");
+    rebuildFrom(stage, stage.group.host("a/h3"));
+    return stage;
   }
 
   @Test
