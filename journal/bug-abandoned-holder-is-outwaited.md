@@ -15,3 +15,4 @@ restarted 67 s before service was due.
 **Cost.** None.
 
 **Test.** `MinuteToSaveTest.aClusterThatWasAbandonedIsNotWaitedForLonger`. Without the fix it fails with the seeds' message.
+For a while it did not, since the other clusters could [end the wait early](bug-parting-wait-too-long.md). It now keeps those answers from the heir.

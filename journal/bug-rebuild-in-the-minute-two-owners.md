@@ -14,4 +14,7 @@ stopped at the short isolation limit. Why neither was granted early was not trac
 
 **Cost.** Such a cluster's `survive: cluster` objects wait 77 s from the retirement.
 
-**Test.** `MinuteToSaveTest.soDoesOneWhoseClusterIsRebuiltWithoutIt`. Without the fix, all eight of its objects have two owners.
+**The test went blind** once the minute was [made of leases](bug-parting-wait-too-long.md): an owner that reaches nobody now stops first. The rule is still needed where the lost hosts reach one cluster, which
+renews their standing, and the heir reaches only the survivors. The cases also claimed with `wait` for a while, which asks the owner to let go. They claim with `fail` again, and allow `OWNED` only while the owner holds.
+
+**Test.** `MinuteToSaveTest.orOnlyOneThatIsNotTheHeir`. Without the fix it fails `OWNERS_NEVER_OVERLAP`.

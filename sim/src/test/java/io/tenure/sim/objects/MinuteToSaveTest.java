@@ -12,6 +12,7 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.PartingRequest;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Test;
 
 /** The owners in a live cluster have a minute to save once it is retired. */
 class MinuteToSaveTest {
+  private static final String GRANTED = "granted";
+
   @Test
   void anObjectThatOutlivesARack() {
     savesLateInTheMinute(SimGroup.INVENTORY.name());
@@ -58,15 +61,22 @@ class MinuteToSaveTest {
 
   @Test
   void soDoesOneWhoseClusterIsRebuiltWithoutIt() {
-    rebuildWithoutTheOwner(false);
+    assertThat(rebuildWithoutTheOwner("b", "c")).containsOnly(GRANTED);
   }
 
   @Test
   void evenIfItsHostsStillReachTheOtherClusters() {
-    rebuildWithoutTheOwner(true);
+    assertThat(rebuildWithoutTheOwner()).isSubsetOf(GRANTED, "OWNED");
   }
 
-  private static void rebuildWithoutTheOwner(boolean reachesOthers) {
+  /** That cluster renews the owner's standing until it hears of the rebuild. */
+  @Test
+  void orOnlyOneThatIsNotTheHeir() {
+    assertThat(rebuildWithoutTheOwner("b")).containsOnly(GRANTED);
+  }
+
+  /** What came of a rival's claims. The lost hosts are cut off from those clusters too. */
+  private static List<String> rebuildWithoutTheOwner(String... outOfReach) {
     var group = new SimGroup(new World(1), Settings.DEFAULTS);
     World world = group.world();
     List.of("r1", "r1", "r2", "r3", "r3").forEach(r -> group.addHost("a", Map.of("rack", r)));
@@ -85,25 +95,28 @@ class MinuteToSaveTest {
     // Two racks, with most voters, are cut off with the game server and go on renewing it.
     List<Machine<Node>> lost = group.hosts("a").subList(0, 3);
     var side = Stream.<Machine<?>>concat(lost.stream(), Stream.of(owner.machine())).toList();
-    if (reachesOthers) {
-      world.network().cut(side, group.hosts("a").subList(3, 5));
-    } else {
-      group.isolate(side);
-    }
+    world.network().cut(side, group.hosts("a").subList(3, 5));
+    world.network().cut(side, group.site(outOfReach));
     world.runFor(ofSeconds(4));
     List<String> names = lost.stream().map(Machine::name).toList();
     world.await(group.persist(() -> group.host("a/h4").get().controller().recover(names, true)));
 
     SimClient rival = group.client("b", ofMinutes(2));
     assertThat(held).allMatch(Holding::isOwned);
-    List<Async<Boolean>> besideTheOwner =
-        held.stream()
-            .map(old -> rival.activate("escrow", old.id(), Claim.WAIT).map(_ -> old.isOwned()))
-            .toList();
+    List<Async<String>> outcomes = held.stream().map(old -> claimFrom(old, rival)).toList();
     world.runFor(ofSeconds(35));
 
-    assertThat(besideTheOwner).allMatch(Async::isDone).noneMatch(Async::now);
+    assertThat(outcomes).allMatch(Async::isDone);
     group.check();
+    return outcomes.stream().map(Async::now).toList();
+  }
+
+  private static Async<String> claimFrom(Holding old, SimClient rival) {
+    return rival
+        .activate("escrow", old.id(), Claim.FAIL)
+        .handle(
+            _ -> Async.of(old.isOwned() ? "granted beside its owner" : GRANTED),
+            refusal -> Async.of(refusal.code() + (old.isOwned() ? "" : " with no owner")));
   }
 
   @Test
@@ -118,7 +131,8 @@ class MinuteToSaveTest {
     SimNetwork.Fault dark = stage.darken("a", keepers.getLast());
     stage.abandon(heir, "a");
 
-    // A host counts its wait from its own start.
+    // A host counts its wait from its own start, unless enough others say that it is over.
+    stage.world.network().drop(flight -> flight.body() instanceof PartingRequest);
     stage.group.hosts(heir).forEach(Machine::kill);
     stage.group.hosts(heir).forEach(Machine::start);
     dark.heal();
