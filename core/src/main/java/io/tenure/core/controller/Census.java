@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** Finds the cluster's running hosts without a leader, by asking each for the others it knows. */
@@ -44,6 +45,7 @@ final class Census {
   private final RosterMachine roster;
   private final LeaderLink link;
   private ToLongFunction<Address> groupOnceAt = address -> 0;
+  private Supplier<List<Integer>> unsureTables = List::of;
   private String founder = "";
   private long pledgedNanos;
 
@@ -67,6 +69,10 @@ final class Census {
 
   void vouchFor(ToLongFunction<Address> groupOnceAt) {
     this.groupOnceAt = groupOnceAt;
+  }
+
+  void reportUnsureTables(Supplier<List<Integer>> tables) {
+    unsureTables = tables;
   }
 
   /** Puts the query to every host that can be found from this one and from the hints. */
@@ -166,6 +172,7 @@ final class Census {
       contacts.seeds().forEach(seed -> report.addSeeds(seed.text()));
     }
     if (withContacts) {
+      report.addAllUnsureTables(unsureTables.get());
       contacts.all().forEach(address -> report.addContacts(address.text()));
     }
     return report.build();

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -202,6 +203,11 @@ public final class ClusterController implements Controller {
   @Override
   public void servesAloneIf(Predicate<String> host) {
     hostWatch.servesAloneIf(host);
+  }
+
+  @Override
+  public void reportUnsureTables(Supplier<List<Integer>> tables) {
+    census.reportUnsureTables(tables);
   }
 
   @Override

@@ -5,9 +5,11 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,12 @@ public interface Controller {
    * tell it that it was replaced, so a second process waits until it must have stopped by itself.
    */
   void servesAloneIf(Predicate<String> host);
+
+  /**
+   * Gives the tables in which this host cannot tell whether its last records were acknowledged. A
+   * rebuild from it leaves those to the operator.
+   */
+  void reportUnsureTables(Supplier<List<Integer>> tables);
 
   RebuildMachine rebuild();
 

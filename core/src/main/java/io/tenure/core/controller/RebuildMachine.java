@@ -2,6 +2,7 @@ package io.tenure.core.controller;
 
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.ControlCommand;
+import io.tenure.core.wire.HostReport;
 import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.RosterHost;
 import io.tenure.core.wire.VoteState;
@@ -26,14 +27,17 @@ public final class RebuildMachine
 
   RebuildMachine() {}
 
-  static ControlCommand begin(long era, List<RosterHost> lost, boolean restarted) {
+  static ControlCommand begin(long era, List<RosterHost> lost, List<HostReport> survivors) {
+    List<Integer> unsure =
+        survivors.stream().flatMap(host -> host.getUnsureTablesList().stream()).distinct().toList();
     return ControlCommand.newBuilder()
         .setMachine(NAME)
         .setBody(
             PendingRebuild.newBuilder()
                 .setEra(era)
                 .addAllLost(lost)
-                .setRestarted(restarted)
+                .setRestarted(survivors.stream().noneMatch(HostReport::getAdmitted))
+                .addAllUnsureTables(unsure)
                 .build()
                 .toByteString())
         .build();
@@ -77,6 +81,7 @@ public final class RebuildMachine
               .addEarlierEras(state.getEra())
               .setEra(command.getEra())
               .addAllLost(command.getLostList())
+              .addAllUnsureTables(command.getUnsureTablesList())
               .setRestarted(state.getRestarted() || command.getRestarted())
               .build();
     } else {

@@ -233,10 +233,7 @@ final class Recovery {
                       ControlBatch.newBuilder()
                           .addCommands(ReleaseFloor.command(Release.V0_3_1))
                           .addCommands(
-                              RebuildMachine.begin(
-                                  era,
-                                  withoutDisks(plan, fenced),
-                                  fenced.hosts().stream().noneMatch(HostReport::getAdmitted)))
+                              RebuildMachine.begin(era, withoutDisks(plan, fenced), fenced.hosts()))
                           .addCommands(lose(plan.getLostList())),
                       fenced)
                   .map(done -> plan);

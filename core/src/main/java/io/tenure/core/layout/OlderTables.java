@@ -45,6 +45,7 @@ final class OlderTables {
             type ->
                 rebuild.getRolledBack()
                     || unaccounted
+                    || rebuild.getUnsureTablesList().contains(type.getTable())
                     || others.latestSavingTerm(type.getTable()) > knownTerm
                     || couldCommitAlone(cluster, lost.values(), Tables.Table.of(type).policy()))
         .map(ObjectClass::getTable)

@@ -50,6 +50,7 @@ public final class Replica {
   private long unvouchedFrom;
   private long pagesRestOn;
   private boolean inDoubt;
+  private boolean mayLackWord;
   private long promised;
   private long joinsAt;
   private long expectedBytes;
@@ -72,6 +73,7 @@ public final class Replica {
     unvouchedFrom = meta.getUnvouchedFrom();
     pagesRestOn = meta.getRestsOn();
     inDoubt = meta.getInDoubt();
+    mayLackWord = meta.getMayLackWord();
     if (horizon > 0) {
       disk.forgetTombstones(horizon);
     }
@@ -107,6 +109,20 @@ public final class Replica {
     disk.setMeta(meta());
   }
 
+  /** Whether it has a whole record for which it may have lost the word that vouched. */
+  public boolean mayLackWord() {
+    return mayLackWord;
+  }
+
+  /** Its host's last write may be gone. This lasts until a new term says what is vouched for. */
+  void doubtLastWord() {
+    if (firstUnvouched() <= disk.last()) {
+      probe.count("shard_word_doubted");
+      mayLackWord = true;
+      disk.setMeta(meta());
+    }
+  }
+
   public long horizon() {
     return horizon;
   }
@@ -140,7 +156,10 @@ public final class Replica {
 
   /** The first whole record that cannot have committed; the next position if there is none. */
   private long firstUnvouched() {
-    long at = unvouchedFrom == 0 ? Long.MAX_VALUE : Math.max(unvouchedFrom, knownCommitted() + 1);
+    if (unvouchedFrom == 0 || mayLackWord) {
+      return disk.last() + 1;
+    }
+    long at = Math.max(unvouchedFrom, knownCommitted() + 1);
     Store.Tail tail = disk.tail();
     while (at <= disk.last() && tail.front(at).getKind() != ShardEntry.Kind.PUT) {
       at++;
@@ -292,6 +311,7 @@ public final class Replica {
   public TermStart lead(long newTerm, boolean shortHanded, boolean vouching) {
     // The heads before it may have committed, and an incomplete member gets them as whole records.
     unvouchedFrom = vouching ? firstUnvouched() : 0;
+    mayLackWord = false;
     promised = newTerm;
     term = newTerm;
     inDoubt = false;
@@ -336,6 +356,7 @@ public final class Replica {
     heard = heardOf(theirs, disk.committed(), committed);
     history = theirs;
     unvouchedFrom = start.getUnvouchedFrom();
+    mayLackWord = false;
     shortRecords = new ShortRecords(start.getShortKeys());
     gaps = gaps.plus(disk.committed(), committed);
     expectedBytes = start.getBytes();
@@ -589,6 +610,7 @@ public final class Replica {
         .setUnvouchedFrom(unvouchedFrom)
         .setRestsOn(pagesRestOn)
         .setInDoubt(inDoubt)
+        .setMayLackWord(mayLackWord)
         .build()
         .toByteString();
   }

@@ -5,6 +5,7 @@ import io.tenure.core.store.Store;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas on this host, by {@link ShardId#packed}. */
@@ -22,6 +23,18 @@ public final class Replicas {
     if (store.inDoubt()) {
       byId.values().forEach(Replica::doubt);
     }
+    if (store.mayLackLastWrite()) {
+      byId.values().forEach(Replica::doubtLastWord);
+    }
+  }
+
+  /** Those in which this disk cannot tell whether its last records were acknowledged. */
+  public List<Integer> unsureTables() {
+    return all().stream()
+        .filter(Replica::mayLackWord)
+        .map(each -> each.id.table())
+        .distinct()
+        .toList();
   }
 
   public @Nullable Replica find(long shard) {

@@ -45,6 +45,7 @@ public final class LogStore implements Store {
   private final Set<Long> newlyDamaged = new TreeSet<>();
   private final long mostUnsyncedBytes;
   private int ticksInSegment;
+  private final boolean mayLackLastWrite;
   private boolean inDoubt;
 
   /** Recovers what the disk holds. */
@@ -64,7 +65,8 @@ public final class LogStore implements Store {
           compactor.consider();
         });
     work.memory().keep(() -> segments.rows() * ROW_BYTES + replicas.size() * Memory.REPLICA_BYTES);
-    recover(mark, mark == null && markFiles.areBothDamaged());
+    Recovery recovery = recover(mark, mark == null && markFiles.areBothDamaged());
+    mayLackLastWrite = !recovery.endIsProven() && !markFiles.areBothSound();
     marks =
         new CommitMarks(ports.scheduler(), markFiles, log, rollCall, mark == null ? 0 : mark.end());
     ports.scheduler().soon(compactor::consider);
@@ -106,6 +108,11 @@ public final class LogStore implements Store {
   @Override
   public boolean inDoubt() {
     return inDoubt;
+  }
+
+  @Override
+  public boolean mayLackLastWrite() {
+    return mayLackLastWrite;
   }
 
   @Override
@@ -153,7 +160,7 @@ public final class LogStore implements Store {
     lookahead.forCommits(some);
   }
 
-  private void recover(@Nullable Mark mark, boolean marksLost) {
+  private Recovery recover(@Nullable Mark mark, boolean marksLost) {
     var recovery = new Recovery(ports.probe(), rollCall.ledger, this::newState);
     log.resumeAfter(recovery.replay(segments, log.replayFrom(), mark, marksLost));
     inDoubt = recovery.endsTorn() || segments.foundBadHeader();
@@ -172,6 +179,7 @@ public final class LogStore implements Store {
     if (recovery.metDamage()) {
       compactor.want();
     }
+    return recovery;
   }
 
   private ReplicaState newState(long id, KeyHash hash) {

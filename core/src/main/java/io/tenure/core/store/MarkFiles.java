@@ -64,6 +64,11 @@ public final class MarkFiles {
         && names.stream().map(disk::open).allMatch(file -> file.size() > 0 && read(file) == null);
   }
 
+  boolean areBothSound() {
+    return disk.list().containsAll(names)
+        && names.stream().map(disk::open).allMatch(file -> read(file) != null);
+  }
+
   /** Whether one has synced. From then on no crash can leave the log with none. */
   boolean hasMark() {
     return hasMark;

@@ -48,6 +48,7 @@ final class Recovery implements SegmentReader.Visitor {
   private boolean metDamage;
   private boolean torn;
   private boolean hadMarks;
+  private boolean endIsProven;
 
   /** The commit mark, until replay has reached its place in the log. */
   private @Nullable Mark mark;
@@ -89,7 +90,8 @@ final class Recovery implements SegmentReader.Visitor {
       end = markedEnd;
     }
     boolean unmarked = marksLost || (commitMark == null && hadMarks);
-    if (unmarked && (!reader.endIsProven() || segments.mayLackNewest())) {
+    endIsProven = reader.endIsProven() && !segments.mayLackNewest();
+    if (unmarked && !endIsProven) {
       LOG.warn("Both commit marks are lost, and the log may once have been longer");
       gap(end);
     }
@@ -113,6 +115,11 @@ final class Recovery implements SegmentReader.Visitor {
 
   boolean metDamage() {
     return metDamage;
+  }
+
+  /** Whether the log shows, with no mark, that it was never longer. */
+  boolean endIsProven() {
+    return endIsProven;
   }
 
   boolean endsTorn() {

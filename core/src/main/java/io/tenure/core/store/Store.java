@@ -75,6 +75,14 @@ public interface Store {
    */
   boolean inDoubt();
 
+  /**
+   * Whether this process found a mark unreadable, and nothing to show that the log was never
+   * longer. Only then can a write that had synced be missing from its end.
+   */
+  default boolean mayLackLastWrite() {
+    return false;
+  }
+
   /** For how long the disk has been over one write, of the log or a mark; 0 if it has none. */
   default long stuckNanos() {
     return 0;

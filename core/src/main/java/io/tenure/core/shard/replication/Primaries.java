@@ -82,6 +82,7 @@ public final class Primaries {
     this.loans = loans;
     this.gathering = gathering;
     reports = new Reports(ports.scheduler(), map);
+    controller.reportUnsureTables(replicas::unsureTables);
   }
 
   public @Nullable PrimaryHandle primary(long shard) {

@@ -1,0 +1,129 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.protocol.Ids;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A cluster loses power just after a save, and only one backup survives. Its last write was the
+ * word that vouched for that save.
+ */
+class LostVouchingTest {
+  private static final String LOG = "log-1";
+  private static final List<String> MARKS = List.of("mark-0", "mark-1");
+  private static final int INVENTORY = 2;
+
+  private final Stage stage = Stage.of("a", "b");
+  private final Machine<Node> survivor = aBackup();
+  private final Map<String, ByteString> beforeTheWord = new HashMap<>();
+
+  @ParameterizedTest
+  @CsvSource({"GARBLED, false", "ZEROED, false", "GARBLED, true"})
+  void theSaveOutlivesDamageToThatWriteAndItsMark(SimDisk.Spoiling how, boolean restartsTwice) {
+    saveAndLosePower();
+    spoilWrite(how);
+    spoilMark();
+    if (restartsTwice) {
+      survivor.start();
+      stage.run(5);
+      survivor.powerOff();
+    }
+    rebuild();
+
+    assertThat(stage.shown("a", "inventory", "p")).isEqualTo("UNAVAILABLE");
+    assertThat(stage.get("a", "escrow", "p")).isEqualTo("untouched");
+    stage.group.change("a", new Change.KeepOlder("a", survivor.get().controller().clusterId()));
+    assertThat(stage.get("a", "inventory", "p")).isEqualTo("new");
+    stage.group.check();
+  }
+
+  @Test
+  void damageToTheWriteAloneNeedsNoOperator() {
+    saveAndLosePower();
+    spoilWrite(SimDisk.Spoiling.GARBLED);
+    rebuild();
+
+    assertThat(stage.shown("a", "inventory", "p")).isEqualTo("new");
+  }
+
+  @Test
+  void norDoesDamageToTheMarkAlone() {
+    saveAndLosePower();
+    spoilMark();
+    rebuild();
+
+    assertThat(stage.shown("a", "inventory", "p")).isEqualTo("new");
+  }
+
+  private Machine<Node> aBackup() {
+    var shard = new ShardId(INVENTORY, Ids.shard(Ids.hash("p"), 2));
+    var state = Objects.requireNonNull(stage.group.node("a").shards().map().state(shard));
+    return stage.group.host("a/" + Terms.hosts(state.getOpen()).getLast());
+  }
+
+  private void saveAndLosePower() {
+    stage.put("a", "escrow", "p", "untouched");
+    stage.put("a", "inventory", "p", "old");
+    Holding held = stage.hold("a", "inventory", "p");
+    stage.run(5);
+    SimDisk disk = survivor.disk();
+    stage
+        .world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.to().equals(survivor)
+                  && flight.body() instanceof ShardBatch batch
+                  && batch.getRunsList().stream().anyMatch(run -> run.getUnvouchedFrom() > 0)) {
+                disk.list().forEach(file -> beforeTheWord.putIfAbsent(file, disk.contents(file)));
+              }
+            });
+    stage.await(stage.client("a").write(held, "new"));
+    stage.group.hosts("a").forEach(Machine::powerOff);
+  }
+
+  private void spoilWrite(SimDisk.Spoiling how) {
+    survivor.disk().spoil(LOG, firstChange(LOG), 4096, how);
+  }
+
+  private void spoilMark() {
+    List<String> written = MARKS.stream().filter(mark -> firstChange(mark) >= 0).toList();
+    assertThat(written).hasSize(1);
+    survivor.disk().spoil(written.getFirst(), 0, 4096, SimDisk.Spoiling.GARBLED);
+  }
+
+  private int firstChange(String file) {
+    return Arrays.mismatch(
+        Objects.requireNonNull(beforeTheWord.get(file)).toByteArray(),
+        survivor.disk().contents(file).toByteArray());
+  }
+
+  private void rebuild() {
+    var lost = stage.group.hosts("a").stream().filter(host -> !host.equals(survivor)).toList();
+    lost.forEach(host -> host.disk().wipe());
+    survivor.start();
+    stage.run(3);
+    List<String> names = lost.stream().map(Machine::name).toList();
+    stage.await(stage.group.persist(() -> survivor.get().controller().recover(names, true)));
+    lost.forEach(Machine::start);
+    stage.killClient("a");
+    stage.run(40);
+  }
+}
