@@ -19,6 +19,7 @@ A rebuild from it takes those classes for ones that [may be older](../docs/rebui
 | Doubt every log that ends in bad bytes | With both marks sound, nothing acknowledged is missing. And a write that was zeroed leaves no bad bytes |
 | Refuse only that record | A `give-up` would then lose its earlier state too |
 
-**Cost.** A power cut that tears both a write and its mark, on a rack that is then the only one left, needs an operator's second command. Three optional fields. A start reads the marks once more.
+**Cost.** A power cut that tears both a write and its mark, on a rack that is then the only one left, needs an operator's second command. Of 150 seeds with a forced disaster one newly did, and the
+`disaster` seeds' operator now gives it in that case. Three optional fields. A start reads the marks once more.
 
 **Test.** `LostVouchingTest`. Its three cases with both faults were granted the older state before.

@@ -90,7 +90,9 @@ final class Disaster {
     lost.forEach(Machine::start);
     world.pollWithin(Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null);
     // Amid faults the other clusters may have lost track, or the rack have missed news of a term.
-    if ((wasAlone(cluster) || !calm || mayBeReplacing) && isInDoubt()) {
+    // And a power cut may have torn both a write and its mark.
+    boolean torn = world.probe("shard_word_doubted") > 0;
+    if ((wasAlone(cluster) || !calm || mayBeReplacing || torn) && isInDoubt()) {
       world.count("operator_keep_older");
       var keep = new Change.KeepOlder(cluster, controller.clusterId());
       insist(() -> world.await(group.persist(() -> group.inject(survivor, keep))));
