@@ -12,7 +12,7 @@ whether this host has that one, and pins it. In the directory the same record sa
 
 **Not taken.** A second copy of each mark. It would lie in the same sector.
 
-**What is left.** A retired cluster cannot ask the group, and slot 0 may be changing hands; there the way out is still the give-up. A primary that opened the shard before the damage serves on, but can pin no later version.
+**What is left.** A retired cluster cannot ask the group, and slot 0 may be changing hands; there the way out is [still the give-up](bug-ruined-pin-needs-give-up.md). A primary that opened the shard before the damage serves on, but can pin no later version.
 A ruined mark of a seat, of another slot or of a session refuses only the calls that read it.
 
 **Cost.** One more read of a head when a shard opens. A damaged cut's mark fails its backup, even if another replica has it sound.

@@ -9,11 +9,13 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.CopyRequest;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -72,14 +74,8 @@ class DiskBurstTest {
       value = "copies-pass-freedisk: a new member takes its starting tail whatever its room",
       withExceptions = AssertionError.class)
   void andSoDoesOneThatIsUnderWayWhenASubstituteJoins() {
-    Rig spared = Rig.of(4, 4, 4, BY_RACK, RULE);
+    Rig spared = withUnusedH4(10);
     var small = spared.host("h4");
-    small.disk().capacity(512 * MIB);
-    small.disk().fillUntilFree(BOUND / 2);
-    small.restart();
-    spared.world.runFor(ofSeconds(30));
-    spared.settle().populate(60, 10);
-    assertThat(spared.loads()).doesNotContainKey("h4");
     var held = new LinkedHashMap<Holding, SimClient>();
     for (int object = 0; object < 60; object++) {
       SimClient client = spared.group.client("use");
@@ -99,6 +95,44 @@ class DiskBurstTest {
 
     assertThat(free.getCount()).isPositive();
     assertThat(free.getMin()).isGreaterThan(BOUND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "copies-pass-freedisk: an incomplete member takes a grant's state whatever its room",
+      withExceptions = AssertionError.class)
+  void andOneOfGrantsWhileASubstituteIsIncomplete() {
+    Rig spared = withUnusedH4(1 << 20);
+    var small = spared.host("h4");
+    List<SimClient> clients =
+        IntStream.range(0, 60).mapToObj(_ -> spared.group.client("use")).toList();
+    spared.world.network().drop(flight -> flight.body() instanceof CopyRequest);
+    small.disk().fillUntilFree(BOUND + 30 * MIB);
+    spared.world.runFor(ofSeconds(3));
+    small.disk().watch(_ -> free.accept(small.disk().freeBytes()));
+    spared.host("h3").kill();
+    spared.world.runUntil(() -> spared.loads().containsKey("h4"));
+    spared.world.runFor(ofSeconds(1).dividedBy(5));
+
+    for (int object = 0; object < 60; object++) {
+      clients.get(object).activate(Rig.CLASS, spared.id(object), Claim.WAIT).always(() -> {});
+    }
+    spared.world.runFor(ofSeconds(10));
+
+    assertThat(free.getMin()).isGreaterThan(BOUND);
+  }
+
+  /** Sixty objects are on the other three hosts. */
+  private static Rig withUnusedH4(int stateBytes) {
+    Rig spared = Rig.of(4, 4, 4, BY_RACK, RULE);
+    var small = spared.host("h4");
+    small.disk().capacity(512 * MIB);
+    small.disk().fillUntilFree(BOUND / 2);
+    small.restart();
+    spared.world.runFor(ofSeconds(30));
+    spared.settle().populate(60, stateBytes);
+    assertThat(spared.loads()).doesNotContainKey("h4");
+    return spared;
   }
 
   @Test

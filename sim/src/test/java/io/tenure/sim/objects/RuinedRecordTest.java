@@ -17,11 +17,13 @@ import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that is damaged on every replica of cluster a is given up, and costs nothing else. */
 class RuinedRecordTest {
@@ -79,8 +81,8 @@ class RuinedRecordTest {
   @ValueSource(ints = {0, 1})
   void aShardWhoseOwnMarkIsRuinedNeedsNoOperator(int list) {
     save("inventory");
-    ruinMarks(list);
-    restartAll();
+    ruinMarks("a", list);
+    restartAll("a");
 
     assertThat(OTHERS).map(id -> stage.shown("a", "inventory", id)).containsOnly("kept");
     stage.put("a", "inventory", "new", "made since");
@@ -96,8 +98,8 @@ class RuinedRecordTest {
     SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
     stage.retire("b", "a", "b");
     stage.run(5);
-    ruinMarks(0);
-    restartAll();
+    ruinMarks("a", 0);
+    restartAll("a");
 
     giveUp();
     stalled.heal();
@@ -105,6 +107,58 @@ class RuinedRecordTest {
     stage.awaitHandover("b");
 
     assertTheOthersAreKept("inventory");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ruined-pin-needs-give-up: a retired cluster cannot ask for the latest version",
+      withExceptions = TimeoutException.class)
+  void thatNeedsNoOperatorEither() throws TimeoutException {
+    save("inventory");
+    SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
+    stage.retire("b", "a", "b");
+    stage.run(5);
+    ruinMarks("a", 0);
+    restartAll("a");
+    stalled.heal();
+    stage.run(90);
+
+    assertShownInB(OTHERS.getFirst(), "kept");
+  }
+
+  @Test
+  void aCutsMarkHoldsUpNoChangeOfSlotZero() throws TimeoutException {
+    assertTheDirectoryOutlastsRuinedMarks(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ruined-pin-needs-give-up: the directory's pin also says which lists are closed",
+      withExceptions = TimeoutException.class)
+  void norDoesThePinOfTheDirectory() throws TimeoutException {
+    assertTheDirectoryOutlastsRuinedMarks(0);
+  }
+
+  /** With one keeper of three dark, the change cannot finish without b. */
+  private void assertTheDirectoryOutlastsRuinedMarks(int list) throws TimeoutException {
+    SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
+    stage.darken("a");
+    stage.retire("c", "a", "c");
+    stage.run(5);
+    ruinMarks("b", list);
+    restartAll("b");
+    stalled.heal();
+    stage.run(90);
+
+    assertShownInB("never made", ErrorCode.NOT_FOUND.name());
+  }
+
+  private void assertShownInB(String id, String expected) throws TimeoutException {
+    String shown = stage.shown("b", "inventory", id);
+    if (shown.equals(ErrorCode.UNAVAILABLE.name())) {
+      throw new TimeoutException(id + " is still refused");
+    }
+    assertThat(shown).isEqualTo(expected);
   }
 
   @Test
@@ -221,20 +275,20 @@ class RuinedRecordTest {
   }
 
   /** Of every shard. The request's number is only there to be found on the disk. */
-  private void ruinMarks(int list) {
+  private void ruinMarks(String cluster, int list) {
     ByteString key = new Key(Key.Kind.MARK, 0, list, "").bytes();
     ByteString mark =
         ShardMark.newBuilder().setForgottenRequest(0x123456789abcL).build().toByteString();
-    for (Machine<Node> host : stage.group.hosts("a")) {
+    for (Machine<Node> host : stage.group.hosts(cluster)) {
       List.copyOf(host.get().shards().primaries())
           .forEach(primary -> stage.await(primary.mark(key, mark)));
     }
-    ruin(mark);
+    ruin(cluster, mark);
   }
 
-  private void restartAll() {
-    stage.group.hosts("a").forEach(Machine::powerOff);
-    stage.group.hosts("a").forEach(Machine::start);
+  private void restartAll(String cluster) {
+    stage.group.hosts(cluster).forEach(Machine::powerOff);
+    stage.group.hosts(cluster).forEach(Machine::start);
     stage.run(30);
   }
 
@@ -247,10 +301,14 @@ class RuinedRecordTest {
         .bytes();
   }
 
-  /** In two bits, which no checksum can mend. The scrub then finds it. */
   private void ruin(ByteString bytes) {
+    ruin("a", bytes);
+  }
+
+  /** In two bits, which no checksum can mend. The scrub then finds it. */
+  private void ruin(String cluster, ByteString bytes) {
     stage.run(2);
-    stage.group.hosts("a").forEach(host -> host.disk().corrupt(bytes));
+    stage.group.hosts(cluster).forEach(host -> host.disk().corrupt(bytes));
     stage.run(90);
   }
 

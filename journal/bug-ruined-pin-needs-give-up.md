@@ -1,0 +1,17 @@
+# A ruined pin can still close its shard until it is given up
+
+**Open.** Left by the model that fixed [a bug beside it](bug-ruined-mark-closes-shard.md), which found it by reading. It was then shown in the simulator.
+
+**How it showed.** The record that pins a shard's configuration was ruined on every replica, and the hosts restarted.
+
+- In a cluster that had just been retired, its objects were still `UNAVAILABLE` after two minutes. A `config give-up` lets the handover finish with all of them.
+- In one of a directory's three keepers, after another had been retired dark, the slots' earlier lists never finished, and a name that nobody knew was `UNAVAILABLE`.
+
+**Cause.** A pin is written anew at the group's latest version, and a retired cluster cannot ask for that. The directory's pin also says which of slot 0's lists are closed, which cannot be worked out while one is unfinished.
+Where the list needs this keeper in order to finish, each waits for the other. A guess that is too low would take votes or writes under a configuration that the shard has promised to refuse.
+
+**A wrong guess.** The first tests of the directory passed. A keeper that leaves in good order finishes the list alone, and the pin is then written anew.
+
+**Not tried.** A retired cluster could take the version from its heir, and a keeper could close every earlier list. Neither was proved safe.
+
+**Tests.** `RuinedRecordTest.thatNeedsNoOperatorEither` and `norDoesThePinOfTheDirectory` are expected to fail. `aCutsMarkHoldsUpNoChangeOfSlotZero` is the second one's control.
