@@ -10,7 +10,7 @@
 **Cause.** A pin is written anew at the group's latest version, and a retired cluster cannot ask for that. The directory's pin also says which of slot 0's lists are closed, which cannot be worked out while one is unfinished.
 Where the list needs this keeper in order to finish, each waits for the other. A guess that is too low would take votes or writes under a configuration that the shard has promised to refuse.
 
-**A wrong guess.** The first tests of the directory passed. A keeper that leaves in good order finishes the list alone, and the pin is then written anew.
+**A wrong guess.** The first tests of the directory passed. It seems that the list had finished first, as it can when the leaver is in good order or there are no names, and the pin was then written anew.
 
 **Not tried.** A retired cluster could take the version from its heir, and a keeper could close every earlier list. Neither was proved safe.
 

@@ -23,4 +23,4 @@ So the shard is lost if that holds on every replica. A primary notes a commit wi
 **Cost.** About 35 bytes of log for each change, 15 for each vouching and 56 for each sync that reaches a new page, which compaction frees. No more syncs under load; an idle host may write one more roll call after a commit.
 A restart that meets damage reads up to 8 MiB more for each damaged segment. Throughput was not measured.
 
-**Tests.** `RuinedRecordTest.soTheyAreIfEveryReplicaRestartsBeforeItIsNoticed`, which was expected to fail, and `LedgerTest`.
+**Tests.** `RuinedRecordTest.soTheyAreIfEveryReplicaRestartsBeforeItIsNoticed`, which was expected to fail, and `LedgerTest`. With replay deaf to the ledger's lines, all six of its cases that keep a ruined replica fail.

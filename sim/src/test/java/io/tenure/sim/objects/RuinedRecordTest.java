@@ -123,7 +123,7 @@ class RuinedRecordTest {
     stalled.heal();
     stage.run(90);
 
-    assertShownInB(OTHERS.getFirst(), "kept");
+    assertTheOthersShowInB("kept");
   }
 
   @Test
@@ -141,6 +141,7 @@ class RuinedRecordTest {
 
   /** With one keeper of three dark, the change cannot finish without b. */
   private void assertTheDirectoryOutlastsRuinedMarks(int list) throws TimeoutException {
+    stage.put("c", "inventory", ID, "an entry for the sweep to stall on");
     SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
     stage.darken("a");
     stage.retire("c", "a", "c");
@@ -150,15 +151,15 @@ class RuinedRecordTest {
     stalled.heal();
     stage.run(90);
 
-    assertShownInB("never made", ErrorCode.NOT_FOUND.name());
+    assertTheOthersShowInB(ErrorCode.NOT_FOUND.name());
   }
 
-  private void assertShownInB(String id, String expected) throws TimeoutException {
-    String shown = stage.shown("b", "inventory", id);
-    if (shown.equals(ErrorCode.UNAVAILABLE.name())) {
-      throw new TimeoutException(id + " is still refused");
+  private void assertTheOthersShowInB(String expected) throws TimeoutException {
+    List<String> shown = OTHERS.stream().map(id -> stage.shown("b", "inventory", id)).toList();
+    assertThat(shown).isSubsetOf(expected, ErrorCode.UNAVAILABLE.name());
+    if (shown.contains(ErrorCode.UNAVAILABLE.name())) {
+      throw new TimeoutException("still refused: " + shown);
     }
-    assertThat(shown).isEqualTo(expected);
   }
 
   @Test
