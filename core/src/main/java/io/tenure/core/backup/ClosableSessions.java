@@ -32,12 +32,7 @@ public record ClosableSessions(Sessions sessions, Group group, Controller contro
 
   @Override
   public Async<Lease> renew(long session, String principal) {
-    if (isAboutToOpen()) {
-      return Async.refused(Refusals.restoring());
-    }
-    return isClosed()
-        ? Async.refused(new Refusal(ErrorCode.SESSION_EXPIRED, "a restore has ended all sessions"))
-        : sessions.renew(session, principal);
+    return isClosed() ? Async.refused(closed()) : sessions.renew(session, principal);
   }
 
   @Override
@@ -52,7 +47,7 @@ public record ClosableSessions(Sessions sessions, Group group, Controller contro
 
   @Override
   public Async<Done> catchUp(long session) {
-    return isAboutToOpen() ? Async.refused(Refusals.restoring()) : sessions.catchUp(session);
+    return isClosed() ? Async.refused(closed()) : sessions.catchUp(session);
   }
 
   @Override
@@ -80,9 +75,15 @@ public record ClosableSessions(Sessions sessions, Group group, Controller contro
     return sessions.revoke(tenancy);
   }
 
-  /** Other hosts may have opened already, and their new sessions have not ended. */
-  private boolean isAboutToOpen() {
-    return group.configuration().getRestore().getLoaded();
+  /**
+   * Other hosts may have opened already, and their new sessions have not ended. So it is once the
+   * restore is loaded, and whenever this host is behind.
+   */
+  private Refusal closed() {
+    return group.configuration().getRestore().getLoaded()
+        ? Refusals.restoring()
+        : new Refusal(ErrorCode.SESSION_EXPIRED, "a restore has ended all sessions")
+            .restingOn(group.configuration().getVersion());
   }
 
   private boolean isClosed() {

@@ -15,6 +15,9 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.SessionRef;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -56,6 +59,42 @@ class AcrossARestoreTest {
     stage.run(1);
 
     assertThat(stage.get("b", className, id)).isEqualTo("offer");
+  }
+
+  @Test
+  void aHostThatMissedItsEndDoesNotEndTheSessionsAfterIt() {
+    var stage = new Stage(4, List.of("a"));
+    var keeper = new Keeper(stage.group, () -> stage.group.hosts("a").getFirst(), Keeper.PATIENCE);
+    stage.put("a", "inventory", "ann", "sword");
+    Keeper.Backup backup = keeper.backup();
+    Machine<Node> stale = stage.group.hosts("a").getLast();
+    keeper.close(backup);
+    stage.run(1);
+    var others = new ArrayList<>(stage.group.hosts());
+    others.remove(stale);
+    stage.world.network().cut(List.of(stale), others);
+    keeper.restore(backup);
+    stage.run(1);
+    Hold owner = stage.holdDeaf("a", "inventory", "ann");
+
+    var renew =
+        Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(owner.getSession()));
+    assertThat(stage.await(stage.client("a").raw(stale, renew)).getFailure().getCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(stage.raw("a", renew).hasLease()).isTrue();
+  }
+
+  @Test
+  void anOwnerIsStillToldAtOnceThatItHasBegun() {
+    Hold owner = stage.holdDeaf("a", "inventory", "ann");
+    keeper.close(keeper.backup());
+    stage.run(1);
+
+    var renew =
+        Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(owner.getSession()));
+    for (Request.Builder call : List.of(renew, Stage.write(owner, 1, "late"))) {
+      assertThat(stage.raw("a", call).getFailure().getCode()).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    }
   }
 
   @Test
