@@ -43,6 +43,10 @@ class Hosts:
         failed = response.HasField("failure")
         self.trouble = response.failure.message if failed else self.trouble
         astray = failed and response.failure.code in (wire.UNKNOWN, wire.UNAVAILABLE)
+        if response.failure.code == wire.UNAVAILABLE and not self._routes.hosts:
+            # Until there are routes, a name's other addresses are the only other hosts.
+            for link in (self._links if name else self._session_links).values():
+                link.try_next_address()
         wants_routes = response.misrouted or astray or not self._routes.hosts
         if wants_routes and (self._refreshing is None or self._refreshing.done()):
             self._refreshing = asyncio.create_task(self._refresh())

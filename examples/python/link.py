@@ -57,6 +57,8 @@ class Link:
         self._writer: asyncio.StreamWriter | None = None
         self._dialled = asyncio.Event()
         self._trouble = ""
+        self._dials = itertools.count()
+        self._one_of_several = False  # Its name had several addresses.
         self._ids = itertools.count(1)
         self._waiting: dict[int, asyncio.Future[wire.Response]] = {}
         self._slow_seconds, self._slow_until = 0.0, -math.inf
@@ -118,6 +120,11 @@ class Link:
         if answer.done():
             return answer.result()
         return failure(wire.UNKNOWN, f"{self._address} did not answer")
+
+    def try_next_address(self) -> None:
+        """Hangs up if no call is lost by that, and its name has another address."""
+        if self._running and self._writer and self._one_of_several and not self._waiting:
+            self._running.cancel()
 
     def close(self) -> None:
         for task in self._running, self._probing:
@@ -208,11 +215,14 @@ class Link:
         host = host.strip("[]")
         found = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
         trouble = OSError(f"{host} has no address")
-        for *_, (ip, *_) in found:
+        self._one_of_several = len(found) > 1
+        # Each connection starts at the next address, as the last may lead to a sick host.
+        turn = next(self._dials) % max(1, len(found))
+        for *_, (ip, number, *_) in found[turn:] + found[:turn]:
             try:
                 async with asyncio.timeout(CONNECT_SECONDS):
                     return await asyncio.open_connection(
-                        str(ip), port, ssl=self._tls, server_hostname=host if self._tls else None
+                        str(ip), number, ssl=self._tls, server_hostname=host if self._tls else None
                     )
             except OSError as error:
                 trouble = error

@@ -75,6 +75,8 @@ async def repeat(
                 raise TenureError(code, last.message, last, errand.deadline - time.monotonic())
             await asyncio.wait([errand.late_success], timeout=delay)
             backoff = min(2 * backoff, 0.5)
+            if request.activate.wait_ms:  # Zero would be the longest wait.
+                request.activate.wait_ms = max(1, round((wait_end - time.monotonic()) * 1000))
         return errand.late_success.result()
     finally:
         errand.late_success.cancel()

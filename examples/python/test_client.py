@@ -20,6 +20,7 @@ class FakeHost:
         self.origin = wire.Origin(group="prod", cluster="eu")
         self.routes = wire.Routes()
         self.silent = False
+        self.blank = False  # It has yet to join its cluster.
         self.slow: dict[str, float] = {}  # Seconds that the answer to each kind of call takes.
         self.expired: set[int] = set()
         self.calls: list[wire.Request] = []  # All but pings.
@@ -59,6 +60,8 @@ class FakeHost:
 
     def _answer(self, request: wire.Request) -> wire.Response:
         match request.WhichOneof("call"):
+            case kind if kind and self.blank:
+                return wire.Response(id=request.id, failure=wire.Failure(code=wire.UNAVAILABLE))
             case "open_session" | "renew":
                 lease = wire.Lease(session=1, ttl_ms=60_000, mint_prefix="~prod-1-", api_level=2)
                 return wire.Response(id=request.id, lease=lease)
@@ -158,6 +161,31 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         with mock.patch("socket.getaddrinfo", slowly):
             async with Tenure(self.seeds[0].replace("127.0.0.1", "eu.example")):
                 self.assertEqual(self.hosts[0].count("open_session"), 1)
+
+    async def test_one_sick_address_of_a_name_keeps_no_client_out(self) -> None:
+        sick, sound = self.hosts[:2]
+        ports = [int(host.address.partition(":")[2]) for host in (sick, sound)]
+        found = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port)) for port in ports]
+        for sick.silent, sick.blank in (True, False), (False, True):
+            with mock.patch("socket.getaddrinfo", return_value=found):
+                async with Tenure("eu.example:7400", timeout=60) as tenure:
+                    await tenure.activate("c", "p")
+            self.assertEqual(sound.count("activate"), 1)
+            sound.calls.clear()
+
+    async def test_a_wait_that_is_repeated_asks_only_for_what_is_left(self) -> None:
+        host = self.hosts[0]
+        async with Tenure(host.address) as tenure:
+            host.slow["activate"] = 3600
+            waiting = asyncio.create_task(tenure.activate("c", "p", wire.WAIT, wait=60))
+            while not host.count("activate"):
+                await asyncio.sleep(0.01)
+            await asyncio.sleep(0.5)
+            host.slow.clear()
+            host.hang_up()
+            await waiting
+        last = [call for call in host.calls if call.HasField("activate")][-1]
+        self.assertIn(last.activate.wait_ms, range(1, 59_501))
 
     async def test_a_call_goes_round_a_primary_that_is_silent(self) -> None:
         self.route_to(self.hosts[0])

@@ -213,6 +213,13 @@ final class Link implements Connection.Listener {
     keepTicking();
   }
 
+  /** Hangs up if no call is lost by that, and the next connection would go to another address. */
+  void tryNextAddress() {
+    if (connection != null && connection.isOneOfSeveral() && idle()) {
+      close("its name has other addresses");
+    }
+  }
+
   void close(String reason) {
     if (connection != null) {
       connection.closed(reason, true);

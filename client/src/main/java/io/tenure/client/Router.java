@@ -83,6 +83,13 @@ final class Router {
     return choice;
   }
 
+  /** Until there are routes, the other addresses of the seeds' names are the only other hosts. */
+  void tryNextAddresses() {
+    if (routed.isEmpty()) {
+      known.forEach(Link::tryNextAddress);
+    }
+  }
+
   Link primary(ObjectName name) {
     Link primary = routed(name);
     return primary != null && primary.healthy() ? primary : any();

@@ -73,6 +73,9 @@ final class SessionKeeper {
           if (response.hasLease()) {
             opened(response.getLease(), sentAt);
           } else {
+            if (Failures.is(response, ErrorCode.UNAVAILABLE)) {
+              context.router().tryNextAddresses();
+            }
             retry(response, this::open);
             disappoint(response.getFailure());
           }

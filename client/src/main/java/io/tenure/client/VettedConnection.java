@@ -47,6 +47,11 @@ final class VettedConnection implements Connection, Connection.Listener {
   }
 
   @Override
+  public boolean isOneOfSeveral() {
+    return socket.isOneOfSeveral();
+  }
+
+  @Override
   public void close() {
     if (!closed) {
       closed = true;

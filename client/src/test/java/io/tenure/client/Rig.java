@@ -102,6 +102,9 @@ final class Rig implements ClientPorts {
   /** Whether connections that are made from now on get nowhere. */
   boolean noNewConnections;
 
+  /** How many of the next connections lead to a host that answers only pings. */
+  int blankConnections;
+
   long sleptNanos;
 
   /** How long it takes to open or close a session. */
@@ -171,6 +174,7 @@ final class Rig implements ClientPorts {
     final String host;
     final Connection.Listener listener;
     final boolean stillborn = noNewConnections;
+    final boolean blank = blankConnections-- > 0;
 
     Socket(String host, Connection.Listener listener) {
       this.host = host;
@@ -179,10 +183,18 @@ final class Rig implements ClientPorts {
 
     @Override
     public boolean send(Request request) {
-      if (!stillborn) {
-        after(0, () -> arrive(new Sent(host, request, listener)));
+      var sent = new Sent(host, request, listener);
+      if (blank && request.getCallCase() != CallCase.CALL_NOT_SET) {
+        after(0, () -> sent.refuse(ErrorCode.UNAVAILABLE));
+      } else if (!stillborn) {
+        after(0, () -> arrive(sent));
       }
       return true;
+    }
+
+    @Override
+    public boolean isOneOfSeveral() {
+      return host.startsWith("several.");
     }
 
     @Override

@@ -4,10 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request.CallCase;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RoutesTest {
   private final Rig rig = new Rig();
+
+  @Test
+  void aNameIsDialledAgainIfItLeadsToAHostThatOpensNoSession() {
+    var named = new Rig(Options.of(List.of("several.example:1")), rig -> rig.blankConnections = 2);
+    named.pass(5_000);
+
+    assertThat(named.session).isOne();
+  }
+
+  @Test
+  void oneWithASingleAddressIsNot() {
+    var direct = new Rig(Options.of(List.of("one.example:1")), rig -> rig.blankConnections = 1);
+    direct.pass(5_000);
+
+    assertThat(direct.blankConnections).isZero();
+  }
 
   @Test
   void routesAreWatchedInEveryRackBeforeAnyHasTwoWatchers() {

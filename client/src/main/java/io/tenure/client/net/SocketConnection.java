@@ -49,6 +49,7 @@ final class SocketConnection implements Connection {
   private @Nullable Wire wire;
   private @Nullable Runnable tryNext;
   private @Nullable InetSocketAddress named;
+  private boolean oneOfSeveral;
   private boolean awaitsAnswer;
   private boolean reviewDue;
   private boolean connected;
@@ -67,6 +68,7 @@ final class SocketConnection implements Connection {
     if (closed) {
       return;
     }
+    oneOfSeveral |= !addresses.isEmpty();
     tryNext = addresses.isEmpty() ? null : () -> open(addresses, selector, tls);
     try {
       if (address == null) {
@@ -89,6 +91,11 @@ final class SocketConnection implements Connection {
     } catch (IOException failure) {
       fail(failure);
     }
+  }
+
+  @Override
+  public boolean isOneOfSeveral() {
+    return oneOfSeveral;
   }
 
   private void requireConnected(SocketChannel attempt) {

@@ -11,6 +11,11 @@ public interface Connection {
   /** The listener hears nothing more. */
   void close();
 
+  /** Whether it was made to a name with several addresses, so that the next may reach another. */
+  default boolean isOneOfSeveral() {
+    return false;
+  }
+
   /** The client's side of a connection. */
   interface Listener {
     void received(Response response);
