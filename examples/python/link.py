@@ -222,7 +222,10 @@ class Link:
             try:
                 async with asyncio.timeout(CONNECT_SECONDS):
                     return await asyncio.open_connection(
-                        str(ip), number, ssl=self._tls, server_hostname=host if self._tls else None
+                        str(ip),
+                        int(number),
+                        ssl=self._tls,
+                        server_hostname=host if self._tls else None,
                     )
             except OSError as error:
                 trouble = error
