@@ -37,7 +37,7 @@ public final class BackupService {
     ClusterRpc rpc = parts.rpc();
     IntSupplier leases =
         () -> Math.max(sessions.count(), sessions.mayHaveOwners(_ -> true) ? 1 : 0);
-    var cuts = new Cuts(ports, work, configView, servedShards, rpc, leases, tidy);
+    var cuts = new Cuts(ports, work, configView, servedShards, shards, rpc, leases, tidy);
     var musters = new Musters(ports, messenger, controller, configView, shards, servedShards, cuts);
     var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);
     var clearer = new Clearer(configView, rpc, parts.records(), rewriter);

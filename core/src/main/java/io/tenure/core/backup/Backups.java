@@ -249,8 +249,11 @@ public final class Backups {
             });
   }
 
-  /** The directory changes hands only when clusters come or go, and those it leaves forget it. */
+  /** Entries go only when they are given up, or when clusters come or go and they change hands. */
   private void requireSameKeepers(Reading reading) {
+    if (configView.group().configuration().getEra() != reading.era()) {
+      throw Cut.givenUpSince();
+    }
     var atCut = new HashMap<Integer, Integer>();
     reading.holders().forEach(holder -> atCut.putIfAbsent(holder.seat(), holder.member()));
     Set<Integer> joined = configView.joined().stream().map(Seat::getId).collect(toSet());

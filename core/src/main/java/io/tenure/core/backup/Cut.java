@@ -37,6 +37,10 @@ final class Cut {
   final WorkScheduler work;
   final Losses losses;
   final long id;
+
+  /** The configuration that it was made under; zero if a host before 0.3.1 handed it down. */
+  final long version;
+
   final long mark;
   final Async<Done> pause = new Async<>();
 
@@ -53,12 +57,19 @@ final class Cut {
    *
    * @param tidy clears a shard of the before-images that are no longer needed
    */
-  Cut(Ports ports, WorkScheduler work, Losses losses, Consumer<PrimaryHandle> tidy, long id) {
+  Cut(
+      Ports ports,
+      WorkScheduler work,
+      Losses losses,
+      Consumer<PrimaryHandle> tidy,
+      long id,
+      long version) {
     this.ports = ports;
     this.work = work;
     this.losses = losses;
     this.tidy = tidy;
     this.id = id;
+    this.version = version;
     scheduler = ports.scheduler();
     mark = ports.random().nextLong();
     markedNanos = scheduler.nowNanos();
@@ -79,6 +90,10 @@ final class Cut {
 
   static Refusal changedPrimary() {
     return broken("a shard changed its primary in the moment of the cut");
+  }
+
+  static Refusal givenUpSince() {
+    return broken("objects were given up since the cut, or restored; run this again");
   }
 
   static Refusal notKept() {

@@ -12,8 +12,10 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.CutMark;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.MusterAnswer;
 import io.tenure.core.work.WorkScheduler;
@@ -31,6 +33,7 @@ final class Cuts {
   private final WorkScheduler work;
   private final ConfigView configView;
   private final ServedShards servedShards;
+  private final Shards shards;
   private final IntSupplier sessions;
   private final Consumer<PrimaryHandle> tidy;
 
@@ -42,6 +45,7 @@ final class Cuts {
       WorkScheduler work,
       ConfigView configView,
       ServedShards servedShards,
+      Shards shards,
       ClusterRpc rpc,
       IntSupplier sessions,
       Consumer<PrimaryHandle> tidy) {
@@ -49,6 +53,7 @@ final class Cuts {
     this.work = work;
     this.configView = configView;
     this.servedShards = servedShards;
+    this.shards = shards;
     this.sessions = sessions;
     this.tidy = tidy;
     servedShards.onOpen(this::inherit);
@@ -81,7 +86,8 @@ final class Cuts {
         }
       }
       // A shard that has just come here may not have been opened yet.
-      case END -> cuts.computeIfAbsent(muster.getCut(), this::unpaused).end("the backup has ended");
+      case END ->
+          cuts.computeIfAbsent(muster.getCut(), id -> unpaused(id, 0)).end("the backup has ended");
       case UNRECOGNIZED -> throw new Refusal(ErrorCode.INVALID, "the step is of a later release");
     }
     return Async.of(answer.build());
@@ -101,7 +107,7 @@ final class Cuts {
   private Cut mark(Muster muster) {
     List<ServedShard> served = served(muster);
     requireIdle();
-    var cut = new Cut(ports, work, configView.losses(), tidy, muster.getCut());
+    var cut = new Cut(ports, work, configView.losses(), tidy, muster.getCut(), muster.getVersion());
     cuts.clear();
     cuts.put(cut.id, cut);
     served.forEach(shard -> cut.add(shard, false));
@@ -109,16 +115,16 @@ final class Cuts {
   }
 
   private void inherit(ServedShard served) {
-    long id = ShardCut.inherited(served);
-    if (id != 0) {
+    CutMark mark = ShardCut.inherited(served);
+    if (mark.getCut() != 0) {
       ports.probe().count("backup_cut_inherited");
-      cuts.computeIfAbsent(id, this::unpaused).add(served, true);
+      cuts.computeIfAbsent(mark.getCut(), id -> unpaused(id, mark.getVersion())).add(served, true);
     }
   }
 
   /** For a cut that was made elsewhere: its mark is committed only once the pause is over. */
-  private Cut unpaused(long id) {
-    var cut = new Cut(ports, work, configView.losses(), tidy, id);
+  private Cut unpaused(long id, long version) {
+    var cut = new Cut(ports, work, configView.losses(), tidy, id, version);
     cut.pause.complete(Done.DONE);
     return cut;
   }
@@ -149,22 +155,36 @@ final class Cuts {
     return all;
   }
 
-  private ShardCut of(ServedShard served, long id) {
+  private Cut kept(ServedShard served, long id) {
     Cut cut = cuts.get(id);
     if (cut == null) {
       throw Cut.notKept();
     }
-    return cut.of(served);
+    requireNothingGivenUp(served, cut);
+    return cut;
+  }
+
+  /** Damaged records are removed below the witness, and so leave no image. */
+  private void requireNothingGivenUp(ServedShard served, Cut cut) {
+    if (cut.version > 0 && shards.givenUpIn(served.primary().shard()) > cut.version) {
+      throw Cut.givenUpSince();
+    }
   }
 
   private Async<ClusterAnswer> lookUp(ServedShard served, ClusterRequest request) {
     var key = new Key(Key.Kind.HOME, request.getSubject(), request.getList(), request.getId());
-    return Async.of(of(served, request.getGenerationAtCut()).lookUp(key));
+    return Async.of(kept(served, request.getGenerationAtCut()).of(served).lookUp(key));
   }
 
   private Async<ClusterAnswer> page(ServedShard served, ClusterRequest request) {
-    return of(served, request.getCutPage().getCut())
+    Cut cut = kept(served, request.getCutPage().getCut());
+    return cut.of(served)
         .page(request.getCutPage())
-        .map(page -> ClusterAnswer.newBuilder().setCutPage(page).build());
+        .map(
+            page -> {
+              // A page is filled in several steps.
+              requireNothingGivenUp(served, cut);
+              return ClusterAnswer.newBuilder().setCutPage(page).build();
+            });
   }
 }

@@ -42,16 +42,16 @@ final class ShardCut implements ServedShard.Witness {
     markSent = inherited;
   }
 
-  /** The cut that an earlier primary left the shard keeping; zero if there is none. */
-  static long inherited(ServedShard served) {
+  /** The cut that an earlier primary left the shard keeping; a blank if there is none. */
+  static CutMark inherited(ServedShard served) {
     try {
-      return served.read(MARK, CutMark.getDefaultInstance()).getCut();
+      return served.read(MARK, CutMark.getDefaultInstance());
     } catch (Refusal damaged) {
       // The backup fails, and never the game. No replica's sound mark may outlast that.
       if (served.primary().remove(MARK).isDone()) {
         throw damaged;
       }
-      return 0;
+      return CutMark.getDefaultInstance();
     }
   }
 
@@ -59,7 +59,11 @@ final class ShardCut implements ServedShard.Witness {
   Async<Done> commitMark() {
     markSent = true;
     Async<Done> committed =
-        served.primary().mark(MARK, CutMark.newBuilder().setCut(cut.id).build().toByteString());
+        served
+            .primary()
+            .mark(
+                MARK,
+                CutMark.newBuilder().setCut(cut.id).setVersion(cut.version).build().toByteString());
     committed.whenDone(_ -> marked = true, _ -> {});
     return committed;
   }
