@@ -6,6 +6,7 @@ import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.backup.Restores;
+import io.tenure.core.record.ConfigView;
 import io.tenure.host.api.BackupRoutes;
 import io.tenure.host.api.config.ClassRoutes;
 import java.nio.file.Path;
@@ -179,7 +180,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
       long objects) {
     String unfinished = standing.backup();
     // The group is looked at once more while it is closed, under a name that cannot rewrite it.
-    String look = name + "-if-empty";
+    String look = name + ConfigView.ONLY_LOOKS;
     boolean ours = name.equals(unfinished) || look.equals(unfinished);
     if (unfinished != null && !ours && !(overwrite && selection.isAll())) {
       throw CommandFailure.refused(

@@ -30,14 +30,37 @@ public final class Inspector {
     Refusals.checkId(id);
     int table = configView.objectClass(className).getTable();
     Peek peek = Peek.newBuilder().setState(state).setPlacement(placement).build();
+    configView.requireNoRewriting();
+    int era = configView.group().configuration().getEra();
     return survey
         .ask(table, id, peek)
+        .then(sightings -> unlessRestoredSince(era, sightings))
         .then(
             sightings ->
                 sightings
                     .latest()
                     .map(latest -> Async.of(describe(table, id, peek, sightings, latest)))
                     .orElseGet(() -> explainAbsence(table, id, sightings)));
+  }
+
+  /** A restore that this host had yet to hear of may have dropped the object for a while. */
+  private Async<Survey.Sightings> unlessRestoredSince(int era, Survey.Sightings sightings) {
+    if (sightings.latest().filter(each -> each.head().getKind() == Head.Kind.HELD).isPresent()) {
+      return Async.of(sightings);
+    }
+    long version =
+        sightings.all().stream().mapToLong(each -> each.answer().getVersion()).max().orElse(0);
+    return configView
+        .group()
+        .catchUp(version)
+        .map(
+            caughtUp -> {
+              configView.requireNoRewriting();
+              if (configView.group().configuration().getEra() != era) {
+                throw Refusals.superseded();
+              }
+              return sightings;
+            });
   }
 
   private Async<ObjectInfo> explainAbsence(int table, String id, Survey.Sightings sightings) {

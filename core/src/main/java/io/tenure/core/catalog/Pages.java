@@ -118,6 +118,7 @@ public final class Pages {
   }
 
   public Sources sources(String className) {
+    configView.requireNoRewriting();
     int table = configView.objectClass(className).getTable();
     List<ListChain> chains = configView.chains(table);
     var objects = new LinkedHashMap<Integer, Source>();
@@ -298,6 +299,7 @@ public final class Pages {
   }
 
   private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest remote, Permit permit) {
+    configView.requireNoRewriting();
     PageRequest request = remote.getPage();
     Cursor cursor = cursors.remove(request.getCursor());
     if (cursor == null || cursor.served() != served) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Look-ups in this host's configuration: who keeps which records, and who kept them before. */
 public final class ConfigView {
+  /** Ends the name of a restore that has closed the group only to see whether it is empty. */
+  public static final String ONLY_LOOKS = "-if-empty";
+
   private static final int RECENT_SEATS = 16;
 
   private final Group group;
@@ -149,6 +152,15 @@ public final class ConfigView {
 
   public void requireJoined() {
     ownSeat();
+  }
+
+  /** Refuses while a restore may have dropped objects that it has yet to put back. */
+  public void requireNoRewriting() {
+    Configuration configuration = group.configuration();
+    if (configuration.hasRestore()
+        && !configuration.getRestore().getBackup().endsWith(ONLY_LOOKS)) {
+      throw Refusals.restoring();
+    }
   }
 
   /** Whether a seat, present or past, is this very cluster's. */

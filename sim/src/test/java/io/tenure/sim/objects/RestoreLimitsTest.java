@@ -7,13 +7,18 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.catalog.Pages;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.gateway.ObjectService;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.PageRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.Keeper;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -76,6 +81,29 @@ class RestoreLimitsTest {
           .isEqualTo(ErrorCode.NOT_FOUND);
       assertThat(stage.hold("b", className, "junk").contents().getVersion()).isZero();
     }
+  }
+
+  @Test
+  void whileOneIsUnfinishedNoListingOrLookUpIsAnswered() {
+    stage.put("a", "inventory", "ann", "sword");
+    Keeper.Backup backup = keeper.backup();
+    keeper.makeRoom(backup);
+    ObjectService objects = stage.group.node("b").objects();
+    var all = PageRequest.newBuilder().setEndHash(Pages.HASH_END).build();
+
+    assertThat(
+            List.<Supplier<Async<?>>>of(
+                () -> objects.inspector().show("inventory", "ann", false, false),
+                () -> objects.pages().read("inventory", 1, false, all),
+                () -> Async.of(objects.pages().sources("inventory"))))
+        .allSatisfy(
+            call ->
+                assertThatThrownBy(() -> stage.await(call.get()))
+                    .hasMessageContaining("a backup is being restored"));
+
+    keeper.restore(backup);
+    stage.run(2);
+    assertThat(stage.await(objects.pages().read("inventory", 1, false, all)).objects()).hasSize(1);
   }
 
   enum WayOut {
