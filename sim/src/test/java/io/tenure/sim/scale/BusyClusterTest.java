@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BusyClusterTest {
   private final World world = new World(1);
@@ -34,11 +33,9 @@ class BusyClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "all-late-excludes: a network that is slow for all is taken for silent hosts",
-      withExceptions = AssertionError.class)
   void norWhenEveryHostSendsLate() {
     noneIsReplaced(1, host -> host.sendLate(Duration.ofMillis(250)));
+    assertThat(world.probe("controller_elected")).isOne();
   }
 
   private static void slowDisk(Machine<Node> host) {

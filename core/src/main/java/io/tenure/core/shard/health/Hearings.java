@@ -59,12 +59,13 @@ final class Hearings {
   void callRoll() {
     Peer deposed = silentLeader != null && accused.test(silentLeader.name()) ? silentLeader : null;
     silentLeader = null;
+    Async<Done> roundTrip = prober.roundTrip();
     Async<?> heard =
         Async.all(
             quarantine.up().stream()
                 .map(Roster.Host::rack)
                 .distinct()
-                .map(rack -> hear(rack, 0))
+                .map(rack -> hear(rack, roundTrip, 0))
                 .toList());
     if (deposed != null) {
       // It may have woken during the election, but any other host would have gone for that silence.
@@ -76,7 +77,7 @@ final class Hearings {
 
   void quiet(Roster.Host host, long usualNanos) {
     if (quarantine.hasRoom(Verdict.Kind.SILENT) && openRacks.add(host.rack())) {
-      hear(host.rack(), usualNanos).always(() -> openRacks.remove(host.rack()));
+      hear(host.rack(), prober.roundTrip(), usualNanos).always(() -> openRacks.remove(host.rack()));
     }
   }
 
@@ -90,7 +91,10 @@ final class Hearings {
     if (tried.add(process)) {
       Async<Finding> finding =
           probe(
-              process, syncs, () -> BEFORE_EXCLUDING_NANOS + controller.graceNanos(process.name()));
+              process,
+              syncs,
+              prober.roundTrip(),
+              () -> BEFORE_EXCLUDING_NANOS + controller.graceNanos(process.name()));
       finding.always(
           () -> {
             tried.remove(process);
@@ -103,7 +107,11 @@ final class Hearings {
   void leaderQuiet(Peer leader, long usualNanos) {
     if (tried.add(leader)) {
       Async<Finding> finding =
-          prober.probe(leader, 0, () -> PATIENCE_NANOS + usualNanos + controller.ownGraceNanos());
+          prober.probe(
+              leader,
+              0,
+              prober.roundTrip(),
+              () -> PATIENCE_NANOS + usualNanos + controller.ownGraceNanos());
       finding.always(
           () -> {
             tried.remove(leader);
@@ -115,7 +123,7 @@ final class Hearings {
     }
   }
 
-  private Async<Done> hear(String rack, long usualNanos) {
+  private Async<Done> hear(String rack, Async<Done> roundTrip, long usualNanos) {
     List<Peer> hosts =
         quarantine.up().stream()
             .filter(host -> host.rack().equals(rack) && quarantine.well(host.peer().name()))
@@ -123,7 +131,7 @@ final class Hearings {
             .toList();
     // No grace: witnesses that are short of CPU have added theirs, and a new leader always lags.
     LongSupplier patience = () -> PATIENCE_NANOS + usualNanos;
-    return Async.all(hosts.stream().map(host -> probe(host, 0, patience)).toList())
+    return Async.all(hosts.stream().map(host -> probe(host, 0, roundTrip, patience)).toList())
         .map(
             findings -> {
               judge(
@@ -154,8 +162,9 @@ final class Hearings {
     }
   }
 
-  private Async<Finding> probe(Peer process, int syncs, LongSupplier patienceNanos) {
-    Async<Finding> finding = prober.probe(process, syncs, patienceNanos);
+  private Async<Finding> probe(
+      Peer process, int syncs, Async<Done> roundTrip, LongSupplier patienceNanos) {
+    Async<Finding> finding = prober.probe(process, syncs, roundTrip, patienceNanos);
     finding.always(
         () -> {
           if (finding.now() == Finding.GONE) {

@@ -41,6 +41,7 @@ public final class Judge {
   private final Controller controller;
   private final Roster roster;
   private final Quarantine quarantine;
+  private final Prober prober;
   private final Hearings hearings;
   private final SlowHosts slowHosts;
   private final Testimony slow;
@@ -57,7 +58,7 @@ public final class Judge {
     this.roster = roster;
     crowdedUntilNanos = now();
     var verdicts = new VerdictMachine(ports.scheduler(), controller, roster);
-    var prober = new Prober(ports.scheduler(), messenger);
+    prober = new Prober(ports.scheduler(), messenger, roster);
     quarantine = new Quarantine(ports, controller, roster, verdicts);
     slowHosts = new SlowHosts(ports, quarantine, map);
     slow = slowHosts.testimony;
@@ -114,9 +115,13 @@ public final class Judge {
     reviewSoon();
   }
 
-  /** Shards are waiting for it, and have found no substitute. */
+  /** Shards are waiting for it: they have found no substitute, or it is their primary. */
   private void hearOfStuck(Peer witness, Peer accused) {
-    stuck.add(witness.name(), accused.name(), now());
+    if (witness.name().equals(accused.name())) {
+      quarantine.setAside(accused, Verdict.Kind.SLOW_DISK, "its disk does not finish a write");
+    } else {
+      stuck.add(witness.name(), accused.name(), now());
+    }
     hearings.tryOnce(
         accused,
         1,
@@ -164,11 +169,15 @@ public final class Judge {
     return now() - crowdedUntilNanos < 0;
   }
 
-  /** The host answers the leader, at least in the end. */
+  /**
+   * The host answers the leader, at least in the end. If the network has just turned slow for all,
+   * its witnesses learn that only after a round trip.
+   */
   private void weighQuiet(String host) {
+    long patience = QUIET_FOR_NANOS + controller.graceNanos() + prober.roundTripNanos();
     if (quiet.witnesses(host).size() > 1 && stallsAgain(host)) {
       setAside(host, Verdict.Kind.STALLS, "it stands still again and again");
-    } else if (quiet.keptUpNanos(host, 1) >= QUIET_FOR_NANOS + controller.graceNanos()
+    } else if (quiet.keptUpNanos(host, 1) >= patience
         && quarantine.well(host)
         && quiet.witnesses(host).stream().allMatch(quarantine::well)) {
       String factor = quiet.commonFactor(host);

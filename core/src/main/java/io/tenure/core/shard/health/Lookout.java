@@ -10,6 +10,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostHealth;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.Verdict;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * On every host: compares its peers with each other, and tells the {@link Judge} of any that stands
  * out. So when all are late, because the cluster is busy or this host is the sick one, it says
- * nothing. Its timer runs only while a batch is unanswered.
+ * nothing, unless its own disk hangs. Its timer runs only while a batch is unanswered, or its own
+ * disk has yet to finish.
  */
 public final class Lookout {
   /** After this long a peer is complained of whatever the others do. */
@@ -124,9 +126,35 @@ public final class Lookout {
         complainedAtTick.put(timer.peer, ticks);
       }
     }
+    if (ownDisk.writingNanos() > 0) {
+      tickSoon();
+    }
+    if (ticks % TICKS_BETWEEN_REPEATS == 0 && ownDiskHangsAlone()) {
+      complaint.addStuck(Terms.member(ports.self()));
+    }
     if (complaint.getLateCount() + complaint.getStuckCount() > 0) {
       send(complaint.build());
     }
+  }
+
+  /**
+   * In a quiet cluster no other primary writes to this host, so only it can tell. Its backups were
+   * given the same entries, and most of them must have been far quicker.
+   */
+  private boolean ownDiskHangsAlone() {
+    long stuck = ownDisk.stuckNanos();
+    if (stuck < STUCK_NANOS) {
+      return false;
+    }
+    // The write that hangs may be the mark, which can begin after the backups have answered.
+    long since = ports.scheduler().nowNanos() - ownDisk.writingNanos() - Lateness.QUIET_NANOS;
+    long[] took =
+        timers.stream()
+            .mapToLong(timer -> timer.latestNanos(since))
+            .filter(n -> n > 0)
+            .sorted()
+            .toArray();
+    return took.length > 0 && Lateness.slowNanos(took[took.length / 2]) < stuck;
   }
 
   private boolean noteIfQuiet(PeerTimer timer, Usual usual, PeerComplaint.Builder into) {

@@ -14,6 +14,8 @@ final class OwnDisk {
 
   private final Scheduler scheduler;
   private LongSupplier stuckNanos = () -> 0;
+  private long lastStuckNanos;
+  private int stuckTicks;
   private long longestNanos;
   private long longestAtNanos;
   private long slowAtNanos;
@@ -31,6 +33,8 @@ final class OwnDisk {
   void tick() {
     long now = scheduler.nowNanos();
     long stuck = stuckNanos.getAsLong();
+    stuckTicks = stuck > lastStuckNanos ? stuckTicks + 1 : 0;
+    lastStuckNanos = stuck;
     if (stuck < Lateness.TICK_NANOS) {
       return;
     }
@@ -42,6 +46,18 @@ final class OwnDisk {
     if (stuck >= LABOURS_NANOS) {
       laboursUntilNanos = now + PeerTimer.REMEMBERED_NANOS;
     }
+  }
+
+  /** For how long it had been over one write at the last tick; 0 if it had none. */
+  long writingNanos() {
+    return lastStuckNanos;
+  }
+
+  /**
+   * The same without this host's own pauses, after which a write that is done may seem not to be.
+   */
+  long stuckNanos() {
+    return Math.min(lastStuckNanos, stuckTicks * Lateness.TICK_NANOS);
   }
 
   /** Its longest write of late; 0 if none outlasted a tick. */

@@ -37,6 +37,8 @@ public final class PeerTimer {
   private int workedTicks;
 
   private long nextTimedNanos;
+  private long syncedAtNanos;
+  private long syncTookNanos;
   private long laboursUntilNanos;
   private long syncingUntilNanos;
   private boolean closed;
@@ -75,6 +77,8 @@ public final class PeerTimer {
     }
     long now = scheduler.nowNanos();
     long took = now - batch.atNanos();
+    syncedAtNanos = now;
+    syncTookNanos = took;
     boolean evidence = batch.atNanos() - nextTimedNanos >= 0;
     if (evidence) {
       nextTimedNanos = batch.atNanos() + Math.max(took, Lateness.TICK_NANOS);
@@ -145,6 +149,11 @@ public final class PeerTimer {
   /** The longest that it has lately taken over any batch, or is taking. */
   long longestNanos() {
     return Math.max(timings.longest(1), quietNanos());
+  }
+
+  /** How long it is taking, or took over a batch that it has synced since then; 0 if neither. */
+  long latestNanos(long sinceNanos) {
+    return Math.max(quietNanos(), syncedAtNanos - sinceNanos >= 0 ? syncTookNanos : 0);
   }
 
   long lastTimedNanos() {
