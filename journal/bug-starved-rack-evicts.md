@@ -27,12 +27,27 @@ With stalls of 0.9 s none did. The guess was that polls were too slow. In the si
 The leases then lasted, but in 19 seeds of 20 writes failed half a minute after the loss. The leader's dead rack-mate was marked down only 20 to 55 s after the election: a leader left its own pauses out of every silence,
 and a starved one is nearly always paused. It now leaves out the longest, and the others only until it has read some host's beat again. That takes 7 to 9 s.
 
-**Still open.** At those stalls a write takes several seconds. Of 400 that were sent 30 s after the loss 13 outlasted their 15 s, and of 400 a minute later 2 did. The owner then loses that object.
-[Countersigning beside the commit](bug-stalling-hosts-save-nothing.md) made that rarer, and did not end it: of 90 seeds with 40 saves each, 6 had such a save before and 3 after.
-In 3 more, before and after, the whole session ended, between 47 and 156 s after the loss, and its owners were evicted. Why was not traced.
+**Replacing the dead voters.** [Countersigning beside the commit](bug-stalling-hosts-save-nothing.md) left sessions that ended, and saves that outlasted their 15 s, up to minutes after the loss.
+All the late ones that were traced fell in the seconds in which the leader changed its voters. A starved leader gets to that late, which hid the link.
+
+- It added a successor before it removed a dead voter. Six voters need four, and two were dead, so every renewal and save needed the newcomer, which took about 5 s to get the log. One of five whose host is down now goes first.
+  Doing so for one whose host is up was dropped: that host is then a spare, and with a hung disk it could be chosen as its own successor for ever.
+- Voters that are asked to countersign during a change differ on who votes. The host asked again only once the dead ones had timed out, and by then its patience was over. It now asks again as soon as two answers differ.
+
+Neither needs starved hosts: a slow copy of the log, or a voter that is 200 ms behind, will do.
+
+| Of 300 seeds, with 40 saves each from 30 s after the loss | Sessions end | A save outlasts 15 s |
+|---|---|---|
+| Before | 7 | 13 |
+| The first change, for two dead voters | 0 | 12 |
+| Both | 0 | 6 |
+
+**Still open.** In those six it was the first save, or the first two. At these stalls the election, marking the rack down and starting new terms take half a minute or more, and a save that is sent meanwhile can outlast its 15 s. Its owner then loses that object.
 
 **Tried.** The election takes 6 to 19 s, as voters stand on stale pre-votes against the one that they have just backed. Ignoring pre-votes for a while after voting made that 6 to 12 s in twelve seeds. It was not kept: it changes every election under load, and the writes that fail a minute later have another cause.
 
 **Cost.** A renewal sends each voter one more message, shared among all that come within 5 ms. A session expires about 0.1 s later. In a starved cluster more renewals come from the voters, and so without `wanted`.
+While a dead voter is replaced there are four for a moment, not six. While voters differ, each round of countersigns is repeated every 50 ms.
 
-**Tests.** `StarvedHostsTest.soItDoesWhateverTheTiming`, and in `SessionsTest` those that name the voters. `leasesOutlastThatWithTheLongestStallsToo` has the seeds that failed before the last two changes. `andWithTheLongestStallsThatArePromised`, which also writes, is expected to fail, at present by seed 4's session. It accepts only those two failures, and makes its other checks on every seed.
+**Tests.** `StarvedHostsTest.soItDoesWhateverTheTiming`, and in `SessionsTest` those that name the voters. `leasesOutlastThatWithTheLongestStallsToo` has the seeds that failed with longer stalls.
+`VoterReplacementTest` has each of the last two causes alone, and `andWithTheLongestStallsThatArePromised` now passes with nothing excused. `soDoSavesThatAreSentAsTheRackIsLost` is expected to fail.

@@ -91,7 +91,10 @@ public final class Countersigns {
     ask(round, scheduler.nowNanos());
   }
 
-  /** Voters disagree for a moment when one is replaced or restarts. */
+  /**
+   * Voters disagree for a moment when one is replaced or restarts. They are then asked again
+   * without waiting for the rest, since a silent one would use up all the time.
+   */
   private void ask(Async<Done> round, long beganNanos) {
     Runnable signed =
         () -> {
@@ -99,27 +102,38 @@ public final class Countersigns {
           lastSigned = true;
           round.complete(Done.DONE);
         };
+    var again = new Async<Done>();
+    again.always(() -> scheduler.after(RETRY_NANOS, () -> askUnlessDone(round, beganNanos)));
+    Runnable againIfInTime =
+        () -> {
+          long patience = Timings.OWNER_PATIENCE_NANOS + controller.graceNanos();
+          if (!round.isDone() && scheduler.nowNanos() - beganNanos < patience) {
+            again.complete(Done.DONE);
+          }
+        };
     controller
         .electorate()
         .poll(
             CountersignRequest.getDefaultInstance(),
             Countersign.class,
             Countersign::getView,
-            majority -> signed.run())
+            majority -> signed.run(),
+            againIfInTime)
         .always(
             () -> {
-              if (round.isDone()) {
-                return;
-              }
-              long patience = Timings.OWNER_PATIENCE_NANOS + controller.graceNanos();
-              if (scheduler.nowNanos() - beganNanos < patience) {
-                scheduler.after(RETRY_NANOS, () -> ask(round, beganNanos));
-              } else {
+              againIfInTime.run();
+              if (!round.isDone() && !again.isDone()) {
                 lastSigned = false;
                 round.refuse(
                     unavailable("most of the controller's voters do not vouch for this host"));
               }
             });
+  }
+
+  private void askUnlessDone(Async<Done> round, long beganNanos) {
+    if (!round.isDone()) {
+      ask(round, beganNanos);
+    }
   }
 
   private Countersign sign(Peer from) {

@@ -153,6 +153,19 @@ public final class Electorate {
       Class<A> answerType,
       Function<A, VoterView> viewOf,
       Consumer<Majority<A>> onMajority) {
+    return poll(question, answerType, viewOf, onMajority, () -> {});
+  }
+
+  /**
+   * @param onDiscord run at each answer once two differ on who votes, so that this poll may find no
+   *     majority where another would
+   */
+  <A extends Message> Async<Done> poll(
+      Message question,
+      Class<A> answerType,
+      Function<A, VoterView> viewOf,
+      Consumer<Majority<A>> onMajority,
+      Runnable onDiscord) {
     var alike = new HashMap<VoterView, Map<Long, A>>();
     Function<A, Async<Done>> count =
         answer -> {
@@ -162,6 +175,9 @@ public final class Electorate {
           bySerial.put(view.getSerial(), answer);
           if (bySerial.size() >= majorityOf(view.getVotersCount())) {
             onMajority.accept(new Majority<>(shared, List.copyOf(bySerial.values())));
+          }
+          if (alike.size() > 1) {
+            onDiscord.run();
           }
           return Async.DONE;
         };

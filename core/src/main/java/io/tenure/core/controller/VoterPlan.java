@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A silent voter goes only after its successor has come: it may just be cut off, and among two
  * voters one lost disk stops the cluster. One that is gone for certain goes first, since it adds
- * nothing but a larger quorum.
+ * nothing but a larger quorum. So does one of five whose host is down: six need four, and with two
+ * down nothing could be saved or renewed until the newcomer had the log.
  */
 final class VoterPlan {
   sealed interface Step {}
@@ -86,7 +87,9 @@ final class VoterPlan {
     }
     List<Voter> defunct = with(Health.DEFUNCT);
     if (!defunct.isEmpty()) {
-      if (voters.size() <= wanted && !spares.isEmpty()) {
+      // One whose host is up would be a spare again, and might be chosen to succeed itself.
+      boolean goesFirst = voters.size() == 5 && !isUp(defunct.getFirst());
+      if (voters.size() <= wanted && !spares.isEmpty() && !goesFirst) {
         return add(spares);
       }
       return voters.size() > Math.min(wanted, 3) ? new Remove(defunct.getFirst()) : new Stay();
@@ -174,6 +177,10 @@ final class VoterPlan {
           }
         });
     return FailureDomains.crowding(holders, (wanted + 1) / 2);
+  }
+
+  private boolean isUp(Voter voter) {
+    return hosts.stream().anyMatch(host -> host.up() && host.peer().name().equals(voter.name()));
   }
 
   private List<Voter> with(Health health) {

@@ -49,6 +49,22 @@ class VoterPlanTest {
   }
 
   @Test
+  void butOneOfFiveGoesFirstSoThatNoQuorumNeedsANewcomer() {
+    cluster("a1 b1 c1 d1 d2 b2 c2", LEADING, ANSWERING, ANSWERING, DEFUNCT, DEFUNCT);
+    hosts =
+        hosts.stream()
+            .map(host -> new Roster.Host(host.peer(), host.tags(), !host.rack().startsWith("d")))
+            .toList();
+    assertThat(steps()).containsExactly("-d1", "+b2", "-d2", "+c2");
+  }
+
+  @Test
+  void unlessItsHostIsUpAndMightSucceedItself() {
+    cluster("a1 b1 c1 d1 e1 a2", LEADING, ANSWERING, ANSWERING, ANSWERING, DEFUNCT);
+    assertThat(steps()).startsWith("+a2", "-e1");
+  }
+
+  @Test
   void withNoSuccessorItStaysOneOfThree() {
     cluster("a1 b1 c1", LEADING, ANSWERING, DEFUNCT);
     assertThat(steps()).isEmpty();

@@ -6,10 +6,9 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ShardBatch;
-import io.tenure.protocol.wire.ErrorCode;
-import io.tenure.sim.group.BrokenInvariant;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -17,7 +16,6 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -86,44 +84,28 @@ class StarvedHostsTest {
   }
 
   private void loseTheLeadersRackWhileStarved(long longestMillis) {
-    assertThat(failedSavesWithoutTheLeadersRack(longestMillis)).isEmpty();
-  }
-
-  /** Returns those that ran out of time or outlasted their session, and checks all else. */
-  private List<ErrorCode> failedSavesWithoutTheLeadersRack(long longestMillis) {
     int lost = keepLeasesWithoutTheLeadersRack(longestMillis);
-    var failed = new ArrayList<ErrorCode>();
-    for (Holding holding : held) {
-      try {
-        world.await(game.write(holding, "after"));
-      } catch (Refusal refusal) {
-        failed.add(refusal.code());
-      }
-    }
-    assertThat(failed).isSubsetOf(ErrorCode.UNKNOWN, ErrorCode.SESSION_EXPIRED);
+    held.forEach(holding -> world.await(game.write(holding, "after")));
     assertThat(world.probe("controller_host_down")).isEqualTo(lost);
     assertThat(world.probe("shard_host_blamed")).isLessThanOrEqualTo(lost);
-    try {
-      group.check("use");
-    } catch (BrokenInvariant broken) {
-      if (!broken.name().equals("NO_EVICTION") || !failed.contains(ErrorCode.SESSION_EXPIRED)) {
-        throw broken;
-      }
-    }
-    return failed;
+    group.check("use");
   }
 
-  /** Returns how many hosts were lost. */
   private int keepLeasesWithoutTheLeadersRack(long longestMillis) {
+    int lost = loseTheLeadersRack(longestMillis);
+    play(30);
+    assertThat(held).allMatch(Holding::isOwned);
+    return lost;
+  }
+
+  /** Starves every host first. Returns how many were lost. */
+  private int loseTheLeadersRack(long longestMillis) {
     String rack = group.tags(leader()).get("rack");
     List<Machine<Node>> lost =
         group.hosts().stream().filter(host -> group.tags(host).get("rack").equals(rack)).toList();
     group.hosts().forEach(host -> starve(host, longestMillis));
     play(10);
     lost.forEach(Machine::powerOff);
-    play(30);
-
-    assertThat(held).allMatch(Holding::isOwned);
     return lost.size();
   }
 
@@ -146,18 +128,20 @@ class StarvedHostsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "starved-rack-evicts: with stalls of over a second, a write or a renewal is too late",
-      withExceptions = TimeoutException.class)
-  void andWithTheLongestStallsThatArePromised() throws TimeoutException {
-    var failed = new ArrayList<ErrorCode>();
+  void andWithTheLongestStallsThatArePromised() {
     for (long seed = 1; seed <= 20; seed++) {
       found(seed);
-      failed.addAll(failedSavesWithoutTheLeadersRack(1_400));
+      loseTheLeadersRackWhileStarved(1_400);
     }
-    if (!failed.isEmpty()) {
-      throw new TimeoutException("saves failed: " + failed);
-    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "starved-rack-evicts: with stalls of over a second, failing over outlasts a write",
+      withExceptions = Refusal.class)
+  void soDoSavesThatAreSentAsTheRackIsLost() {
+    loseTheLeadersRack(1_400);
+    world.await(Async.all(held.stream().map(each -> game.write(each, "during")).toList()));
   }
 
   @Test
