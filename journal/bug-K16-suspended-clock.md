@@ -16,3 +16,4 @@ suspension: it also waits leases out, so a wall clock that was set ahead would m
 **Cost.** `isOwned()`, and each look at a host's clock, read one more clock.
 
 **Tests.** `LeaseTest.aLeaseRunsOutWhileTheMachineIsSuspended`, `SleepWatchTest`, `LoopTest.theTimeForWhichTheMachineWasSuspendedHasPassed`, and one in `test_client.py`. No real machine was suspended, and nothing was run off Linux.
+What is left is [open](bug-frozen-clocks.md).

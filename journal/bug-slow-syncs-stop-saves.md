@@ -45,3 +45,4 @@ Doing this for quiet peers alone still left a `slow` verdict in 2 runs of 12.
 A primary whose own disk is slow is a lenient witness for as long, and up to 5 s more towards a peer that is syncing.
 
 **Test.** `SlowReplicasTest.savesGoOnThoughEverySyncTakesOverASecond` and `norIsAnyHostSetAsideForADiskAsSlowAsTheRest`.
+`SlowDiskCostTest` pins what is left: a lone save on three hosts waits for 4.2 mean sync times, where the same run on 0.3.0 gives 1.6.

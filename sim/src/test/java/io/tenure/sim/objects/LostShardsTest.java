@@ -20,8 +20,10 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -40,6 +42,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three of cluster a's nine hosts come back with empty disks, and had every copy of a shard. */
 class LostShardsTest {
@@ -285,13 +288,47 @@ class LostShardsTest {
 
   @Test
   void soDoThoseWhoseClocksStoodStill() {
+    assertCutOffHostsStopSaving(this::freeze);
+  }
+
+  @Test
+  void hostsThatAreCutFromTheirControllerStopGranting() {
+    assertCutOffHostsStopGranting(_ -> world.runFor(Duration.ofSeconds(20)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "frozen-clocks: a grant rests on the host's lease, and is not countersigned",
+      withExceptions = AssertionError.class)
+  void andSoDoThoseWhoseClocksStoodStill() {
+    assertCutOffHostsStopGranting(this::freeze);
+  }
+
+  private void freeze(List<Machine<Node>> hosts) {
     Duration giveUpWaits = Duration.ofSeconds(80);
-    assertCutOffHostsStopSaving(
-        cutOff -> {
-          cutOff.forEach(Machine::pause);
-          world.runFor(giveUpWaits);
-          cutOff.forEach(host -> host.resumeUnaware(giveUpWaits));
-        });
+    hosts.forEach(Machine::pause);
+    world.runFor(giveUpWaits);
+    hosts.forEach(host -> host.resumeUnaware(giveUpWaits));
+  }
+
+  private void assertCutOffHostsStopGranting(Consumer<List<Machine<Node>>> meanwhile) {
+    found(INVENTORY, "a");
+    String id = idIn(victim, "p");
+    put("a", "inventory", id, "sword");
+    var claim =
+        Activate.newBuilder()
+            .setClassName("inventory")
+            .setId(id)
+            .setSession(world.await(client("a").session()))
+            .setRequest(1_000);
+    List<Machine<Node>> cutOff = side(true);
+    world.network().cut(cutOff, side(false));
+
+    meanwhile.accept(cutOff);
+
+    Response answer =
+        world.await(client("a").raw(cutOff.getFirst(), Request.newBuilder().setActivate(claim)));
+    assertThat(answer.hasGrant()).isFalse();
   }
 
   /** The voters answered a moment ago, so they are asked only beside the write. */
