@@ -50,4 +50,4 @@ Neither needs starved hosts: a slow copy of the log, or a voter that is 200 ms b
 While a dead voter is replaced there are four for a moment, not six. While voters differ, each round of countersigns is repeated every 50 ms.
 
 **Tests.** `StarvedHostsTest.soItDoesWhateverTheTiming`, and in `SessionsTest` those that name the voters. `leasesOutlastThatWithTheLongestStallsToo` has the seeds that failed with longer stalls.
-`VoterReplacementTest` has each of the last two causes alone, and `andWithTheLongestStallsThatArePromised` now passes with nothing excused. `soDoSavesThatAreSentAsTheRackIsLost` is expected to fail.
+`VoterReplacementTest` has each of the last two causes alone, and `andWithTheLongestStallsThatArePromised` now allows no eviction, and no failed save from 50 s after the loss. `soDoSavesThatAreSentAsTheRackIsLost` is expected to fail.

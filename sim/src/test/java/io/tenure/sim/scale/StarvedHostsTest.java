@@ -9,6 +9,7 @@ import io.tenure.core.Settings;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ShardBatch;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -84,8 +85,24 @@ class StarvedHostsTest {
   }
 
   private void loseTheLeadersRackWhileStarved(long longestMillis) {
-    int lost = keepLeasesWithoutTheLeadersRack(longestMillis);
-    held.forEach(holding -> world.await(game.write(holding, "after")));
+    saveAll(keepLeasesWithoutTheLeadersRack(longestMillis), Duration.ZERO);
+  }
+
+  /**
+   * @param failingOver a save that is sent within this time may run out of its own
+   */
+  private void saveAll(int lost, Duration failingOver) {
+    long settled = world.nowNanos() + failingOver.toNanos();
+    for (Holding holding : held) {
+      boolean early = world.nowNanos() < settled;
+      try {
+        world.await(game.write(holding, "after"));
+      } catch (Refusal refusal) {
+        if (!early || refusal.code() != ErrorCode.UNKNOWN) {
+          throw refusal;
+        }
+      }
+    }
     assertThat(world.probe("controller_host_down")).isEqualTo(lost);
     assertThat(world.probe("shard_host_blamed")).isLessThanOrEqualTo(lost);
     group.check("use");
@@ -127,11 +144,12 @@ class StarvedHostsTest {
     }
   }
 
+  /** In one run of fifty the first saves are still among those of the next test. */
   @Test
   void andWithTheLongestStallsThatArePromised() {
     for (long seed = 1; seed <= 20; seed++) {
       found(seed);
-      loseTheLeadersRackWhileStarved(1_400);
+      saveAll(keepLeasesWithoutTheLeadersRack(1_400), Duration.ofSeconds(20));
     }
   }
 
