@@ -32,13 +32,7 @@ class HungDiskTest {
 
   @Test
   void itsShardGetsAnotherPrimary() {
-    primary.disk().latency(Duration.ofSeconds(20));
-    long began = stage.world.nowNanos();
-
-    save();
-
-    assertThat(Duration.ofNanos(stage.world.nowNanos() - began)).isLessThan(Duration.ofSeconds(10));
-    stage.group.check("a");
+    assertSavedThoughItsDiskHangs();
   }
 
   @Test
@@ -48,7 +42,7 @@ class HungDiskTest {
     stage.run(30);
     assertThat(primary.get().controller().leading()).isTrue();
 
-    itsShardGetsAnotherPrimary();
+    assertSavedThoughItsDiskHangs();
   }
 
   @Test
@@ -73,6 +67,16 @@ class HungDiskTest {
     stage.run(30);
 
     assertThat(confessions).isEmpty();
+  }
+
+  private void assertSavedThoughItsDiskHangs() {
+    primary.disk().latency(Duration.ofSeconds(20));
+    long began = stage.world.nowNanos();
+
+    save();
+
+    assertThat(Duration.ofNanos(stage.world.nowNanos() - began)).isLessThan(Duration.ofSeconds(10));
+    stage.group.check("a");
   }
 
   private void settle(int hosts) {
