@@ -10,7 +10,7 @@ A restart learnt of a commit only from its replica's next frame, so an idle shar
 **Fix.** The [ledger](bug-unnoticed-ruin-loses-shard.md) already notes within a second each commit that no frame has carried, but replay heeded that only for a replica with a ruined entry. It now does for all.
 
 **A first attempt** had an idle replica write its metadata again. It was left out because owners then lost their leases in `StarvedHostsTest.leasesOutlastThatWithTheLongestStallsToo`.
-That was [a bug of its own](bug-starved-rack-evicts.md), which any shift in timing can show. The frame was never needed.
+On later code that case passed 80 seeds with the frame and without, so it was most likely [a bug of its own](bug-starved-rack-evicts.md), shown by a shift in timing. The frame was never needed.
 
 **What is left.** Take two runs that lose power just after the two returning members have synced [the word](bug-rebuild-revives-dropped-write.md) for a write. In one the third had synced it too, and the write was acknowledged.
 In the other it had not, and would drop the write in a rebuild, so it must not be shown. The two disks are the same in both. Only a third sync in a row before each acknowledgement would tell them apart.
