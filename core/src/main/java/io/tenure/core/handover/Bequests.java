@@ -82,8 +82,14 @@ public final class Bequests {
 
   /** Gives the ids that are left. The present holder has each of the others, or a later record. */
   Async<Set<String>> bequeathAll(ServedShard served, List<Scanned> lot, Duty duty) {
-    // A rebuilt holder has only candidates, which the heir must look into one by one.
-    if (Rebuilds.of(configView.group().configuration(), duty.member()) != null) {
+    // A rebuilt holder has only candidates, which the heir must look into one by one. So it must
+    // where standbys would answer for a shard that was given up.
+    if (Rebuilds.of(configView.group().configuration(), duty.member()) != null
+        || (!duty.alone()
+            && configView
+                .losses()
+                .gone()
+                .forgotShard(duty.member(), served.table(), served.index()))) {
       return Async.of(lot.stream().map(each -> each.key().id()).collect(Collectors.toSet()));
     }
     KeeperList to = current(served.table(), duty.subject());

@@ -19,6 +19,7 @@ import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
+import io.tenure.protocol.Ids;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -150,7 +151,8 @@ public final class Chores {
     KeeperList list = ConfigView.list(configView.chain(duty.table(), duty.subject()), duty.index());
     return duty.role() == Duty.Role.STAND_IN
         && list != null
-        && configView.losses().isWrittenOff(duty.table(), list, key.id());
+        && configView.losses().isWrittenOff(duty.table(), list, key.id())
+        && !configView.losses().gone().isStillRead(duty.table(), list, Ids.hash(key.id()));
   }
 
   /** Must be done before any record of the key's list is removed. */

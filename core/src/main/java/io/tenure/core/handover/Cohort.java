@@ -20,14 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Cohort {
   /** What a cohort's duties share. */
-  record Kind(int table, int member, List<Integer> readFrom, boolean partial, boolean alone) {
+  record Kind(int table, int member, List<Integer> readFrom, boolean partial) {
     static Kind of(Duty duty) {
-      return new Kind(
-          duty.table(),
-          duty.member(),
-          duty.readFrom(),
-          duty.partial(),
-          duty.partial() && duty.alone());
+      return new Kind(duty.table(), duty.member(), duty.readFrom(), duty.partial());
     }
   }
 
@@ -102,9 +97,9 @@ final class Cohort {
         && (kind.partial() || !isGivenUp(configView, shard));
   }
 
-  /** False of a shard that was given up, unless it has kept records that are nowhere else. */
+  /** False of a shard that was given up, unless it is a class's and has kept its other records. */
   boolean passesOn(ConfigView configView, ShardId shard) {
-    return (kind.alone() && kind.table() != ShardId.DIRECTORY)
+    return kind.table() != ShardId.DIRECTORY
         ? !configView.losses().gone().emptiedShard(kind.member(), kind.table(), shard.index())
         : !isGivenUp(configView, shard);
   }

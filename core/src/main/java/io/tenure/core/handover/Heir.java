@@ -9,7 +9,9 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
+import io.tenure.core.record.Losses;
 import io.tenure.core.record.RecordBatch;
+import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
@@ -184,14 +186,14 @@ public final class Heir implements SeatRecords.Inheritance {
       return configView.losses().isWrittenOff(record.served().table(), list, record.id());
     }
 
-    /** Whether its only member has lost just some records, and may have this one. */
+    /** Whether enough of its members have lost just some records, and may have this one. */
     private boolean isStillRead(KeeperList list) {
       return unfinished.contains(list)
           && !without.contains(list.getHolderSince())
           && configView
               .losses()
               .gone()
-              .keepsTheRest(record.served().table(), list, Ids.hash(record.id()));
+              .isStillRead(record.served().table(), list, Ids.hash(record.id()));
     }
 
     /**
@@ -229,6 +231,7 @@ public final class Heir implements SeatRecords.Inheritance {
               .setOutwaited(leftNanos == 0)
               .setWillVerify(!rebuildsSince(holder.getId()).isEmpty());
       return rpc.ask(holder.getId(), request().setRecall(recall))
+          .map(answer -> unlessForgotten(list, holder.getId(), answer))
           .handle(
               answer -> {
                 without.add(list.getHolderSince());
@@ -244,22 +247,56 @@ public final class Heir implements SeatRecords.Inheritance {
                 if (leftNanos > 0) {
                   throw rpc.seemsDark(holder.getId()) ? outwaiting(holder, leftNanos) : refusal;
                 }
+                if (isWrittenOff(list) && keepsTheRest(holder)) {
+                  throw Refusals.unavailable(
+                      "the object waits for its retired home, as a standby is gone: "
+                          + refusal.reason());
+                }
                 return readStandbys(list, recall.build());
               });
     }
 
+    private boolean keepsTheRest(Seat holder) {
+      return configView
+          .losses()
+          .gone()
+          .keepsTheRest(holder.getId(), record.served().table(), Ids.hash(record.id()));
+    }
+
+    /** Whether the member lacks the record, and may have given it up as damaged. */
+    private boolean mayHaveForgotten(KeeperList list, int member, ClusterAnswer answer) {
+      return answer.getHead().getKind() == Head.Kind.NONE
+          && configView.losses().abstains(member, record.served().table(), list, record.id());
+    }
+
+    /** Unless the list is written off, its other members may still have such a record. */
+    private ClusterAnswer unlessForgotten(KeeperList list, int member, ClusterAnswer answer) {
+      if (mayHaveForgotten(list, member, answer) && !isWrittenOff(list)) {
+        throw Losses.forgotten();
+      }
+      return answer;
+    }
+
     private Async<ClusterAnswer> readStandbys(KeeperList list, Recall recall) {
       probe.count("handover_from_standbys");
+      List<Integer> standbys = ConfigView.standbys(list);
       List<Async<ClusterAnswer>> copies =
-          ConfigView.standbys(list).stream()
+          standbys.stream()
               .map(
                   standby ->
                       rpc.ask(standby, request().setRecallCopy(recall))
+                          .map(answer -> unlessForgotten(list, standby, answer))
                           .map(record.permit(Memory.Use.ARRIVING)::keep))
               .toList();
       return Async.all(copies)
           .handle(
               answers -> {
+                for (int at = 0; at < answers.size(); at++) {
+                  if (mayHaveForgotten(list, standbys.get(at), answers.get(at))) {
+                    // The other's copy may be older.
+                    return Async.of(answers.get(at));
+                  }
+                }
                 answers.forEach(a -> finishedBelow = Math.max(finishedBelow, a.getFinishedBelow()));
                 return Async.of(
                     Collections.max(

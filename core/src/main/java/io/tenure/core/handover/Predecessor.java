@@ -23,6 +23,7 @@ import io.tenure.core.wire.Recall;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.Permit;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.IfOwned;
 
 /** This cluster as a member of a superseded list, answering the {@link Heir}. */
@@ -135,7 +136,14 @@ public final class Predecessor {
     if (list == null || ConfigView.current(chain).getIndex() != request.getList()) {
       throw Refusals.superseded();
     }
-    configView.losses().requireMemory(request.getToSeat(), list, served);
+    // A member that has given up only damaged records hands the rest over, once no owner is left.
+    if (!recall.getOutwaited()
+        || !configView
+            .losses()
+            .gone()
+            .keepsTheRest(request.getToSeat(), served.table(), Ids.hash(request.getId()))) {
+      configView.losses().requireMemory(request.getToSeat(), list, served);
+    }
     return list;
   }
 

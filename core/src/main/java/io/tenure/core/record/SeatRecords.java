@@ -316,7 +316,8 @@ public final class SeatRecords {
   private boolean isStillAsked(ServedShard served, int seat, String id) {
     KeeperList list = ConfigView.lastOfHolder(configView.chain(served.table(), seat), 0);
     return list != null
-        && configView.losses().gone().keepsTheRest(served.table(), list, Ids.hash(id));
+        && list.getMembersCount() == 1
+        && configView.losses().gone().keepsTheRest(seat, served.table(), Ids.hash(id));
   }
 
   /** For a holder that has been superseded: the record just as it lies here. */

@@ -60,13 +60,19 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
   }
 
   /**
-   * Whether the list's only member still has the name's record, unless that was a damaged one. With
-   * nobody else to ask, it is read even though the list is written off for the name.
+   * Whether a class's list can be read for the name, even if it is written off: its holder, or each
+   * of its standbys, has lost at most damaged records. Only what they lack is then lost.
    */
-  public boolean keepsTheRest(int table, KeeperList list, long hash) {
-    int member = list.getMembers(0);
+  public boolean isStillRead(int table, KeeperList list, long hash) {
+    List<Integer> standbys = list.getMembersList().subList(1, list.getMembersCount());
+    return keepsTheRest(list.getMembers(0), table, hash)
+        || (!standbys.isEmpty()
+            && standbys.stream().allMatch(each -> keepsTheRest(each, table, hash)));
+  }
+
+  /** Whether the member still has what it had of an object, unless that was a damaged record. */
+  public boolean keepsTheRest(int member, int table, long hash) {
     return table != ChainId.DIRECTORY
-        && list.getMembersCount() == 1
         && !isAbandoned(member)
         && !anyLoss(
             member,

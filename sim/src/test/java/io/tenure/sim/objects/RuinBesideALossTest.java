@@ -1,0 +1,147 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.record.Key;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** One keeper of a protected class gives up a damaged record, and another is lost as well. */
+class RuinBesideALossTest {
+  private static final String ID = Forgetting.idIn(Forgetting.ESCROW, 0, "unlucky");
+  private static final List<String> OTHERS =
+      IntStream.range(0, 6)
+          .mapToObj(n -> Forgetting.idIn(Forgetting.ESCROW, 0, "p" + n + "-"))
+          .toList();
+
+  private final Stage stage = Stage.of("a", "b", "c", "d");
+  private final String staying = stage.keepers("a", "escrow").get(1);
+  private final String leaving = stage.keepers("a", "escrow").get(2);
+
+  @AfterEach
+  void noPromiseIsBroken() {
+    stage.group.check();
+  }
+
+  @Test
+  void theHoldersOtherObjectsOutliveAStandbyThatWasAbandoned() {
+    saveAndLoseAStandby();
+    stage.abandon(staying, leaving);
+
+    giveUp("a");
+
+    assertThatOnlyTheRecordIsLost();
+  }
+
+  @Test
+  void orOneThatIsAbandonedLater() {
+    saveAndLoseAStandby();
+    giveUp("a");
+
+    stage.abandon(staying, leaving);
+
+    assertThatOnlyTheRecordIsLost();
+  }
+
+  @Test
+  void andAreGrantedWhileThatIsOnlyDark() {
+    saveAndLoseAStandby();
+
+    giveUp("a");
+
+    assertThat(OTHERS).map(this::shown).containsOnly("kept");
+    assertThat(shown(ID)).isEqualTo("UNAVAILABLE");
+  }
+
+  @Test
+  void theyOutliveAStandbysGivingUpADamagedRecordToo() {
+    save();
+    ruin("a", Key.Kind.HOME);
+    ruin(leaving, Key.Kind.COPY);
+    new Forgetting(stage).stallSweeps();
+    giveUp(leaving);
+
+    giveUp("a");
+
+    assertThat(OTHERS).map(this::shown).containsOnly("kept");
+    assertThat(shown(ID)).isEqualTo("LOST");
+  }
+
+  @Test
+  void anOwnerHasStoppedBeforeItsObjectIsGrantedFromTheHolder() {
+    saveAndLoseAStandby();
+    stage.abandon(staying, leaving);
+    var held = stage.hold("a", "escrow", OTHERS.getFirst());
+    stage.await(stage.client("a").write(held, "latest"));
+    stage.group.isolate(List.<Machine<?>>of(stage.client("a").machine()));
+
+    stage.await(stage.group.node("a").giveUps().giveUp(null, "", "test", false));
+
+    assertThat(shown(held.id())).isEqualTo("latest");
+    assertThat(held.isOwned()).isFalse();
+  }
+
+  @Test
+  void aStandbysOtherCopiesOutliveTheirHolder() {
+    save();
+    ruin(leaving, Key.Kind.COPY);
+    SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
+    stage.darken("a");
+    stage.retire(staying, "a", staying);
+    giveUp(leaving);
+    stage.abandon(staying, "a");
+    stalled.heal();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+
+    assertThatOnlyTheRecordIsLost();
+  }
+
+  private void save() {
+    OTHERS.forEach(id -> stage.put("a", "escrow", id, "kept"));
+    stage.put("a", "escrow", ID, "gone");
+    stage.run(2);
+  }
+
+  /** The records do not reach the standby that takes its place. */
+  private void saveAndLoseAStandby() {
+    save();
+    ruin("a", Key.Kind.HOME);
+    stage.darken(leaving);
+    stage.retire(staying, leaving, staying);
+    stage.run(10);
+  }
+
+  private void ruin(String cluster, Key.Kind kind) {
+    ByteString key =
+        stage.records(cluster).stream()
+            .filter(each -> each.kind() == kind && each.id().equals(ID))
+            .findAny()
+            .orElseThrow()
+            .bytes();
+    stage.group.hosts(cluster).forEach(host -> host.disk().corrupt(key));
+    stage.run(90);
+  }
+
+  private void giveUp(String cluster) {
+    stage.await(
+        stage.group.persist(
+            () -> stage.group.node(cluster).giveUps().giveUp(null, "", "test", false)));
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+  }
+
+  /** Nothing is claimed until the handover is over, so the sweep alone must have saved them. */
+  private void assertThatOnlyTheRecordIsLost() {
+    GoneKeepersTest.assertHandedOver(stage, staying);
+    assertThat(OTHERS).map(this::shown).containsOnly("kept");
+    assertThat(shown(ID)).isEqualTo("LOST");
+  }
+
+  private String shown(String id) {
+    return stage.shown(staying, "escrow", id);
+  }
+}
