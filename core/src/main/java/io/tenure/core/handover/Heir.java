@@ -9,6 +9,7 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
+import io.tenure.core.record.Key;
 import io.tenure.core.record.Losses;
 import io.tenure.core.record.RecordBatch;
 import io.tenure.core.record.Refusals;
@@ -19,6 +20,7 @@ import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
@@ -183,7 +185,26 @@ public final class Heir implements SeatRecords.Inheritance {
     }
 
     private boolean isWrittenOff(KeeperList list) {
-      return configView.losses().isWrittenOff(record.served().table(), list, record.id());
+      return configView.losses().isWrittenOff(record.served().table(), list, record.id())
+          && !isSpared(list);
+    }
+
+    /**
+     * Whether the holder has lost neither this record nor the mark that would show it to have been
+     * forgotten. Its lack of the record is then proof.
+     */
+    private boolean isSpared(KeeperList list) {
+      ByteString key =
+          new Key(Key.Kind.HOME, record.seat(), list.getHolderSince(), record.id()).bytes();
+      ByteString mark = ServedShard.seatMark(record.seat()).bytes();
+      return configView
+          .losses()
+          .gone()
+          .lostOnlyOthers(
+              ConfigView.holder(list),
+              record.served().table(),
+              Ids.hash(record.id()),
+              ruin -> !Store.isKeyOf(ruin, key) && !Store.isKeyOf(ruin, mark));
     }
 
     /** Whether enough of its members have lost just some records, and may have this one. */
@@ -266,7 +287,8 @@ public final class Heir implements SeatRecords.Inheritance {
     /** Whether the member lacks the record, and may have given it up as damaged. */
     private boolean mayHaveForgotten(KeeperList list, int member, ClusterAnswer answer) {
       return answer.getHead().getKind() == Head.Kind.NONE
-          && configView.losses().abstains(member, record.served().table(), list, record.id());
+          && configView.losses().abstains(member, record.served().table(), list, record.id())
+          && !(member == ConfigView.holder(list) && isSpared(list));
     }
 
     /** Unless the list is written off, its other members may still have such a record. */

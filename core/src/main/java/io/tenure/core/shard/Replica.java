@@ -278,6 +278,15 @@ public final class Replica {
         : damaged().stream().filter(soughtInVain::contains).limit(MOST_FORGONE_AT_ONCE).toList();
   }
 
+  /** Of the keys of these damaged records. */
+  public List<Ruin> digests(List<Long> positions) {
+    return positions.isEmpty()
+        ? List.of()
+        : Stream.concat(disk.digestsOfDamaged().stream(), ruins.list().stream())
+            .filter(each -> positions.contains(each.getPosition()))
+            .toList();
+  }
+
   /**
    * Removes those of these records that it cannot read, which an operator has given up. They leave
    * no tombstone, so the horizon passes them: a disk that missed one may have an older record.

@@ -333,6 +333,7 @@ public final class ShardMapMachine
     }
     result.clearComplete().addAllComplete(progress.getCompleteList());
     result.clearRuined().addAllRuined(progress.getRuinedList());
+    result.clearDigests().addAllDigests(progress.getDigestsList());
     result.setPrimaryFilling(progress.getPrimaryFilling());
     result.setLost(state.getLost() && progress.getPrimaryFilling());
     int complete = progress.getCompleteCount();

@@ -171,6 +171,11 @@ final class LogReplica implements Store.Replica {
   }
 
   @Override
+  public List<Ruin> digestsOfDamaged() {
+    return records.digestsOfDamaged();
+  }
+
+  @Override
   public void forgo(long position) {
     write(Op.FORGO, position, ByteString.EMPTY);
     records.bookmark.forget();

@@ -94,15 +94,21 @@ final class Records {
   List<Ruin> ruins() {
     return index.damagedRows().stream()
         .filter(row -> front(row) == null)
-        .map(
-            row ->
-                Ruin.newBuilder()
-                    .setPosition(row.position())
-                    .setSecret(hash.secret())
-                    .setHigh(row.key().high())
-                    .setLow(row.key().low())
-                    .build())
+        .map(this::digest)
         .toList();
+  }
+
+  List<Ruin> digestsOfDamaged() {
+    return index.damagedRows().stream().map(this::digest).toList();
+  }
+
+  private Ruin digest(Row row) {
+    return Ruin.newBuilder()
+        .setPosition(row.position())
+        .setSecret(hash.secret())
+        .setHigh(row.key().high())
+        .setLow(row.key().low())
+        .build();
   }
 
   List<Long> replacedBy(List<Ruin> ruins) {

@@ -222,6 +222,11 @@ public interface Store {
       return List.of();
     }
 
+    /** Every damaged record, as if it had lost its key. */
+    default List<Ruin> digestsOfDamaged() {
+      return List.of();
+    }
+
     /** Removes the record at a position, and leaves no tombstone. */
     void forgo(long position);
 

@@ -5,11 +5,14 @@ import io.tenure.core.gossip.Places;
 import io.tenure.core.wire.ConfigurationOrBuilder;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.LostShards;
+import io.tenure.core.wire.Ruin;
+import io.tenure.core.wire.RuinedRecords;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.protocol.Ids;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -80,6 +83,27 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
             (loss, lost) ->
                 covers(loss, lost, hash)
                     && emptiedShard(member, table, Ids.shard(hash, loss.getShardCount())));
+  }
+
+  /**
+   * Whether all that the member has given up in the name's shard are damaged records whose keys are
+   * known to be others.
+   */
+  public boolean lostOnlyOthers(int member, int table, long hash, Predicate<Ruin> isOther) {
+    return keepsTheRest(member, table, hash)
+        && !anyLoss(
+            member,
+            table,
+            (loss, lost) ->
+                lost.getRuinedList().stream()
+                    .filter(each -> each.getIndex() == Ids.shard(hash, loss.getShardCount()))
+                    .anyMatch(each -> !areOthers(each, isOther)));
+  }
+
+  private static boolean areOthers(RuinedRecords ruined, Predicate<Ruin> isOther) {
+    List<Ruin> digests = ruined.getDigestsList();
+    return digests.stream().allMatch(isOther)
+        && digests.stream().map(Ruin::getPosition).toList().containsAll(ruined.getPositionsList());
   }
 
   public boolean forgotAny(int member, int table) {

@@ -491,7 +491,8 @@ final class Primary {
         .filter(BackupProgress::complete)
         .forEach(b -> progress.addComplete(b.member.getHost()));
     if (host.mapKnowsOfRuins()) {
-      progress.addAllRuined(replica.beyondRepair());
+      List<Long> ruined = replica.beyondRepair();
+      progress.addAllRuined(ruined).addAllDigests(replica.digests(ruined));
     }
     boolean known =
         !state.hasNext()

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * outcome. Damaged records need no closing: one that is mended meanwhile is kept.
  */
 public final class GiveUps {
+  /** For one change. They stay in the configuration, at about 40 bytes each. */
+  private static final int MOST_DIGESTS = 256;
+
   private final String cluster;
   private final Controller controller;
   private final GroupMember group;
@@ -84,16 +87,19 @@ public final class GiveUps {
 
   private SortedMap<Integer, List<RuinedRecords>> ruined(Predicate<ShardState> kept) {
     var ruined = new TreeMap<Integer, List<RuinedRecords>>();
+    int digests = 0;
     for (ShardState state : map.states()) {
       if (state.getRuinedCount() > 0
           && kept.test(state)
           && !state.getForgoneList().containsAll(state.getRuinedList())) {
+        digests += state.getDigestsCount();
         ruined
             .computeIfAbsent(state.getPlacement().getTable(), _ -> new ArrayList<>())
             .add(
                 RuinedRecords.newBuilder()
                     .setIndex(state.getPlacement().getIndex())
                     .addAllPositions(state.getRuinedList())
+                    .addAllDigests(digests <= MOST_DIGESTS ? state.getDigestsList() : List.of())
                     .build());
       }
     }
