@@ -177,7 +177,9 @@ public final class Aftermath {
         Rebuild.newBuilder()
             .setClusterId(controller.clusterId())
             .setControllerEra(pending.getEra())
-            .setKnownVersion(wholeIn(pending));
+            // The last version that they knew may not have reached every primary.
+            .setKnownVersion(Math.max(0, pending.getKnownVersion() - 1))
+            .addAllPartialTables(partialTables(pending));
     if (base.getSeatsList().stream()
         .anyMatch(seat -> seat.getClusterId() == facts.getClusterId())) {
       facts.addAllOlderTables(
@@ -189,18 +191,16 @@ public final class Aftermath {
         .change(new ChangeRequest(change, base.getVersion(), "", "cluster recover", false));
   }
 
-  /**
-   * A version under which the survivors had every record, so that nothing has left unknown to them
-   * for a seat that was retired by then. The last that they knew may not have reached every
-   * primary.
-   */
-  private long wholeIn(PendingRebuild pending) {
+  /** Those whose records may have left at any time, unknown to the survivors. */
+  private List<Integer> partialTables(PendingRebuild pending) {
     List<String> lost = pending.getLostList().stream().map(host -> host.getName()).toList();
-    boolean whole =
-        map.states().stream()
-            .filter(state -> table(state) != ShardId.DIRECTORY)
-            .noneMatch(state -> lost.containsAll(state.getCompleteList()));
-    return whole ? Math.max(0, pending.getKnownVersion() - 1) : 0;
+    return map.states().stream()
+        .filter(state -> table(state) != ShardId.DIRECTORY)
+        .filter(state -> lost.containsAll(state.getCompleteList()))
+        .map(Aftermath::table)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** The shards whose older copies an operator has since agreed to. */

@@ -81,7 +81,7 @@ public final class Verification implements Doubt.Judge {
     Survey.Sighting later = later(candidate, others).orElse(null);
     // A later pointer may lead back here, and the object may have gone on again.
     if (later == null || later.head().getKind() == Head.Kind.MOVED) {
-      requireAllAnswered(doubt, others.all());
+      requireAllAnswered(table, doubt, others.all());
     }
     if (later != null) {
       probe.count("rebuild_record_outdated");
@@ -149,9 +149,9 @@ public final class Verification implements Doubt.Judge {
         .build();
   }
 
-  private void requireAllAnswered(Doubt doubt, List<Survey.Sighting> others) {
+  private void requireAllAnswered(int table, Doubt doubt, List<Survey.Sighting> others) {
     for (Survey.Sighting other : others) {
-      if (other.refusal() != null && mayHaveGoneTo(doubt, other)) {
+      if (other.refusal() != null && mayHaveGoneTo(table, doubt, other)) {
         throw inDoubt(
             other,
             "which must answer first, or be retired and abandoned: " + other.refusal().reason());
@@ -165,7 +165,8 @@ public final class Verification implements Doubt.Judge {
       return;
     }
     for (Survey.Sighting other : others) {
-      if (mayHaveGoneTo(doubt, other) && configView.losses().wroteOff(table, other.seat(), id)) {
+      if (mayHaveGoneTo(table, doubt, other)
+          && configView.losses().wroteOff(table, other.seat(), id)) {
         throw inDoubt(
             other,
             "whose records have been lost; `tenure cluster recover --keep-older`, at a host of the"
@@ -174,9 +175,10 @@ public final class Verification implements Doubt.Judge {
     }
   }
 
-  private boolean mayHaveGoneTo(Doubt doubt, Survey.Sighting other) {
+  private boolean mayHaveGoneTo(int table, Doubt doubt, Survey.Sighting other) {
     Seat seat = configView.seat(other.seat());
-    return doubt.rebuilds().stream().anyMatch(rebuild -> Rebuilds.mayHaveSentTo(rebuild, seat));
+    return doubt.rebuilds().stream()
+        .anyMatch(rebuild -> Rebuilds.mayHaveSentTo(rebuild, table, seat));
   }
 
   private Refusal inDoubt(Survey.Sighting other, String why) {

@@ -795,6 +795,24 @@ class RebuildTest {
     assertThat(stage.get("a", "inventory", "p")).isEqualTo("sword");
   }
 
+  @Test
+  void norDoesItIfTheSurvivorLacksShardsOfAnotherClass() {
+    begin(3, "a", "b", "c");
+    stage.group.change(
+        "a", new Change.ApplyClasses(List.of(new ClassSpec("solo", 1, false, List.of()))));
+    stage.run(5);
+    stage.put("a", "inventory", "p", "sword");
+    stage.darken("c");
+    stage.retire("b", "c", "b");
+    stage.abandon("b", "c");
+    assertThat(IDS).anyMatch(id -> !isOnSurvivor("solo", id));
+    goAway();
+    rebuild();
+    giveUp();
+
+    assertThat(stage.get("a", "inventory", "p")).isEqualTo("sword");
+  }
+
   private void begin(int racks, String... joined) {
     stage = new Stage(racks, List.of(joined));
     survivor = stage.group.host("a/" + stage.group.node("a").roster().voters().getFirst());

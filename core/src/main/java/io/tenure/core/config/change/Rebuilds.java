@@ -59,9 +59,10 @@ public final class Rebuilds {
   }
 
   /** Whether an object may have left for that seat while the survivors were away. */
-  public static boolean mayHaveSentTo(Rebuild rebuild, Seat seat) {
+  public static boolean mayHaveSentTo(Rebuild rebuild, int table, Seat seat) {
+    long wholeIn = rebuild.getPartialTablesList().contains(table) ? 0 : rebuild.getKnownVersion();
     return seat.getJoinedVersion() < rebuild.getVersion()
-        && (seat.getRemovedVersion() == 0 || seat.getRemovedVersion() > rebuild.getKnownVersion());
+        && (seat.getRemovedVersion() == 0 || seat.getRemovedVersion() > wholeIn);
   }
 
   /** Whether an operator has said to go on since any other cluster last lost something. */
