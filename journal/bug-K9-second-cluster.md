@@ -23,4 +23,5 @@ owners are promised `isolation-limit` if there is none. To everyone else they lo
 
 **Tests.** `SecondClusterTest`, and `RebuildTest.hostsThatWereOnlyCutOffStop…`. `soDoThoseThatCannotHearOfIt` is expected to fail.
 
-The audit's part `second-cluster` tries the fixed half on real hosts: it keeps the older copies only once the lost hosts are off.
+The audit's part `second-cluster` tries the fixed half on real hosts: it keeps the older copies only once the lost hosts are off. Doing so beside
+hosts that run on is the known issue `second-cluster`. The first script's control, in which the survivors save straight after the rebuild, is impossible now: they need `--keep-older` first.

@@ -14,4 +14,5 @@ keeping half of the newcomer's hosts down until the abandonment. Stopping one of
 
 **Test.** `GoneKeepersTest.eitherOfTwoKeepersHandsTheirSlotOver`.
 
-The audit's part `keeper` reaches the state on real hosts.
+The audit's part `keeper` reaches the state on real hosts in that way. Its `survive: cluster` class is kept on the newcomer's large rack, since an
+abandonment waits for a handover that can still finish. The hosts that were down start after the abandonment, so the part cannot show that the lists would finish without them.

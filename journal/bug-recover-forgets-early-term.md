@@ -12,4 +12,6 @@
 
 **Test.** `UnrecordedTermTest`, and `SuccessionTest.aShardThatMayBeOlder…`.
 
-The audit's parts `unrecorded` and `unrecorded-voters` try it on real hosts.
+The audit's parts `unrecorded` and `unrecorded-voters` try it on real hosts. One step of the first script is impossible now: no write is acknowledged while the
+primary cannot reach most voters. So the surviving voter is then cut off in its place, and the others record the term. At first that voter was killed,
+which proved too little: a rebuild doubts every shard if all its survivors have restarted.

@@ -25,7 +25,9 @@ class Keeper(Stage):
             "isolation-limit": "6s",
         },
     }
-    del topology["classes"]["escrow"]  # Its handover, held up too, would put off the abandonment.
+    # Kept in the newcomer's large rack, since a handover that was held up too would put off the
+    # abandonment.
+    topology["classes"]["escrow"].update(rules=[f"host != {NEW}/h1", f"host != {NEW}/h2"])
     promises: ClassVar = {
         "Names are created after a keeper of the directory is abandoned": [
             "ABANDONED_DURING_A_HANDOVER",
@@ -68,6 +70,7 @@ class Keeper(Stage):
 
     def _create(self, cluster: str) -> None:
         session = steps.opened(self, cluster)
+        session.attempts = 1
 
         def create(key: str) -> None:
             claim = steps.claim(session, key, 5, create=True)

@@ -9,10 +9,11 @@ from ..crew import together, until
 from ..lab import Host, LabError
 from ..record import now
 from ..service import RECOVERY
-from ..session import held
+from ..session import Holding, Session, held
 from ..stage import Stage
 
 HOME = "use"
+CONTESTED = 32
 
 
 class SecondCluster(Stage):
@@ -29,18 +30,18 @@ class SecondCluster(Stage):
 
     def play(self) -> None:
         cut_off, survivors = self.lab.hosts[:3], self.lab.hosts[3:]
-        keys = stock.lay(self, HOME, stock.names("split", 80, ["inventory"]))
+        keys = stock.lay(self, HOME, stock.names("split", 160, ["inventory"]))
         names = {host.name for host in survivors}
         astride = [key for key in keys if len(names & set(self.lab.replicas(HOME, key))) == 1]
-        # Half are left alone, so that the survivors' copies of them lack nothing.
-        contested, spared = astride[::2], astride[1::2]
+        # Some are left alone, so that the survivors' copies of them lack nothing.
+        contested, spared = astride[:CONTESTED], astride[CONTESTED:]
         if not spared:
             raise LabError("too few objects have a copy on each side")
         self.lab.command("cut", ",".join(map(str, cut_off)), ",".join(map(str, survivors)))
         time.sleep(5)
         steps.recover(self, survivors[0], cut_off, "--rebuild")
 
-        rebuilt, old = self._saved(survivors, contested), self._saved(cut_off, contested)
+        rebuilt, old = self._saved([survivors, cut_off], contested)
         self.record.note(f"of {len(contested)}, {len(rebuilt)} are saved here, {len(old)} there")
         if not rebuilt | old:
             raise LabError("neither side saves")
@@ -50,19 +51,27 @@ class SecondCluster(Stage):
         if len(rebuilt) < len(contested):
             keep = partial(self.lab.refusal, survivors[0], "cluster", "recover", "--keep-older")
             self.service.demand("OLDER_COPIES_CAN_BE_KEPT", HOME, keep, now() + RECOVERY)
-        refused = set(spared) - self._saved(survivors, spared, 2 * RECOVERY)
+        (kept,) = self._saved([survivors], spared, 2 * RECOVERY)
+        refused = set(spared) - kept
         self.expect("OLDER_COPIES_CAN_BE_KEPT", not refused, sorted(refused))
 
-    def _saved(self, side: list[Host], keys: list[str], seconds: float = 15) -> set[str]:
-        """The objects that an owner on this side can have and save."""
-        session, saved = steps.opened(self, HOME, side), set()
+    def _saved(
+        self, sides: list[list[Host]], keys: list[str], seconds: float = 15
+    ) -> list[set[str]]:
+        """What an owner on each side can save. Every side claims an object before any saves it."""
+        sessions = [steps.opened(self, HOME, side) for side in sides]
+        saved: list[set[str]] = [set() for _ in sides]
 
         def attempt(key: str) -> None:
-            grant = steps.claim(session, key, seconds)
-            holding = held(grant)
-            write = partial(session.write, holding, holding.version + 1, states.fresh())
-            if grant.ok and not until(lambda: write().message, now() + 10):
-                saved.add(key)
+            grants = [steps.claim(session, key, seconds) for session in sessions]
+            for session, grant, keys_saved in zip(sessions, grants, saved, strict=True):
+                if grant.ok and _saves(session, held(grant)):
+                    keys_saved.add(key)
 
         together(attempt, keys)
         return saved
+
+
+def _saves(session: Session, holding: Holding) -> bool:
+    write = partial(session.write, holding, holding.version + 1, states.fresh())
+    return not until(lambda: write().message, now() + 10)

@@ -6,7 +6,7 @@ from functools import partial
 from typing import ClassVar
 
 from .. import group, states, steps
-from ..crew import together, until
+from ..crew import until
 from ..lab import Host, LabError
 from ..record import now
 from ..service import RECOVERY
@@ -41,7 +41,7 @@ class Unrecorded(Stage):
         primary, backup, left_out = sorted(members, key=lambda h: "primary" not in roles[h.name])
 
         # The spare is a voter, so the primary hears of its new term, but its report is dropped.
-        self.lab.command("cut", str(primary), _listed([leader, *voters]), "--one-way")
+        self._cut(primary, ([primary], [leader, *voters]))
         self.lab.kill([left_out])
         failure = self._save(owner, holding, primary, leader)
         lost = [primary, backup, spare, *(voters if self.rebuilds else [])]
@@ -49,8 +49,8 @@ class Unrecorded(Stage):
         owner.go_silent()
         self.expect("SAVED_WITHOUT_THE_MEMBER", not failure, failure)
 
-        self.lab.command("heal")
-        together(self.lab.start, [host for host in (left_out, leader) if host.killed])
+        self._cut(leader)
+        self.lab.start(left_out)
         steps.recover(self, leader, lost, *["--rebuild"] * self.rebuilds)
         reader = steps.opened(self, HOME)
         claim = steps.claim(reader, KEY, RECOVERY)
@@ -58,16 +58,27 @@ class Unrecorded(Stage):
         self.expect("OLDER_IS_REFUSED", claim.outcome == "UNAVAILABLE", claim)
 
     def _save(self, owner: Session, holding: Holding, primary: Host, leader: Host) -> str:
-        """If the write waits for its term to be recorded, the leader is down for that."""
+        """If the write waits for its term to be recorded, the leader is cut off for that.
+
+        It must run on: a rebuild doubts every shard if all its survivors have restarted.
+        """
         write = partial(owner.write, holding, holding.version + 1, states.fresh())
         owner.only, owner.attempts = [primary], 1
         if write().ok:
             self.record.note("saved before the term was reported")
             return ""
-        owner.only = []
-        self.lab.kill([leader])
-        self.lab.command("heal")
+        others = [host for host in self.lab.hosts if host is not leader and not host.killed]
+        owner.only = others
+        self._cut(leader, ([leader], others), (others, [leader]))
+        self._cut(primary)
         return until(lambda: write().message, now() + RECOVERY)
+
+    def _cut(self, at: Host, *ways: tuple[list[Host], list[Host]]) -> None:
+        """Replaces one host's cuts as `lab cut --one-way` does, without a command's delay."""
+        cuts = [{"from": _named(senders), "to": _named(receivers)} for senders, receivers in ways]
+        answer = self.lab.operator.call(at.url, "POST", "/v1/lab/cuts", {"cuts": cuts}, timeout=8)
+        if not answer.ok:
+            raise LabError(f"{at} did not take its cuts: {answer.outcome} {answer.message}")
 
     def _voters(self) -> list[Host]:
         """All five, the leader first."""
@@ -96,5 +107,5 @@ class UnrecordedWithVoters(Unrecorded):
     rebuilds = False
 
 
-def _listed(hosts: list[Host]) -> str:
-    return ",".join(map(str, hosts))
+def _named(hosts: list[Host]) -> list[str]:
+    return [str(host) for host in hosts]
