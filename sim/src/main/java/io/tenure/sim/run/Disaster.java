@@ -30,18 +30,23 @@ final class Disaster {
   private final SimGroup group;
   private final World world;
   private final Dice dice;
+  private final Plan plan;
+
+  /** Whether the surviving rack was with the others to the end. */
+  private boolean stayed;
 
   /** Whether the surviving rack had a fault of its own as it left, and a host to stand in. */
   private boolean mayBeReplacing;
 
-  Disaster(SimGroup group, Dice dice) {
+  Disaster(SimGroup group, Dice dice, Plan plan) {
     this.group = group;
     this.world = group.world();
     this.dice = dice;
+    this.plan = plan;
   }
 
   /**
-   * Runs the world until the cluster is open again.
+   * Runs the world until the operator has done all that is allowed.
    *
    * @param heal ends the other faults, which in half of the runs go on up to the moment of the
    *     disaster. An operator would not declare a host lost for one that passes
@@ -88,11 +93,17 @@ final class Disaster {
       world.runFor(dice.millis(25_000, 60_000));
     }
     lost.forEach(Machine::start);
+    if (stayed && !plan.disturbsHosts()) {
+      // Nothing can be in doubt, and full service is due as after any other fault.
+      world.count("fault_disaster_alone");
+      return;
+    }
     world.pollWithin(Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null);
     // Amid faults the other clusters may have lost track, or the rack have missed news of a term.
     // And a power cut may have torn both a write and its mark.
     boolean torn = world.probe("shard_word_doubted") > 0;
-    if ((wasAlone(cluster) || !calm || mayBeReplacing || torn) && isInDoubt()) {
+    boolean amidFaults = !calm && plan.disturbsHosts();
+    if ((wasAlone(cluster) || amidFaults || mayBeReplacing || torn) && isInDoubt()) {
       world.count("operator_keep_older");
       var keep = new Change.KeepOlder(cluster, controller.clusterId());
       insist(() -> world.await(group.persist(() -> group.inject(survivor, keep))));
@@ -210,6 +221,7 @@ final class Disaster {
       return hangUntilASubstituteJoins(dice.pick(rack), rack);
     }
     if (dice.oneIn(4)) {
+      stayed = true;
       return () -> {};
     }
     world.count("fault_survivors_away");

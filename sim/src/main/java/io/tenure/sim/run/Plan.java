@@ -60,6 +60,10 @@ record Plan(
           Trouble.GAME_SERVERS,
           Trouble.MEMBERSHIP);
 
+  /** Those of them that take no host out of touch. */
+  static final Set<Trouble> HARMLESS =
+      EnumSet.of(Trouble.DUPLICATION, Trouble.CLOCKS, Trouble.GAME_SERVERS, Trouble.MEMBERSHIP);
+
   /** What keeps clusters coming and going, with many lists unfinished. */
   private static final Set<Trouble> TURNOVER =
       EnumSet.of(Trouble.OUTAGE, Trouble.MEMBERSHIP, Trouble.ABANDON, Trouble.SLOW_HANDOVER);
@@ -136,6 +140,11 @@ record Plan(
         dice.oneIn(8) && !turnover ? 8 : 1,
         dice.oneIn(40) ? Limits.STATE_BYTES : 9000,
         SimDisk.USUAL_LATENCY.multipliedBy(dice.pick(List.of(1, 1, 8, 40))));
+  }
+
+  /** Whether anything but a disaster may take a host out of touch. */
+  boolean disturbsHosts() {
+    return troubles.stream().anyMatch(each -> each != Trouble.DISASTER && !HARMLESS.contains(each));
   }
 
   private static Set<Trouble> someOf(Set<Trouble> allowed, Dice dice, int rarity) {

@@ -71,6 +71,10 @@ public final class SeededRun {
     return group;
   }
 
+  Plan plan() {
+    return plan;
+  }
+
   public Outcome run() {
     Outcome.Failure failure = failureOf(this::play);
     // A wrong answer is the graver failure, and often the cause of the other.
@@ -122,7 +126,7 @@ public final class SeededRun {
       archivist.backUpDuring(plan.span());
     }
     if (plan.allows(Trouble.DISASTER)) {
-      new Disaster(group, dice).strike(dice.pick(plan.exposed()), faults::heal);
+      new Disaster(group, dice, plan).strike(dice.pick(plan.exposed()), faults::heal);
     }
 
     operators.stop();

@@ -44,6 +44,23 @@ class SeededRunTest {
             "call_write_stale_epoch");
   }
 
+  /** Among all troubles, about one seed in a thousand has a disaster and nothing else. */
+  @Test
+  void aDisasterAloneLeavesNothingInDoubt() {
+    var allowed = EnumSet.copyOf(Plan.HARMLESS);
+    allowed.add(Trouble.DISASTER);
+    int alone = 0;
+    for (long seed = 1; seed <= 2000 && alone < 6; seed++) {
+      var run = new SeededRun(seed, allowed);
+      if (run.plan().allows(Trouble.DISASTER)) {
+        Outcome outcome = run.run();
+        assertThat(outcome.failure()).as("seed %d", seed).isNull();
+        alone += outcome.probes().containsKey("fault_disaster_alone") ? 1 : 0;
+      }
+    }
+    assertThat(alone).isEqualTo(6);
+  }
+
   /** Another JVM has other identity hashes, and another order for its immutable sets. */
   @Test
   void aSeedReplaysExactlyHereAndInAnotherJvm() throws IOException, InterruptedException {
