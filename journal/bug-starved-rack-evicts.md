@@ -38,11 +38,11 @@ Neither needs starved hosts: a slow copy of the log, or a voter that is 200 ms b
 
 | Of 300 seeds, with 40 saves each from 30 s after the loss | Sessions end | A save outlasts 15 s |
 |---|---|---|
-| Before | 7 | 13 |
+| Before | 7 | 11 |
 | The first change, for two dead voters | 0 | 12 |
-| Both | 0 | 6 |
+| Both, in their final form | 0 | 9 |
 
-**Still open.** In those six it was the first save, or the first two. At these stalls the election, marking the rack down and starting new terms take half a minute or more, and a save that is sent meanwhile can outlast its 15 s. Its owner then loses that object.
+**Still open.** In those nine it was the first save, or the first two. At these stalls the election, marking the rack down and starting new terms take half a minute or more, and a save that is sent meanwhile can outlast its 15 s. Its owner then loses that object.
 
 **Tried.** The election takes 6 to 19 s, as voters stand on stale pre-votes against the one that they have just backed. Ignoring pre-votes for a while after voting made that 6 to 12 s in twelve seeds. It was not kept: it changes every election under load, and the writes that fail a minute later have another cause.
 

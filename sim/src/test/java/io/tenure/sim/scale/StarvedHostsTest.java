@@ -144,7 +144,7 @@ class StarvedHostsTest {
     }
   }
 
-  /** In one run of fifty the first saves are still among those of the next test. */
+  /** In one run of thirty the first saves are still among those of the next test. */
   @Test
   void andWithTheLongestStallsThatArePromised() {
     for (long seed = 1; seed <= 20; seed++) {
