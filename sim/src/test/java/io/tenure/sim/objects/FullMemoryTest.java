@@ -3,6 +3,7 @@ package io.tenure.sim.objects;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
@@ -11,13 +12,16 @@ import io.tenure.core.Settings;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One host of three has a heap for some hundreds of records, and so is in every shard. */
 class FullMemoryTest {
@@ -66,6 +70,24 @@ class FullMemoryTest {
         .isTrue();
     world.runFor(ofSeconds(2));
     world.await(game.mint("inventory"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "restore-fills-heaps: it makes room on disks, but a tombstone is a record too",
+      withExceptions = AssertionError.class)
+  void heapsNeedNotHoldABackupBesideWhatItReplaces() {
+    var keeper = new Keeper(group, () -> group.host("use/h1"), Keeper.PATIENCE);
+    List<Holding> saved =
+        IntStream.range(0, 20).mapToObj(_ -> world.await(game.mint("inventory"))).toList();
+    Keeper.Backup backup = keeper.backup();
+    saved.forEach(each -> world.await(game.delete(each)));
+    world.runFor(ofSeconds(200));
+    fill();
+
+    keeper.makeRoom(backup);
+
+    assertThat(catchThrowable(() -> keeper.restore(backup))).isNull();
   }
 
   /** Mints until twenty in a row are refused, which shows that every shard does so. */

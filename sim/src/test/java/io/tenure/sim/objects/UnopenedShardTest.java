@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -19,6 +20,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -114,6 +116,48 @@ class UnopenedShardTest {
         .isNotEmpty()
         .allSatisfy(
             state -> assertThat(Terms.hosts(state.getOpen())).containsOnly("h4", "h5", "h6"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "vacant-hosts-get-first-writes: they stay members until the others have copied",
+      withExceptions = AssertionError.class)
+  void noStateReachesAHostThatItsRulesExclude() {
+    addClassThatOnlyACanPlace();
+    assertThat(backup()).isEmpty();
+    stage.await(stage.group.node("b").layout().pause(true));
+    List<Machine<Node>> excluded = List.copyOf(stage.group.hosts("b"));
+    var reached = new ArrayList<String>();
+    stage.group.watchDisks(
+        (host, bytes) -> {
+          if (excluded.contains(host)
+              && ISO_8859_1.decode(bytes.duplicate()).toString().contains("a secret")) {
+            reached.add(host.name());
+          }
+        });
+    for (String rack : List.of("r1", "r2", "r3")) {
+      stage.group.addHost("b", Map.of("rack", rack, "disk", "ssd")).start();
+    }
+    stage.run(60);
+
+    var _ = catchThrowable(() -> stage.put("b", "mail", "p", "a secret"));
+    stage.run(2);
+
+    assertThat(reached).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "heir-cannot-place: the objects stay at the retired cluster, and nobody gets them",
+      withExceptions = AssertionError.class)
+  void itsClusterAsAnHeirKeepsNoObjectFromTheOthers() {
+    List.of("a", "c").forEach(this::giveSsds);
+    addClass(false);
+    stage.put("c", "mail", "p", "letter");
+    stage.retire("a", "c", "b");
+    stage.run(120);
+
+    assertThat(stage.shown("a", "mail", "p")).isEqualTo("letter");
   }
 
   @Test

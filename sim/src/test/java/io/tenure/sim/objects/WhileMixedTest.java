@@ -1,0 +1,151 @@
+package io.tenure.sim.objects;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Claim;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import io.tenure.sim.group.Keeper;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What upgraded hosts must do without while others run release 0.3.0. */
+class WhileMixedTest {
+  private static final Settings USUAL = Settings.DEFAULTS;
+
+  private final World world = new World(1);
+  private final SimGroup group =
+      new SimGroup(
+          world,
+          new Settings(
+              USUAL.gossipInterval(),
+              USUAL.sessionTtl(),
+              USUAL.hostLease(),
+              USUAL.standing(),
+              Stage.ISOLATION,
+              true));
+
+  @Test
+  @ExpectedToFail(
+      value = "stranded-while-mixed: no call goes through a neighbour until all are upgraded",
+      withExceptions = AssertionError.class)
+  void aLeaderThatAloneIsCutOffStrandsNothing() {
+    found("b");
+
+    assertThat(claimsAtACutOffLeader()).doesNotContain(ErrorCode.STRANDED);
+  }
+
+  @Test
+  void asItDoesNotOnceAllAreUpgraded() {
+    found();
+
+    assertThat(claimsAtACutOffLeader()).doesNotContain(ErrorCode.STRANDED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "retire-wait-while-mixed: no joined cluster says what its disk has",
+      withExceptions = AssertionError.class)
+  void theOnlyUpgradedClusterLearnsThatItIsSafeToSwitchOff() {
+    found("a", "b");
+    group.change("c", new Change.Retire(List.of("c"), false, "a"));
+    world.runFor(ofSeconds(120));
+
+    assertThat(world.await(group.node("c").group().operator().status()).safeToSwitchOff())
+        .containsExactly("c");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "old-backup-forgets-losses: what was lost, and started again since, is deleted",
+      withExceptions = AssertionError.class)
+  void aBackupRecordsWhatIsLost() {
+    found("b");
+    SimClient doomed = group.client("c");
+    world.await(doomed.activate("inventory", "p", Claim.FAIL.orCreate()));
+    group.isolate(group.site("c"));
+    world.runFor(ofSeconds(8));
+    group.change("a", new Change.Retire(List.of("c"), true, "a"));
+    world.runFor(ofSeconds(60));
+    group.change("a", new Change.Abandon("c"));
+    world.runFor(ofSeconds(30));
+    var keeper = new Keeper(group, () -> group.host("a/h1"), Keeper.PATIENCE);
+    Keeper.Backup backup = keeper.backup();
+    world.await(group.client("a").activate("inventory", "p", Claim.FAIL.acceptingLoss()));
+
+    keeper.restore(backup);
+    world.runFor(ofSeconds(2));
+
+    Async<ErrorCode> answer =
+        group
+            .client("a")
+            .activate("inventory", "p", Claim.FAIL)
+            .handle(_ -> Async.of(ErrorCode.OWNED), refusal -> Async.of(refusal.code()));
+    assertThat(world.await(answer)).isEqualTo(ErrorCode.LOST);
+  }
+
+  private void found(String... older) {
+    List<String> clusters = List.of("a", "b", "c");
+    clusters.forEach(name -> group.addCluster(name, 3, 3));
+    group.site(older).forEach(host -> host.install(Release.V0_3));
+    group.init(2);
+    group.found(clusters, List.of(SimGroup.INVENTORY));
+    world.runFor(ofSeconds(5));
+  }
+
+  /** For objects that retired cluster c has yet to hand over to a. None is repeated. */
+  private List<ErrorCode> claimsAtACutOffLeader() {
+    List<String> ids = IntStream.range(0, 100).mapToObj(n -> "p" + n).toList();
+    SimClient first = group.client("c");
+    for (String id : ids) {
+      world.await(
+          first.release(world.await(first.activate("inventory", id, Claim.FAIL.orCreate()))));
+    }
+    world
+        .network()
+        .drop(
+            flight ->
+                flight.body() instanceof ClusterRequest request
+                    && request.getPriority() != ClusterRequest.Priority.FOREGROUND);
+    group.change("a", new Change.Retire(List.of("c"), true, "a"));
+    world.runFor(ofSeconds(5));
+    Machine<Node> leader =
+        group.hosts("a").stream()
+            .filter(host -> host.get().controller().leading())
+            .findAny()
+            .orElseThrow();
+    SimClient game = group.client("a");
+    long session = world.await(game.session());
+    world.network().cut(List.of(leader), group.site("c"));
+
+    var answers = new ArrayList<Async<Response>>();
+    for (String id : ids) {
+      var claim =
+          Activate.newBuilder()
+              .setClassName("inventory")
+              .setId(id)
+              .setSession(session)
+              .setRequest(2_000 + answers.size());
+      answers.add(game.raw(leader, Request.newBuilder().setActivate(claim)));
+      world.runFor(ofMillis(100));
+    }
+    return answers.stream().map(answer -> world.await(answer).getFailure().getCode()).toList();
+  }
+}
