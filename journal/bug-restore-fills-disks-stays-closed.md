@@ -13,7 +13,7 @@ A restore that replaces an unfinished one skips that check.
 
 **Not taken.** Refusing beforehand would need the size of the union, which takes a comparison of every object. Always dropping first would double every restore's writes.
 
-**Left.** It makes room on disks, not in heaps, as a tombstone is a record too. A backup that is itself too large needs more hosts.
+**Left.** It makes room on disks, [not in heaps](bug-restore-fills-heaps.md), as a tombstone is a record too. A backup that is itself too large needs more hosts.
 
 **Cost.** One more write for each object, only in a restore that has had to wait.
 

@@ -6,4 +6,15 @@
 
 **Cause.** Only a class that has yet to open is held to the heaps. Every host keeps the whole map and opens all its replicas, and a class cannot be removed. Larger heaps are the way out.
 
+**Attempt.** A host whose memory is overdrawn was made to sit out: it followed no change of the map, and so led and copied nothing. That failed.
+
+| The host | Holds | Shards left between terms |
+|---|---|---|
+| As it is | 19.1 MiB | 0 |
+| Sitting out | 17.9 MiB | 32 |
+| Sitting out, and drained of all replicas first | 6.4 MiB | 0 |
+
+So nearly all of it goes to the map and to the replicas that are on the disk, which the store opens before the host has heard of any map. A fix must open them on demand, and
+still fails once the map alone is too large. Dropping them instead would cost copies. Neither was tried.
+
 **Test.** `ManyClassesTest.classesThatAreOpenAlreadyDoNotOverfillAHeap`, which is expected to fail.

@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -83,7 +84,10 @@ class FullMemoryTest {
     Keeper.Backup backup = keeper.backup();
     saved.forEach(each -> world.await(game.delete(each)));
     world.runFor(ofSeconds(200));
-    fill();
+    for (int name = 0; name < 1_000; name++) {
+      game.activate("inventory", "p" + name, Claim.FAIL.orCreate());
+      world.runFor(ofMillis(20));
+    }
 
     keeper.makeRoom(backup);
 
