@@ -1,6 +1,7 @@
 package io.tenure.sim.objects;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,7 +67,7 @@ class WhileMixedTest {
   void theOnlyUpgradedClusterLearnsThatItIsSafeToSwitchOff() {
     found("a", "b");
     group.change("c", new Change.Retire(List.of("c"), false, "a"));
-    world.runFor(ofSeconds(120));
+    world.runFor(ofMinutes(2));
 
     assertThat(world.await(group.node("c").group().operator().status()).safeToSwitchOff())
         .containsExactly("c");
