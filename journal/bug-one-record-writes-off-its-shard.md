@@ -17,7 +17,8 @@ name for written off if they are gone too. The list is still written off on reco
 | Read the holder only once the list is written off | Its sweep would be over by then, with that shard left out |
 | Let the member refuse what it lacks, unless the list is written off | It may have a later configuration than its heir, which would take the answer for proof |
 
-**What is left.** If the holder and a standby give up different records of one shard, the holder's is `LOST`, though both standbys may have it. [Another form](bug-give-up-at-sole-heir.md) needed more.
+**What it missed at first.** The same tester had two healthy clusters give up one record each, and lost 102 objects. The first fix kept 100, but took the holder's lack for the last word. The heir now asks the
+standbys too, if each has lost at most damaged records. [Another form](bug-give-up-at-sole-heir.md) needed more.
 
 **Cost.** Those records are handed over one by one. Where the list is written off, they wait for a dark member that may have them, until it is abandoned.
 

@@ -255,6 +255,11 @@ public final class Heir implements SeatRecords.Inheritance {
           .map(answer -> unlessForgotten(list, holder.getId(), answer))
           .handle(
               answer -> {
+                if (leftNanos == 0
+                    && mayHaveForgotten(list, holder.getId(), answer)
+                    && standbysKeepTheRest(list)) {
+                  return readStandbys(list, recall.build());
+                }
                 without.add(list.getHolderSince());
                 return Async.of(answer);
               },
@@ -282,6 +287,13 @@ public final class Heir implements SeatRecords.Inheritance {
           .losses()
           .gone()
           .keepsTheRest(holder.getId(), record.served().table(), Ids.hash(record.id()));
+    }
+
+    private boolean standbysKeepTheRest(KeeperList list) {
+      return configView
+          .losses()
+          .gone()
+          .standbysKeepTheRest(record.served().table(), list, Ids.hash(record.id()));
     }
 
     /** Whether the member lacks the record, and may have given it up as damaged. */

@@ -61,8 +61,8 @@ class RuinBesideALossTest {
   @Test
   void theyOutliveAStandbysGivingUpADamagedRecordToo() {
     save();
-    ruin("a", Key.Kind.HOME);
-    ruin(leaving, Key.Kind.COPY);
+    ruin("a", Key.Kind.HOME, ID);
+    ruin(leaving, Key.Kind.COPY, ID);
     new Forgetting(stage).stallSweeps();
     giveUp(leaving);
 
@@ -70,6 +70,20 @@ class RuinBesideALossTest {
 
     assertThat(OTHERS).map(this::shown).containsOnly("kept");
     assertThat(shown(ID)).isEqualTo("LOST");
+  }
+
+  @Test
+  void andIfThatWasAnotherRecordNeitherIsLost() {
+    save();
+    ruin("a", Key.Kind.HOME, ID);
+    ruin(leaving, Key.Kind.COPY, OTHERS.getFirst());
+    giveUp(leaving);
+
+    giveUp("a");
+
+    GoneKeepersTest.assertHandedOver(stage, staying);
+    assertThat(OTHERS).map(this::shown).containsOnly("kept");
+    assertThat(shown(ID)).isEqualTo("damaged at a keeper");
   }
 
   @Test
@@ -89,7 +103,7 @@ class RuinBesideALossTest {
   @Test
   void aStandbysOtherCopiesOutliveTheirHolder() {
     save();
-    ruin(leaving, Key.Kind.COPY);
+    ruin(leaving, Key.Kind.COPY, ID);
     SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
     stage.darken("a");
     stage.retire(staying, "a", staying);
@@ -103,23 +117,23 @@ class RuinBesideALossTest {
 
   private void save() {
     OTHERS.forEach(id -> stage.put("a", "escrow", id, "kept"));
-    stage.put("a", "escrow", ID, "gone");
+    stage.put("a", "escrow", ID, "damaged at a keeper");
     stage.run(2);
   }
 
   /** The records do not reach the standby that takes its place. */
   private void saveAndLoseAStandby() {
     save();
-    ruin("a", Key.Kind.HOME);
+    ruin("a", Key.Kind.HOME, ID);
     stage.darken(leaving);
     stage.retire(staying, leaving, staying);
     stage.run(10);
   }
 
-  private void ruin(String cluster, Key.Kind kind) {
+  private void ruin(String cluster, Key.Kind kind, String id) {
     ByteString key =
         stage.records(cluster).stream()
-            .filter(each -> each.kind() == kind && each.id().equals(ID))
+            .filter(each -> each.kind() == kind && each.id().equals(id))
             .findAny()
             .orElseThrow()
             .bytes();

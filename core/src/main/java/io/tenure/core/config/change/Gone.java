@@ -67,10 +67,13 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
    * of its standbys, has lost at most damaged records. Only what they lack is then lost.
    */
   public boolean isStillRead(int table, KeeperList list, long hash) {
-    List<Integer> standbys = list.getMembersList().subList(1, list.getMembersCount());
-    return keepsTheRest(list.getMembers(0), table, hash)
-        || (!standbys.isEmpty()
-            && standbys.stream().allMatch(each -> keepsTheRest(each, table, hash)));
+    return keepsTheRest(list.getMembers(0), table, hash) || standbysKeepTheRest(table, list, hash);
+  }
+
+  /** False if it has none. */
+  public boolean standbysKeepTheRest(int table, KeeperList list, long hash) {
+    return list.getMembersCount() > 1
+        && list.getMembersList().stream().skip(1).allMatch(each -> keepsTheRest(each, table, hash));
   }
 
   /** Whether the member still has what it had of an object, unless that was a damaged record. */
