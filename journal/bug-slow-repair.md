@@ -1,5 +1,8 @@
 # Repair after a rack's loss seemed to begin late and take half a minute
 
+**Still slow.** The fix below worked in the simulator, but did not shorten the repair on real hosts. With it, 0833cb66 [took 33, 33 and 42 s](cost-of-the-fixes.md#a-racks-failover-at-0833cb66),
+where 0.3.0 took 1.6, 1.6 and 1.0. The cause of that is not traced, so what follows is at most a part of it.
+
 **Found by** [timing the fixes](cost-of-the-fixes.md). It was traced by a model, from the hosts' logs and `/v1/repair` in three more runs each of 26dc97f and 25aa58f3, on 32 cores that ran nothing else.
 
 | | 0.3.0 | 25aa58f3 |
@@ -26,6 +29,6 @@ The simulator's computing is free, so it cannot show whether the added work of a
 
 **One real delay.** A shard also waited for a substitute that was set aside or lost, though that had no copy yet. Such a host is no longer waited for.
 
-**Cost.** A host that is lost again while it is catching up has those replicas rebuilt at once. An answer that waited for a mark is a few bytes longer. The benchmark was not run again.
+**Cost.** A host that is lost again while it is catching up has those replicas rebuilt at once. An answer that waited for a mark is a few bytes longer.
 
 **Test.** `layout.RepairTest.aSubstituteThatIsSetAsideJustBeforeThenIsNotWaitedFor`, and `NoisyHostsTest.norForADiskThatIsBrieflyAFewMillisecondsSlower`.
