@@ -35,9 +35,7 @@ class Owned:
     async def write(self, state: bytes) -> None:
         """After UNKNOWN the object is still owned, and the next write or read repeats this one."""
         async with self._turn:
-            if not self._unsettled or self._unsettled.state != state:
-                await self._settle()
-            await self._save(wire.Write(hold=self._hold, version=self.version + 1, state=state))
+            await self._write(state)
 
     async def write_and_release(self, state: bytes) -> None:
         """Saves and lets go in one commit. Ownership ends even if the write fails."""
@@ -48,8 +46,10 @@ class Owned:
                 await self._part(wire.Request(write=write))
                 self.version, self.state = write.version, state
                 return
-        async with self:
-            await self.write(state)
+            try:
+                await self._write(state)
+            finally:
+                await self._release()
 
     async def read(self) -> bytes:
         async with self._turn:
@@ -62,8 +62,7 @@ class Owned:
 
     async def release(self) -> None:
         async with self._turn:
-            self._session.let_go(self._name, self._slot)
-            await self._slot.vacated.wait()
+            await self._release()
 
     async def __aenter__(self) -> Self:
         return self
@@ -74,6 +73,15 @@ class Owned:
     def _require_owned(self) -> None:
         if not self.is_owned():
             raise TenureError(wire.STALE_EPOCH, f"{self.id} was released or lost")
+
+    async def _write(self, state: bytes) -> None:
+        if not self._unsettled or self._unsettled.state != state:
+            await self._settle()
+        await self._save(wire.Write(hold=self._hold, version=self.version + 1, state=state))
+
+    async def _release(self) -> None:
+        self._session.let_go(self._name, self._slot)
+        await self._slot.vacated.wait()
 
     async def _part(self, request: wire.Request) -> None:
         self._require_owned()
@@ -133,8 +141,10 @@ class Tenure:
         self._opening: asyncio.Task[TenureError | None] | None = None
         self._session: Session | None = None
         self._renewals: asyncio.Task[None] | None = None
+        self._closed = False
 
     async def __aenter__(self) -> Self:
+        self._closed = False
         try:
             await self._live_session()
         except BaseException:
@@ -143,6 +153,7 @@ class Tenure:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        self._closed = True
         if self._opening:
             self._opening.cancel()
         await self._end_session()
@@ -233,7 +244,8 @@ class Tenure:
         """Has the object brought here for a later activation. False if that cannot be done now."""
         session = self._session
         if session is None or not session.valid():
-            self._reopen()
+            if not self._closed:
+                self._reopen()
             return False
         if session.api_level < 1:
             return False
@@ -267,7 +279,11 @@ class Tenure:
         """Each caller waits for one timeout at most, however many others wait."""
         async with self._in_time(time.monotonic(), "no session could be opened"):
             while self._session is None or not self._session.valid():
-                error = await asyncio.shield(self._reopen())
+                if self._closed:
+                    raise TenureError(wire.INVALID, "the client is closed")
+                opening = self._reopen()
+                await asyncio.wait([opening])  # Unlike `await`, it passes no cancellation on.
+                error = None if opening.cancelled() else opening.result()
                 if error and error.code != wire.UNAVAILABLE:
                     raise error
             return self._session

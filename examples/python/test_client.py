@@ -21,6 +21,7 @@ class FakeHost:
         self.routes = wire.Routes()
         self.silent = False
         self.blank = False  # It has yet to join its cluster.
+        self.api_level = 2
         self.slow: dict[str, float] = {}  # Seconds that the answer to each kind of call takes.
         self.expired: set[int] = set()
         self.calls: list[wire.Request] = []  # All but pings.
@@ -63,7 +64,8 @@ class FakeHost:
             case kind if kind and self.blank:
                 return wire.Response(id=request.id, failure=wire.Failure(code=wire.UNAVAILABLE))
             case "open_session" | "renew":
-                lease = wire.Lease(session=1, ttl_ms=60_000, mint_prefix="~prod-1-", api_level=2)
+                lease = wire.Lease(session=1, ttl_ms=60_000, mint_prefix="~prod-1-")
+                lease.api_level = self.api_level
                 return wire.Response(id=request.id, lease=lease)
             case "write" if request.write.hold.session in self.expired:
                 return wire.Response(id=request.id, failure=wire.Failure(code=wire.SESSION_EXPIRED))
@@ -280,6 +282,60 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                     owned._session.note_wanted(wanted)
                     self.assertEqual(owned.is_owned(), held)
             self.assertTrue(owned.wanted.is_set())
+
+    async def test_no_release_overtakes_the_last_save(self) -> None:
+        host = self.hosts[0]
+        for host.api_level, unknown in (2, False), (0, False), (2, True):
+            with self.subTest(api_level=host.api_level, unknown=unknown):
+                async with Tenure(host.address) as tenure:
+                    owned = await tenure.activate("c", "p")
+                    if unknown:
+                        owned._unsettled = wire.Write(hold=owned._hold, version=1, state=b"sword")
+                    async with owned._turn:  # As an earlier call does.
+                        leave = asyncio.gather(owned.write_and_release(b"last"), owned.release())
+                        await asyncio.sleep(0)
+                    await leave
+                    self.assertEqual((owned.state, owned.is_owned()), (b"last", False))
+
+    async def test_a_closed_client_opens_no_session(self) -> None:
+        host = self.hosts[0]
+        async with Tenure(host.address) as tenure:
+            pass
+        self.assertFalse(await tenure.prefetch("c", "p"))
+        with self.assertRaisesRegex(TenureError, "closed"):
+            await tenure.activate("c", "p")
+        with self.assertRaisesRegex(TenureError, "closed"):
+            await tenure.mint("c")
+        self.assertEqual(host.count("open_session"), 1)
+        async with tenure:
+            await tenure.activate("c", "p")
+
+    async def test_a_call_that_waits_for_a_session_is_told_of_the_close(self) -> None:
+        host = self.hosts[0]
+        host.slow["open_session"] = 3600
+        tenure = Tenure(host.address, timeout=60)
+        login = asyncio.create_task(tenure.activate("c", "p"))
+        while not host.count("open_session"):
+            await asyncio.sleep(0.01)
+        await tenure.__aexit__()
+        await asyncio.wait([login])
+        self.assertFalse(login.cancelled())
+        self.assertRegex(str(login.exception()), "closed")
+
+    async def test_a_write_or_read_that_is_cancelled_lets_the_object_go(self) -> None:
+        host = self.hosts[0]
+        host.slow = dict.fromkeys(["write", "read"], 3600)
+        async with Tenure(host.address, timeout=60) as tenure:
+            for kind in host.slow:
+                owned = await tenure.activate("c", kind)
+                call = asyncio.create_task(owned.write(b"a") if kind == "write" else owned.read())
+                while not host.count(kind):
+                    await asyncio.sleep(0.01)
+                call.cancel()
+                with self.assertRaisesRegex(TenureError, "STALE_EPOCH"):
+                    await owned.write(b"another state for the same version")
+                await owned._slot.vacated.wait()
+                self.assertIn(kind, [each.release.id for each in host.calls])
 
     @unittest.skipUnless(sys.platform == "linux", "only Linux has a boot clock")
     async def test_a_lease_runs_out_while_the_machine_is_suspended(self) -> None:
