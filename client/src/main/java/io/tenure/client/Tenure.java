@@ -70,12 +70,13 @@ public final class Tenure implements AutoCloseable {
     Objects.requireNonNull(id, "id");
     Objects.requireNonNull(claim, "claim");
     var cancel = new CompletableFuture<Runnable>();
+    var answered = new AtomicBoolean();
     CompletableFuture<Owned> future =
-        claim(done -> cancel.complete(core.activate(className, id, claim, done)));
-    // Calls fail with a TenureException, so anything else is the application giving up.
+        claim(done -> cancel.complete(core.activate(className, id, claim, noting(answered, done))));
+    // If it ends with no answer, the application has given up, whatever it completed it with.
     future.whenComplete(
         (owned, failure) -> {
-          if (failure != null && !(failure instanceof TenureException)) {
+          if (!answered.get()) {
             bridge.tryRun(() -> cancel.getNow(() -> {}).run());
           }
         });
@@ -148,6 +149,18 @@ public final class Tenure implements AutoCloseable {
     } finally {
       bridge.close();
     }
+  }
+
+  private static <T> Callback<T> noting(AtomicBoolean answered, Callback<T> callback) {
+    return Callback.of(
+        result -> {
+          answered.set(true);
+          callback.done(result);
+        },
+        failure -> {
+          answered.set(true);
+          callback.failed(failure);
+        });
   }
 
   private CompletableFuture<Owned> claim(Consumer<Callback<Holding>> call) {

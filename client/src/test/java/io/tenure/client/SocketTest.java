@@ -7,9 +7,11 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.net.EventLoop;
 import io.tenure.client.port.Connection;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -28,7 +30,9 @@ import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -43,6 +47,9 @@ class SocketTest {
   private static final Duration SHORT = Duration.ofMillis(1);
 
   @TempDir Path folder;
+
+  /** Takes, which the host leaves waiting, and withdrawals. */
+  private final BlockingQueue<Activate> unanswered = new LinkedBlockingQueue<>();
 
   @Test
   void carriesTheLargestStateAndManyCallsAtOnce() throws Exception {
@@ -171,6 +178,31 @@ class SocketTest {
     }
   }
 
+  @Test
+  void aTakeThatTheApplicationEndsInAnyWayIsWithdrawn() throws Exception {
+    List<Consumer<CompletableFuture<Owned>>> ways =
+        List.of(
+            take -> take.cancel(false),
+            take -> take.complete(null),
+            take -> take.completeExceptionally(new TenureException(Failures.CLOSED)));
+    try (var host = listen(ServerSocketFactory.getDefault())) {
+      for (var giveUp : ways) {
+        try (var tenure = Tenure.connect(options(host))) {
+          CompletableFuture<Owned> take = tenure.activateAsync("c", "p", Claim.TAKE);
+          while (unanswered.take().getWithdraw()) {
+            // A repeat from the last round.
+          }
+          giveUp.accept(take);
+          Activate next;
+          do {
+            next = unanswered.poll(20, TimeUnit.SECONDS);
+            assertThat(next).as("a withdrawal").isNotNull();
+          } while (!next.getWithdraw());
+        }
+      }
+    }
+  }
+
   /** Completes the future on the client's thread, as a write is about to be sent. */
   private static Observer atAWrite(CompletableFuture<Boolean> future) {
     return new Observer() {
@@ -241,11 +273,11 @@ class SocketTest {
     return context;
   }
 
-  private static ServerSocket listen(ServerSocketFactory factory) throws IOException {
+  private ServerSocket listen(ServerSocketFactory factory) throws IOException {
     return serving(factory.createServerSocket(0, 50, InetAddress.getLoopbackAddress()));
   }
 
-  private static ServerSocket serving(ServerSocket listener) {
+  private ServerSocket serving(ServerSocket listener) {
     var thread =
         new Thread(
             () -> {
@@ -263,13 +295,18 @@ class SocketTest {
   }
 
   /** Grants each object with its id as its state, and reads back the last write. */
-  private static void serve(Socket socket) throws IOException {
+  private void serve(Socket socket) throws IOException {
     var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
     assertThat(in.readNBytes(4)).asString().isEqualTo("TNC1");
     ByteString saved = ByteString.EMPTY;
     while (true) {
       Request request = Request.parseFrom(in.readNBytes(in.readInt()));
+      if (request.getActivate().getIfOwned() == IfOwned.TAKE
+          || request.getActivate().getWithdraw()) {
+        unanswered.add(request.getActivate());
+        continue;
+      }
       var response = Response.newBuilder().setId(request.getId());
       switch (request.getCallCase()) {
         case OPEN_SESSION, RENEW -> response.setLease(Lease.newBuilder().setTtlMs(600_000));
