@@ -23,6 +23,8 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.protocol.SleepWatch;
 import java.nio.channels.spi.SelectorProvider;
 import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +58,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   private final Consumer<Throwable> onBug;
   private final ArrayDeque<Runnable> putOff = new ArrayDeque<>();
   private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
+  private final Queue<Runnable> lastTasks = new ConcurrentLinkedQueue<>();
   private final Gathering gathering;
   private final @Nullable Loop served;
   private boolean endOfTurnQueued;
@@ -171,6 +174,14 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    for (Runnable task; (task = lastTasks.poll()) != null; ) {
+      task.run();
+    }
+  }
+
+  /** Runs once the thread has ended, on the one that closed it. Timers are dropped by then. */
+  void afterClose(Runnable task) {
+    lastTasks.add(task);
   }
 
   void flushAtEndOfTurn(Outbox outbox) {

@@ -9,6 +9,9 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +38,16 @@ final class Outbox {
     private final Scratch scratch = new Scratch();
     private final AtomicLong queuedBytes = new AtomicLong();
 
+    /** Those that have frames and no connection, whose closing would discard them. */
+    private final Set<Outbox> waiting = new HashSet<>();
+
     Pool(Loop loop) {
       this.loop = loop;
+      loop.afterClose(() -> List.copyOf(waiting).forEach(Outbox::discard));
+    }
+
+    long queuedBytes() {
+      return queuedBytes.get();
     }
   }
 
@@ -54,6 +65,7 @@ final class Outbox {
   /** Until this is called, frames only gather. */
   void attach(Channel connected) {
     channel = connected;
+    pool.waiting.remove(this);
     if (connected.pipeline().get(SslHandler.class) != null) {
       turnBytes = TLS_TURN_BYTES;
       MaxMessagesRecvByteBufAllocator reads = connected.config().getRecvByteBufAllocator();
@@ -82,6 +94,9 @@ final class Outbox {
       chunk = ByteBufAllocator.DEFAULT.directBuffer(size, size);
       chunks.add(chunk);
       account(size);
+      if (channel == null) {
+        pool.waiting.add(this);
+      }
     }
     flushSoon();
     return chunk.writeInt(length);
@@ -117,6 +132,7 @@ final class Outbox {
 
   /** Drops what was never handed to a socket. */
   void discard() {
+    pool.waiting.remove(this);
     while (!chunks.isEmpty()) {
       ByteBuf chunk = chunks.remove();
       account(-chunk.capacity());

@@ -167,6 +167,10 @@ public final class TcpNetwork implements Network {
     }
   }
 
+  long queuedBytes() {
+    return outboxes.queuedBytes();
+  }
+
   void sweep() {
     List.copyOf(connected).forEach(link -> link.sweep(guard));
   }

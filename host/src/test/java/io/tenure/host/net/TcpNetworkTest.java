@@ -225,6 +225,16 @@ class TcpNetworkTest {
   }
 
   @Test
+  void aHostThatStopsKeepsNoBufferForTheLinksThatItWouldDialNext() throws Exception {
+    var a = new End();
+    var b = new End();
+    a.send(b, packet(1));
+    b.events.take();
+    a.loop.close();
+    assertThat(a.network.queuedBytes()).isZero();
+  }
+
+  @Test
   void aPeerFirstDialledByAnotherNameIsStillReachedAfterItRestarts() throws Exception {
     var a = new End();
     var b = new End();
