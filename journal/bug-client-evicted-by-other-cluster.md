@@ -4,7 +4,7 @@
 
 **Cause.** It answered `SESSION_EXPIRED` for sessions that it could not know, and clients took its routes.
 
-**Fix.** Clients check who answers: see [the main entry](bug-client-wanders-to-other-group.md). For those that do not, a host answers `UNAVAILABLE` to a session whose seat has another cluster's name. A close is still `SESSION_EXPIRED`, since released clients would repeat it for ever.
+**Fix.** Clients check who answers: see [the main entry](bug-client-wanders-to-other-group.md). For those that do not, a host answers `UNAVAILABLE` to a session whose seat has another cluster's name. A close over the binary protocol is still `SESSION_EXPIRED`, since released clients would repeat it for ever.
 
 **Cost.** None beyond that entry's.
 

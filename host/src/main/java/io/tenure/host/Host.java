@@ -3,6 +3,7 @@ package io.tenure.host;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.Node;
 import io.tenure.core.gateway.Gateway;
+import io.tenure.core.gateway.Origins;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Network;
@@ -211,7 +212,7 @@ public final class Host implements AutoCloseable {
     var node = new Node(ports, spec.settings(), spec.tags(), spec.join());
 
     Gateway gateway = inLab.apply(Monitor.watch(node, guard, router, loop, counters::snapshot));
-    new SessionRoutes().addTo(router, gateway);
+    new SessionRoutes().addTo(router, gateway, new Origins(node.group()));
     new ObjectRoutes().addTo(router, gateway, node.controller());
     ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));
     HttpAddresses.serve(node, router, advertisedHttpUrl());

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
 import io.tenure.cli.Main;
 import io.tenure.cli.Patience;
 import io.tenure.cli.lab.HttpGameServer.Held;
@@ -106,6 +107,19 @@ class LabTest {
       assertThat(second.epoch()).isGreaterThan(first.epoch());
       assertThat(refusal(() -> east.write(first, 2, "late"))).isEqualTo(STALE_EPOCH);
     }
+  }
+
+  @Test
+  void anotherClusterDoesNotSayThatASessionHasEnded() {
+    HostClient own = lab.host("use/h1").client();
+    HostClient other = lab.host("deu/h1").client();
+    var opened = HttpGameServer.repeat(() -> own.post("/v1/sessions", Map.of(), Map.class));
+    String path = "/v1/sessions/" + opened.get("session");
+
+    assertThat(refusal(() -> other.delete(path, Map.class))).isEqualTo(UNAVAILABLE);
+    assertThat(refusal(() -> other.post(path + "/end", Map.of(), Map.class)))
+        .isEqualTo(UNAVAILABLE);
+    HttpGameServer.repeat(() -> own.delete(path, Map.class));
   }
 
   @Test

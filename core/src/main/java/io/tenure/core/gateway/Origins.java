@@ -7,7 +7,7 @@ import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Origin;
 
 /** Helps a client that has come to the wrong cluster, as when an address has changed hands. */
-record Origins(Group group) {
+public record Origins(Group group) {
   /** What a client checks before it sends anything else. */
   Origin own() {
     long id = group.configuration().getGroup();
@@ -21,7 +21,7 @@ record Origins(Group group) {
    * For clients that check nothing. Only its own cluster knows whether a session lives, so no other
    * may call it expired. One of an earlier cluster with this name has ended with that cluster.
    */
-  void requireOwn(long session) {
+  public void requireOwn(long session) {
     Configuration configuration = group.configuration();
     int seat = Ids.seatOf(session);
     if (seat < 1 || seat > configuration.getSeatsCount()) {

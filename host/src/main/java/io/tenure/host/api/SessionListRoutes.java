@@ -1,6 +1,7 @@
 package io.tenure.host.api;
 
 import io.tenure.core.Node;
+import io.tenure.core.gateway.Origins;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.session.Sessions.Session;
 import io.tenure.host.http.Role;
@@ -32,9 +33,10 @@ public final class SessionListRoutes implements RouteSet {
     router.post(
         "/v1/sessions/{session}/end",
         Role.OPERATOR,
-        call ->
-            node.sessions()
-                .dismiss(GameCalls.unsigned("session", call.path("session")))
-                .map(Ended::new));
+        call -> {
+          long session = GameCalls.unsigned("session", call.path("session"));
+          new Origins(node.group()).requireOwn(session);
+          return node.sessions().dismiss(session).map(Ended::new);
+        });
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.host.api;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.gateway.HttpLease;
+import io.tenure.core.gateway.Origins;
 import io.tenure.core.rpc.Done;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
@@ -40,7 +41,7 @@ public final class SessionRoutes {
 
   record Notice(@JsonProperty("class") String className, String id, String epoch) {}
 
-  public void addTo(Router router, Gateway gateway) {
+  public void addTo(Router router, Gateway gateway, Origins origins) {
     var calls = new GameCalls(gateway);
     router.post(
         "/v1/sessions",
@@ -63,10 +64,14 @@ public final class SessionRoutes {
     router.delete(
         "/v1/sessions/{session}",
         Role.GAME_SERVER,
-        call ->
-            calls
-                .send(call, Request.newBuilder().setCloseSession(session(call)))
-                .map(_ -> Done.DONE));
+        call -> {
+          SessionRef.Builder session = session(call);
+          // Not in the gateway, as the libraries of earlier releases would repeat it for ever.
+          origins.requireOwn(session.getSession());
+          return calls
+              .send(call, Request.newBuilder().setCloseSession(session))
+              .map(_ -> Done.DONE);
+        });
   }
 
   private static SessionRef.Builder session(Call call) {
