@@ -183,7 +183,8 @@ final class Census {
   private void read(
       Pages.Source source, long from, long to, String options, Consumer<ObjectInfo> each) {
     String path =
-        "/v1/catalog/%s/page?seat=%d&end=%d%s".formatted(className, source.seat(), to, options);
+        "/v1/catalog/%s/page?seat=%d&rereads&end=%d%s"
+            .formatted(className, source.seat(), to, options);
     try {
       for (long hash = from; hash < to && !unreachable.containsKey(source); ) {
         String shard = path + "&hash=" + hash;

@@ -32,6 +32,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -93,12 +94,24 @@ public final class Backups {
     this.musters = musters;
   }
 
-  /** For a command of release 0.3.0, whose backup would say that what is lost was deleted. */
-  public Async<Taken> cutUnlessThereAreLosses() {
+  /**
+   * For a command of release 0.3.0, whose backup would say that what is lost was deleted, and which
+   * would write two clusters of one name over each other.
+   */
+  public Async<Taken> cutForOlderCommand() {
     if (configView.group().groupRuns(Release.V0_3_1) && !lostIds().isEmpty()) {
       throw new Refusal(
           ErrorCode.INVALID,
           "this group has lost objects, which this command cannot record; use `tenure backup` of release 0.3.1");
+    }
+    var names = new HashSet<String>();
+    for (Seat source : musters.requireSources(false)) {
+      if (!names.add(source.getCluster())) {
+        throw new Refusal(
+            ErrorCode.INVALID,
+            "two clusters named %s have objects, which this command cannot keep apart; wait for the handover, or use `tenure backup` of release 0.3.1"
+                .formatted(source.getCluster()));
+      }
     }
     return cut();
   }

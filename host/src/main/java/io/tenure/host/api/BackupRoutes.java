@@ -103,7 +103,7 @@ public final class BackupRoutes implements RouteSet {
         "/v1/backup",
         Role.OPERATOR,
         call ->
-            (call.query("losses") == null ? backups.cutUnlessThereAreLosses() : backups.cut())
+            (call.query("losses") == null ? backups.cutForOlderCommand() : backups.cut())
                 .map(BackupRoutes::taken));
     router.post(
         "/v1/backup/page",

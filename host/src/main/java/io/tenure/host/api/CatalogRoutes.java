@@ -111,7 +111,9 @@ public final class CatalogRoutes implements RouteSet {
             .setHash(number(call, "hash"))
             .setEndHash(number(call, "end"))
             .setCursor(number(call, "cursor"))
-            .setStates(call.flag("states"));
+            .setStates(call.flag("states"))
+            // Earlier releases' commands do not read twice during a handover.
+            .setTellFinished(!call.flag("rereads") && !call.flag("directory"));
     int seat = Math.clamp(number(call, "seat"), 0, Integer.MAX_VALUE);
     return node.objects()
         .pages()

@@ -274,8 +274,7 @@ class LossesAcrossARestoreTest {
     abandonD();
 
     assertThatThrownBy(
-            () ->
-                stage.group.node("b").objects().backupService().backups().cutUnlessThereAreLosses())
+            () -> stage.group.node("b").objects().backupService().backups().cutForOlderCommand())
         .hasMessageContaining("use `tenure backup` of release 0.3.1");
   }
 
