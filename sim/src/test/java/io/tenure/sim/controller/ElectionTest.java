@@ -14,14 +14,21 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ElectionTest {
-  /** The disks get room at one moment, so the voters all stand, and the first round fails. */
-  @Test
-  void aSyncThatWaitedForRoomDoesNotPutOffTheNextElection() {
+  /**
+   * The disks get room at one moment, and the first round fails. The old leader stands at once, and
+   * so syncs again; without it, the election is up to those whose last sync was the slow one.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSyncThatWaitedForRoomDoesNotPutOffTheNextElection(boolean oldLeaderDies) {
     Rig rig = Rig.formed(1, 3, 3);
+    Machine<Host> old = rig.leader();
     rig.hosts.forEach(host -> host.disk().fillUntilFree(0));
-    rig.leader().get().write("waits for room".repeat(10_000));
+    old.get().write("waits for room".repeat(10_000));
     rig.world.runFor(Duration.ofMinutes(2));
     var undecided =
         rig.world
@@ -29,6 +36,9 @@ class ElectionTest {
             .drop(flight -> flight.body() instanceof RaftEnvelope raft && raft.hasVoteRequest());
     rig.hosts.forEach(host -> host.disk().unfill());
     rig.world.runFor(Duration.ofSeconds(3));
+    if (oldLeaderDies) {
+      old.powerOff();
+    }
     undecided.heal();
     assertThat(rig.timeUntil(() -> rig.leaders().size() == 1)).isLessThan(Duration.ofSeconds(5));
   }

@@ -282,9 +282,11 @@ class PlacesTest {
         .hasMessageContaining("changed hands");
   }
 
-  @Test
-  void aVoteCastAfterAListsEndIsNotStuckWhenEveryHostForgetsThatEnd() {
-    var rig = new Rig("ab", "z");
+  /** The leaver's empty sweep finishes a list of two again. One of three needs a ballot. */
+  @ParameterizedTest
+  @CsvSource({"ab", "abc"})
+  void aVoteCastAfterAListsEndIsNotStuckWhenEveryHostForgetsThatEnd(String keepers) {
+    var rig = new Rig(keepers, "z");
     rig.retire("b", "a");
     rig.awaitRest("z");
     var news = rig.drop(call -> call.is(Step.LEARN));
@@ -297,9 +299,11 @@ class PlacesTest {
     rig.awaitRest("a");
   }
 
-  @Test
-  void aKeeperThatHasClosedAListRemindsAGroupThatForgotItsEnd() {
-    var rig = new Rig("ab", "z");
+  /** Of four, with one silent, the old list has no quorum without the keeper that closed it. */
+  @ParameterizedTest
+  @CsvSource({"ab", "abcd"})
+  void aKeeperThatHasClosedAListRemindsAGroupThatForgotItsEnd(String keepers) {
+    var rig = new Rig(keepers, "z");
     // A bare promise, which takes a ballot in the old list each time that it is shipped.
     var votes = rig.drop(call -> call.is(Step.ACCEPT));
     rig.resolve("z", NAME, 1);
@@ -308,6 +312,7 @@ class PlacesTest {
     rig.retire("b", "a");
     rig.world.runUntil(() -> rig.entries("a") == 0);
 
+    rig.drop(call -> call.from().equals("d") || call.to().equals("d"));
     rig.forgetGossip();
 
     assertThat(rig.world.await(rig.resolve("b", NAME, 2))).isEqualTo(2);

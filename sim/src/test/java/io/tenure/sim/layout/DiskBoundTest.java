@@ -7,16 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.Settings;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three hosts, none of which can relieve another, are filled until they refuse. */
 class DiskBoundTest {
@@ -24,13 +29,18 @@ class DiskBoundTest {
   private static final long BOUND = 20 * MIB;
   private static final String RULE = "freedisk > 20MiB";
 
-  private final Rig rig = Rig.of(3, 3, 8, BY_RACK, RULE);
   private final LongSummaryStatistics free = new LongSummaryStatistics();
   private final List<String> refusals = new ArrayList<>();
+  private Rig rig;
   private SimClient client;
 
-  @BeforeEach
-  void watchTheDisks() {
+  private void start(Release ofOneHost) {
+    var group = new SimGroup(new World(1), Settings.DEFAULTS);
+    group.addCluster("use", 3, 3);
+    group.host("use/h3").install(ofOneHost);
+    group.init(8);
+    group.found(List.of("use"), Rig.classes(BY_RACK, RULE));
+    rig = new Rig(group, "use").settle();
     // A store sizes its segments for the disk that it starts on.
     rig.hosts().forEach(host -> host.disk().capacity(64 * MIB));
     rig.hosts().forEach(Machine::restart);
@@ -39,8 +49,11 @@ class DiskBoundTest {
     client = rig.group.client("use");
   }
 
-  @Test
-  void writesUnderWayDoNotPassTheBound() {
+  /** No room is lent while a host runs 0.3.0, so what each store holds back must be enough. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesUnderWayDoNotPassTheBound(boolean upgrading) {
+    start(upgrading ? Release.V0_3 : Release.CURRENT);
     int saved = fill(40, 100_000);
 
     assertThat(free.getMin()).isGreaterThan(BOUND);
@@ -49,6 +62,7 @@ class DiskBoundTest {
 
   @Test
   void norDoGrantsAndReleasesOfEveryObject() {
+    start(Release.CURRENT);
     int saved = fill(200, 1_000);
     long compactions = rig.world.probe("store_swept");
     refusals.clear();

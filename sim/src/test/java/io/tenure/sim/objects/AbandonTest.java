@@ -12,6 +12,7 @@ import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -68,9 +69,19 @@ class AbandonTest {
     stage.group.change("c", new Change.Retire(List.of("a", "b"), true, "c"));
     stage.abandon("c", "a");
     stage.abandon("c", "b");
+    int[] fetches = {0};
+    stage.world.network().watch(flight -> fetches[0] += isFetchFrom("d", flight) ? 1 : 0);
 
     assertThat(stage.refusal(stage.client("d").activate("inventory", "p", Claim.FAIL)))
         .isEqualTo(ErrorCode.LOST);
+    // A search that goes round until it is refused may still be answered when it is repeated.
+    assertThat(fetches[0]).isBetween(1, stage.group.clusters().size());
+  }
+
+  private static boolean isFetchFrom(String cluster, SimNetwork.Flight flight) {
+    return flight.body() instanceof ClusterRequest request
+        && request.hasFetch()
+        && flight.from().cluster().equals(cluster);
   }
 
   @ParameterizedTest

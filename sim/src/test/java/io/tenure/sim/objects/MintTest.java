@@ -17,6 +17,7 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.SessionRef;
 import io.tenure.sim.world.SimNetwork.Flight;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -59,8 +60,14 @@ class MintTest {
   @Test
   void forgettingAnIdJustAsTheStandbysChangeLosesNoOtherObject() {
     var stage = Stage.of("a", "b", "c", "d");
-    List<String> names = List.of("p", "q", "r", "s", "t", "u");
+    var names = new ArrayList<>(List.of("p", "q", "r", "s", "t", "u"));
     names.forEach(name -> stage.put("a", "escrow", name, "coins"));
+    // An heir believes the mark that a forgetting leaves only of minted ids.
+    for (int minted = 0; minted < 12; minted++) {
+      Holding held = stage.await(stage.client("a").mint("escrow", COINS));
+      stage.await(stage.client("a").release(held));
+      names.add(held.id());
+    }
     String heir = stage.keepers("a", "escrow").get(1);
     String leaving = stage.keepers("a", "escrow").get(2);
     stage.await(stage.client("a").delete(stage.await(stage.client("a").mint("escrow", COINS))));

@@ -622,6 +622,22 @@ class RebuildTest {
     stage.group.history().clear();
   }
 
+  /** The survivor never stopped and has no other cluster to ask, so only the rules can tell. */
+  @Test
+  void whatTheLostHostsSavedWhileTheSurvivorWasCutOffIsNotServedOlder() {
+    begin(4, "a");
+    IDS.forEach(id -> stage.put("a", "inventory", id, "old"));
+    SimNetwork.Fault cut = stage.world.network().cut(others(), List.of(survivor));
+    stage.run(4);
+    IDS.forEach(id -> stage.put("a", "inventory", id, "new"));
+    destroyTheOthers();
+    cut.heal();
+    recover();
+
+    assertThat(IDS)
+        .allMatch(id -> stage.refusal(claim("a", "inventory", id)) == ErrorCode.UNAVAILABLE);
+  }
+
   @Test
   void aClassThatTheSurvivorNeverHeardOfIsLostAndNotNew() {
     begin(4, "a", "b");

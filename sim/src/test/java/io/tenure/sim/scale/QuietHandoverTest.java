@@ -185,15 +185,22 @@ class QuietHandoverTest {
     populate(3, 4, 4);
     var view = group.node("a").group();
     int big = group.node("big").group().seat().getId();
+    var stuck = new HashSet<String>();
     world
         .network()
         .drop(
-            flight ->
-                flight.body() instanceof ClusterRequest request
-                    && request.getTable() != ShardId.DIRECTORY
-                    && request.getSubject() == big);
+            flight -> {
+              boolean aboutBig =
+                  flight.body() instanceof ClusterRequest request
+                      && request.getTable() != ShardId.DIRECTORY
+                      && request.getSubject() == big;
+              if (aboutBig) {
+                stuck.add(flight.from().cluster());
+              }
+              return aboutBig;
+            });
     group.change("a", new Change.Retire(List.of("big"), false, "d"));
-    world.runFor(Duration.ofSeconds(30));
+    assertThat(world.pollWithin(Duration.ofMinutes(5), () -> stuck.contains("a"))).isTrue();
     group.change("a", new Change.Retire(List.of("c"), false, "d"));
     ListChain own =
         view.configuration().getChainsList().stream()

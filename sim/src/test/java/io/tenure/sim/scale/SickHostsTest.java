@@ -217,10 +217,14 @@ class SickHostsTest {
     assertThat(world.probe("shard_host_set_aside")).isBetween(2L, 8L);
   }
 
-  @Test
-  void whenAllSlowDownAtOnceNoneIsSick() {
+  /** A host's own slow disk excuses its peers. With a fast one, it has only them to go by. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenAllSlowDownAtOnceNoneIsSick(boolean disksFirst) {
     start(12, 4);
-    group.hosts().forEach(Sickness.DISK::afflict);
+    if (disksFirst) {
+      group.hosts().forEach(Sickness.DISK::afflict);
+    }
     play(5);
     group.hosts().forEach(Sickness.LATE::afflict);
     play(5);

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.CommitReceipts;
 import io.tenure.core.work.Permit;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -124,13 +126,10 @@ class LastWriteTest extends OnSpareHosts {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void twoDisksInDoubtWaitForTheThird(boolean restartedAgain) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void twoDisksInDoubtWaitForTheThird(boolean restartedAgain, boolean unmarked) {
     cluster.save("k", "one");
-    cluster.save("k", LAST);
-    cluster.machine(c).kill();
-    killAndDamage(a);
-    killAndDamage(b);
+    saveAndDamageOnTwoOfThree(unmarked);
     for (String name : List.of(a, b)) {
       cluster.machine(name).start();
       if (restartedAgain) {
@@ -139,17 +138,16 @@ class LastWriteTest extends OnSpareHosts {
       }
     }
     assertNotServed();
+    assertThat(cluster.world.probe("store_replica_lost")).isEqualTo(unmarked ? 0 : 2);
 
     cluster.machine(c).start();
     assertThat(cluster.read("k")).isEqualTo(LAST);
   }
 
-  @Test
-  void aDoubtEndsWithTheNextTerm() {
-    cluster.save("k", LAST);
-    cluster.machine(c).kill();
-    killAndDamage(a);
-    killAndDamage(b);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDoubtEndsWithTheNextTerm(boolean unmarked) {
+    saveAndDamageOnTwoOfThree(unmarked);
     List.of(a, b, c).forEach(name -> cluster.machine(name).start());
     cluster.settle();
 
@@ -192,6 +190,39 @@ class LastWriteTest extends OnSpareHosts {
     cluster.place(a);
     cluster.settle();
     cluster.save("k", "one");
+  }
+
+  /**
+   * Leaves all three down. A disk whose mark shows the loss drops the replica. If neither a mark
+   * nor a voter's receipt does, the write looks torn, and only the doubt keeps it from being
+   * undone.
+   */
+  private void saveAndDamageOnTwoOfThree(boolean unmarked) {
+    var putBack = new ArrayList<Runnable>();
+    if (unmarked) {
+      cluster.world.runFor(Duration.ofSeconds(4));
+      cluster.world.network().drop(flight -> flight.body() instanceof CommitReceipts);
+      for (String name : List.of(a, b)) {
+        putBack.add(remember(cluster.machine(name).disk(), "mark-0"));
+        putBack.add(remember(cluster.machine(name).disk(), "mark-1"));
+      }
+    }
+    cluster.save("k", LAST);
+    cluster.machine(c).kill();
+    killAndDamage(a);
+    killAndDamage(b);
+    putBack.forEach(Runnable::run);
+  }
+
+  /** Returns what puts the file back as it is now. */
+  private static Runnable remember(SimDisk disk, String file) {
+    ByteString old = disk.contents(file);
+    return () -> {
+      ByteString now = disk.contents(file);
+      for (int at = 0; at < old.size(); at++) {
+        disk.flip(file, at, old.byteAt(at) ^ now.byteAt(at));
+      }
+    };
   }
 
   private void killAndDamage(String name) {
