@@ -10,6 +10,7 @@ import io.tenure.core.wire.CutPages;
 import io.tenure.core.wire.CutRecord;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.BackupRoutes;
+import io.tenure.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -147,7 +149,16 @@ final class PartReader {
     var cursors = new ArrayList<Backups.Cursor>();
     shards.forEach(shard -> cursors.add(new Backups.Cursor(shard.index, shard.token)));
     var ref = new BackupRoutes.PageRef(reading, cursors);
-    byte[] answer = hosts.call(process, at -> at.post("/v1/backup/page", ref, byte[].class));
+    byte[] answer;
+    try {
+      answer = hosts.call(process, at -> at.post("/v1/backup/page", ref, byte[].class));
+    } catch (CommandFailure failure) {
+      // The last host that was left did not answer. It may be restarting, and the cut outlasts
+      // that.
+      throw failure.code() == null
+          ? CommandFailure.of(ErrorCode.UNAVAILABLE, Objects.requireNonNull(failure.getMessage()))
+          : failure;
+    }
     try {
       CodedInputStream in = UnsafeByteOperations.unsafeWrap(answer).newCodedInput();
       in.enableAliasing(true);

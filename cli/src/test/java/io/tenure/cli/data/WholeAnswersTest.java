@@ -135,6 +135,24 @@ class WholeAnswersTest {
   }
 
   @Test
+  void aBackupWaitsForItsOnlyWayInToAnswerAgain() {
+    var asked = new AtomicInteger();
+    on("/v1/backup", _ -> cut(new Source(1, "deu", 1)));
+    on(
+        "/v1/backup/page",
+        _ -> {
+          if (asked.incrementAndGet() <= 4) {
+            throw new IllegalStateException("the host hangs up");
+          }
+          return pages("p");
+        });
+
+    assertThat(Ran.at(url, "backup", folder).status()).isZero();
+
+    assertThat(idsInBackup()).containsExactly("p");
+  }
+
+  @Test
   void aBackupGivesUpOnAShardThatAlwaysFailsPastItsFirstPage() throws IOException {
     var asked = new AtomicInteger();
     var first = CutPage.newBuilder().setNext(7);
