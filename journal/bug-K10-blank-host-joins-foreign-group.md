@@ -13,3 +13,6 @@
 **What is left.** If every seed that answers is the stranger's, the host sees just what a new host of that cluster would. TLS keeps such groups apart.
 
 **Test.** `VettingTest.aNewHostJoinsNeitherClusterWhileItsSeedsLeadToTwo`.
+
+The audit's part `stranger` still demanded that a new host follow two seeds of three. It now demands that the host stays out, says why, and joins once its `--join` is corrected.
+It also forces the addition of its one-host cluster, which cannot be a standby.

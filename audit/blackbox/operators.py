@@ -35,8 +35,9 @@ class Operators:
             self._record.sightings.append(Sighting(str(host), start, now(), active, seen))
             self._learn(seen)
 
-    def add(self, at: str, cluster: str) -> Answer:
-        return self._change(at, f"add {cluster}", "/v1/config/add", {"clusters": [cluster]})
+    def add(self, at: str, cluster: str, *, force: bool = False) -> Answer:
+        body = {"clusters": [cluster]} | ({"force": True} if force else {})
+        return self._change(at, f"add {cluster}", "/v1/config/add", body)
 
     def retire(self, at: str, cluster: str, heir: str = "") -> Answer:
         body = {"clusters": [cluster], "strand": True} | ({"heir": heir} if heir else {})

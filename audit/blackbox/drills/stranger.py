@@ -1,5 +1,6 @@
 """A second group, with a cluster of the same name and the same authority, is at a seed address."""
 
+import os
 import shutil
 import signal
 import socket
@@ -7,6 +8,7 @@ import subprocess
 import time
 from contextlib import ExitStack
 from functools import partial
+from pathlib import Path
 from typing import ClassVar
 
 from .. import group
@@ -49,15 +51,20 @@ class Stranger(Stage):
         stranger, ours = self._theirs.hosts[0], self.lab.hosts
         for host in ours:
             host.signal(signal.SIGSTOP)
-        outvoted = self._start(HOME, "h4", [stranger, *ours[:2]])
-        self._must_wait(outvoted, stranger)
+        misled = self._start(HOME, "h4", [stranger, *ours[:2]])
+        self._must_wait(misled, stranger)
         for host in ours:
             host.signal(signal.SIGCONT)
+        # One seed that leads elsewhere keeps it out, until an operator corrects its --join.
+        self._must_wait(misled, stranger)
+        misled.signal(signal.SIGKILL)
+        os.waitid(os.P_PID, misled.pid, os.WEXITED | os.WNOWAIT)
+        corrected = self._start(HOME, "h4", ours[:2])
 
         def absent() -> str:
-            return "" if outvoted.name in self._roster(self.lab) else str(self._view(outvoted))
+            return "" if corrected.name in self._roster(self.lab) else str(self._view(corrected))
 
-        self.service.demand("JOINS_ITS_OWN", str(outvoted), absent, now() + RECOVERY)
+        self.service.demand("JOINS_ITS_OWN", str(corrected), absent, now() + RECOVERY)
         self._must_wait(self._start(HOME, "h5", [stranger, ours[0]]), stranger)
 
     def _must_wait(self, host: Host, stranger: Host) -> None:
@@ -82,7 +89,8 @@ class Stranger(Stage):
             self.expect("FOUNDING_IS_REFUSED", status == 1 and refusal in said, host, said)
             held = self.lab.get(host, "/v1/config").body
             self.expect("STAYS_OUT", held.get("version") == 0, host, held)
-        self.change(partial(self.operators.add, HOME, torn.cluster))
+        # Its one host cannot be the escrows' standby.
+        self.change(partial(self.operators.add, HOME, torn.cluster, force=True))
         inactive = partial(self.service.inactive, torn)
         self.service.demand("JOINS_ITS_OWN", str(torn), inactive, now() + RECOVERY)
 
@@ -94,13 +102,14 @@ class Stranger(Stage):
 
     def _start(self, cluster: str, name: str, seeds: list[Host]) -> Host:
         folder = self.lab.folder.with_name("blank") / "hosts" / cluster / name
-        folder.mkdir(parents=True)
+        folder.mkdir(parents=True, exist_ok=True)
         listen, http = _free_addresses()
         line = [str(TENURE), "host", "--cluster", cluster, "--name", name, "--tag", f"rack={name}"]
         line += ["--data", str(folder / "data"), "--listen", listen, "--http", http]
         line += [word for seed in seeds for word in ("--join", seed.address)]
         if self.lab.tls:
             certs, file = str(self.lab.folder / "certs"), str(folder / "host.pem")
+            Path(file).unlink(missing_ok=True)
             self.lab.tenure("certs", "host", f"{cluster}/{name}", "--dir", certs, "--out", file)
             line += ["--tls", file]
         with (folder / "host.log").open("w") as log:
