@@ -174,13 +174,16 @@ class PlacesTest {
   @Test
   void aListThatGrowsIsNotFinishedByOneWhoMissedAName() {
     var rig = new Rig("abc", "de");
-    rig.drop(call -> call.to().equals("c") || call.isShipped());
+    var missed = rig.drop(call -> call.to().equals("c") || call.isShipped());
     rig.homeOf("a", NAME, 1);
 
     rig.add("c", "de");
     rig.run(150);
-
     assertThat(rig.isAtRest("c")).isFalse();
+
+    // Nobody leaves, so it is those who stay that must ship the name.
+    missed.heal();
+    rig.awaitRest("c");
   }
 
   @Test
