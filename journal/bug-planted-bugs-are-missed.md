@@ -32,4 +32,4 @@ The lead, a model, ran all 235 [planted bugs](../experiments/planted-bugs/README
 
 **What is left.** No planted bug shows that `Grants.secured` is needed beside `Custody.secureIfShort`. CI does not run the list, so the same can happen again.
 
-**Cost.** None in the product. The suite has twelve more cases, of which the slowest took about 15 s on a busy machine.
+**Cost.** None in the product. The suite has nine more cases, of which the slowest took about 15 s on a busy machine.
