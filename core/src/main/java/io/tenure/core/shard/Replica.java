@@ -222,8 +222,13 @@ public final class Replica {
    *     gaps
    */
   public void forgoGaps(List<Ruin> unread) {
+    List<Long> needed = disk.stillMissing(ruins.list()).stream().map(Ruin::getPosition).toList();
+    ruins.remove(at -> !needed.contains(at));
     List<Long> own = damaged();
-    if (!ruins.addAll(unread.stream().filter(each -> !own.contains(each.getPosition())).toList())) {
+    if (!ruins.addAll(
+        disk.stillMissing(unread).stream()
+            .filter(each -> !own.contains(each.getPosition()))
+            .toList())) {
       return;
     }
     probe.count("shard_gaps_forgone");

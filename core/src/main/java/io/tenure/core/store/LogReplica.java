@@ -182,6 +182,11 @@ final class LogReplica implements Store.Replica {
   }
 
   @Override
+  public List<Ruin> stillMissing(List<Ruin> ruins) {
+    return records.stillMissing(ruins);
+  }
+
+  @Override
   public List<Long> replacedBy(List<Ruin> ruins) {
     return records.replacedBy(ruins);
   }

@@ -127,6 +127,19 @@ final class Records {
     return positions;
   }
 
+  List<Ruin> stillMissing(List<Ruin> ruins) {
+    var missing = new ArrayList<>(ruins);
+    for (int number = 0; number < index.size() && !missing.isEmpty(); number++) {
+      Row row = index.get(number);
+      ShardEntry front = front(row);
+      if (front != null) {
+        missing.removeIf(
+            ruin -> row.position() >= ruin.getPosition() && Store.isKeyOf(ruin, front.getKey()));
+      }
+    }
+    return missing;
+  }
+
   static ShardEntry withBody(ShardEntry head, ByteString body) {
     return head.toBuilder().setKind(ShardEntry.Kind.PUT).setBody(body).build();
   }

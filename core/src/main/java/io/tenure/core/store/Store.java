@@ -235,6 +235,11 @@ public interface Store {
       return List.of();
     }
 
+    /** Those for which it has neither that record nor a later one. It may read every key. */
+    default List<Ruin> stillMissing(List<Ruin> ruins) {
+      return ruins;
+    }
+
     /** About how much disk the records need. */
     long bytes();
 

@@ -144,6 +144,26 @@ class SplitOverARackTest {
   }
 
   @Test
+  void andNothingIfItHasBeenSavedAgainSince() {
+    build("sword");
+    save("ruined-name", "bow");
+    world.runFor(ofSeconds(5));
+    save("p0", "sword");
+    world.runFor(ofSeconds(5));
+    withholdPagesAfter(0);
+    standIn(true);
+    save("ruined-name", "axe");
+    group.host("a/h1").disk().corrupt(ByteString.copyFromUtf8("ruined-name"));
+    rebuild();
+
+    assertThat(world.probe("store_frame_ruined")).isPositive();
+    assertThat(group.node("a").shards().map().states())
+        .allMatch(state -> state.getCompleteCount() >= 3);
+    assertThat(IDS).map(this::shown).containsOnly("sword");
+    assertThat(shown("ruined-name")).isEqualTo("axe");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "no-gathering-without-a-rebuild: a controller that works cannot be rebuilt",
       withExceptions = AssertionError.class)
