@@ -8,7 +8,7 @@
 that, so no earlier list was believed. [Reading what is left of the shard](bug-one-record-writes-off-its-shard.md) does not help, as the name was never there.
 
 **Fix.** The index knows a digest of each damaged record's key. The primary reports those, and the give-up records them. A holder that lacks a name is believed if no digest is that record's, or that of the mark
-which stands for forgotten ids (`Heir.isSpared`).
+which stands for forgotten ids (`Losses.isSpared`).
 
 | Not taken | Why |
 |---|---|
@@ -16,7 +16,7 @@ which stands for forgotten ids (`Heir.isSpared`).
 | Ask the standbys whether they were sealed | Their own sweep seals them, and the seal may be the ruined record |
 | Refuse the give-up until the handover is done | The ruined record may be what holds that up |
 
-**What is left,** by reading. Past 256 records in one change, the further shards have no digests, and are doubted whole as before. A record that was sent to the heir just before, and not yet taken, can still be `LOST`.
+**What is left,** by reading. Past 256 records in one change, the further shards have no digests, and are doubted whole as before.
 And a retired cluster's owners cannot save in that shard if the heir was their only standby.
 
 **Cost.** About 40 bytes of configuration for each record that is given up. Three optional fields.

@@ -9,7 +9,6 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
-import io.tenure.core.record.Key;
 import io.tenure.core.record.Losses;
 import io.tenure.core.record.RecordBatch;
 import io.tenure.core.record.Refusals;
@@ -20,7 +19,6 @@ import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.store.Store;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
@@ -189,22 +187,10 @@ public final class Heir implements SeatRecords.Inheritance {
           && !isSpared(list);
     }
 
-    /**
-     * Whether the holder has lost neither this record nor the mark that would show it to have been
-     * forgotten. Its lack of the record is then proof.
-     */
     private boolean isSpared(KeeperList list) {
-      ByteString key =
-          new Key(Key.Kind.HOME, record.seat(), list.getHolderSince(), record.id()).bytes();
-      ByteString mark = ServedShard.seatMark(record.seat()).bytes();
       return configView
           .losses()
-          .gone()
-          .lostOnlyOthers(
-              ConfigView.holder(list),
-              record.served().table(),
-              Ids.hash(record.id()),
-              ruin -> !Store.isKeyOf(ruin, key) && !Store.isKeyOf(ruin, mark));
+          .isSpared(record.served().table(), record.seat(), list, record.id());
     }
 
     /** Whether enough of its members have lost just some records, and may have this one. */
@@ -225,7 +211,12 @@ public final class Heir implements SeatRecords.Inheritance {
       ShardLoss loss =
           configView.losses().ofOnlyCopy(record.served().table(), record.seat(), record.id());
       long retiredIn = configView.seat(ConfigView.holder(list)).getRemovedVersion();
-      return !lost.isEmpty() || (loss != null && loss.getVersion() > retiredIn);
+      return !lost.isEmpty()
+          || (loss != null
+              && loss.getVersion() > retiredIn
+              && !configView
+                  .losses()
+                  .isSpared(record.served().table(), record.seat(), record.id()));
     }
 
     List<Rebuild> rebuildsSince(int holder) {

@@ -5,12 +5,15 @@ import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.LostShards;
+import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.wire.WriteOff;
 import io.tenure.protocol.Ids;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,10 +81,51 @@ public final class Losses {
   }
 
   /**
-   * Whether a state that is still carried for the seat may stand for the object: it is an older
-   * copy like those that an operator has kept there, and no seat's records are gone.
+   * Whether the seat has lost nothing of the name after all: no holder of it was abandoned with its
+   * records, and all that was given up in that shard are damaged records with other keys.
+   */
+  public boolean isSpared(int table, int seat, String id) {
+    KeeperList current = ConfigView.current(configView.chain(table, seat));
+    return !current.getAfterLoss()
+        && configuration().getWriteOffsList().stream()
+            .filter(each -> each.getTable() == table && each.getSubjectsList().contains(seat))
+            .noneMatch(each -> gone().isAbandoned(each.getMembers(0)))
+        && gone()
+            .allLostOnlyOthers(
+                table,
+                Ids.hash(id),
+                ruin ->
+                    IntStream.rangeClosed(0, current.getHolderSince())
+                        .allMatch(since -> isOther(ruin, seat, since, id)));
+  }
+
+  /** Whether the list's holder has lost nothing of the name, so that its lack of it is proof. */
+  public boolean isSpared(int table, int seat, KeeperList list, String id) {
+    return gone()
+        .lostOnlyOthers(
+            ConfigView.holder(list),
+            table,
+            Ids.hash(id),
+            ruin -> isOther(ruin, seat, list.getHolderSince(), id));
+  }
+
+  /** Neither a holder's record of the name, nor the mark that would show it to be forgotten. */
+  private static boolean isOther(Ruin ruin, int seat, int holderSince, String id) {
+    return !Store.isKeyOf(ruin, new Key(Key.Kind.HOME, seat, holderSince, id).bytes())
+        && !Store.isKeyOf(ruin, ServedShard.seatMark(seat).bytes());
+  }
+
+  /**
+   * Whether a state that is still carried for the seat may stand for the object. Either it never
+   * arrived; or it is an older copy like those that an operator has kept there, and no seat's
+   * records are gone.
    */
   public boolean keepsCarried(int table, int seat, String id) {
+    if (Rebuilds.alongHeirs(configuration(), seat).isEmpty()) {
+      return configView.findChain(table, seat) != null
+          && wroteOff(table, seat, id)
+          && isSpared(table, seat, id);
+    }
     return Rebuilds.keptOlder(configuration(), table, seat)
         && configView.chains(table).stream()
             .noneMatch(chain -> wroteOff(table, chain.getSubject(), id));

@@ -93,14 +93,24 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
    * known to be others.
    */
   public boolean lostOnlyOthers(int member, int table, long hash, Predicate<Ruin> isOther) {
-    return keepsTheRest(member, table, hash)
-        && !anyLoss(
-            member,
-            table,
-            (loss, lost) ->
-                lost.getRuinedList().stream()
+    return keepsTheRest(member, table, hash) && !mayHaveGivenUp(member, table, hash, isOther);
+  }
+
+  /** The same of every cluster. */
+  public boolean allLostOnlyOthers(int table, long hash, Predicate<Ruin> isOther) {
+    return configuration.getSeatsList().stream()
+        .noneMatch(seat -> mayHaveGivenUp(seat.getId(), table, hash, isOther));
+  }
+
+  private boolean mayHaveGivenUp(int member, int table, long hash, Predicate<Ruin> isOther) {
+    return anyLoss(
+        member,
+        table,
+        (loss, lost) ->
+            covers(loss, lost, hash)
+                && lost.getRuinedList().stream()
                     .filter(each -> each.getIndex() == Ids.shard(hash, loss.getShardCount()))
-                    .anyMatch(each -> !areOthers(each, isOther)));
+                    .noneMatch(each -> areOthers(each, isOther)));
   }
 
   private static boolean areOthers(RuinedRecords ruined, Predicate<Ruin> isOther) {

@@ -1,0 +1,19 @@
+# Giving up one damaged record lost the objects that were moving into that cluster
+
+**Found by** a tester, a model: 20 of 566 players in one run, and 7 of 421 in another. It was never released.
+
+**How it showed.** Players logged in at a cluster while its operator gave up an unrelated record, for "up to 1" object. Every log-in that was under way became `LOST`, though its sender still carried the state.
+
+**Cause.** The give-up begins an era, which fences the arrivals. The seat then counted as having perhaps had, and lost, any name of that shard. A carried state could so be older, and was not used.
+
+**Fix.** The [digests](bug-give-up-at-sole-heir.md) show that the seat lost nothing of such a name (`Losses.isSpared`). Its carried state is then installed, in the new era. For that the seat's lack of a record
+must be the truth, so an heir no longer distrusts an earlier holder's record of a spared name.
+
+**Not taken.** Narrowing `Losses.wroteOff` itself. Backups state their losses as ranges of hashes, and there was no time to prove each of its users.
+
+**What is left,** by reading. Other answers still doubt the whole shard: a minted id that was deleted and forgotten, or a name whose creation was fenced, can be `LOST` for `NOT_FOUND`. And travellers are still lost
+if the cluster was ever rebuilt, if any cluster has given up that whole shard of the class, if the seat has lost records to an abandonment, or if the change had no digests.
+
+**Cost.** Such an object waits as a lost one would, 22 s or more.
+
+**Test.** `RuinBesideAMoveTest`.
