@@ -57,7 +57,7 @@ class Link:
         self._writer: asyncio.StreamWriter | None = None
         self._dialled = asyncio.Event()
         self._trouble = ""
-        self._dials = itertools.count()
+        self._began_at: object = None  # The address that its last connection tried first.
         self._one_of_several = False  # Its name had several addresses.
         self._ids = itertools.count(1)
         self._waiting: dict[int, asyncio.Future[wire.Response]] = {}
@@ -216,9 +216,11 @@ class Link:
         found = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
         trouble = OSError(f"{host} has no address")
         self._one_of_several = len(found) > 1
-        # Each connection starts at the next address, as the last may lead to a sick host.
-        turn = next(self._dials) % max(1, len(found))
-        for *_, (ip, number, *_) in found[turn:] + found[:turn]:
+        # The last may be a sick host's. Its place is looked for, as resolvers turn the order too.
+        turn = next((at + 1 for at, each in enumerate(found) if each == self._began_at), 0)
+        found = found[turn:] + found[:turn]
+        self._began_at = found[0] if found else None
+        for *_, (ip, number, *_) in found:
             try:
                 async with asyncio.timeout(CONNECT_SECONDS):
                     return await asyncio.open_connection(

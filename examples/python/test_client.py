@@ -11,6 +11,8 @@ from unittest import mock
 import client_pb2 as wire
 
 from clock import lease_clock
+from home import Home
+from link import Link
 from tenure import Tenure, TenureError
 
 
@@ -174,6 +176,18 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                     await tenure.activate("c", "p")
             self.assertEqual(sound.count("activate"), 1)
             sound.calls.clear()
+
+    async def test_each_dial_goes_to_another_address_though_the_resolver_turns_them(self) -> None:
+        ports = [int(host.address.partition(":")[2]) for host in self.hosts[:2]]
+        found = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port)) for port in ports]
+        link = Link("eu.example:7400", None, Home([]), print)
+        reached = []
+        with mock.patch("socket.getaddrinfo", side_effect=[found, found[::-1]]):
+            for _ in ports:
+                _, writer = await link._connect()
+                reached.append(writer.get_extra_info("peername")[1])
+                writer.close()
+        self.assertEqual(reached, ports)
 
     async def test_a_wait_that_is_repeated_asks_only_for_what_is_left(self) -> None:
         host = self.hosts[0]

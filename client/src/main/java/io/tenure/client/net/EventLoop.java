@@ -3,7 +3,6 @@ package io.tenure.client.net;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
 import io.tenure.protocol.LookUps;
-import io.tenure.protocol.Names;
 import io.tenure.protocol.SleepWatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,7 +42,7 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<SocketConnection> unflushed = new ArrayDeque<>();
   private final Queue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.due() - b.due()));
-  private final Map<String, Integer> dials = new HashMap<>();
+  private final Map<String, InetAddress> beganAt = new HashMap<>();
   private final AtomicBoolean asleep = new AtomicBoolean();
   private final SleepWatch sleep = SleepWatch.forOwner();
   private volatile boolean closed;
@@ -111,16 +110,20 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
     int colon = address.lastIndexOf(':');
     String host = address.substring(0, colon);
     int port = Integer.parseInt(address.substring(colon + 1));
-    // Each connection starts at the next of a name's addresses, as the last may lead to a dead
-    // host.
-    int turn = Names.isName(host) ? dials.merge(address, 1, Integer::sum) - 1 : 0;
     lookUp(
         host,
         addresses -> {
           var found = new ArrayDeque<InetSocketAddress>();
           addresses.forEach(ip -> found.add(new InetSocketAddress(ip, port)));
-          for (int i = found.isEmpty() ? 0 : turn % found.size(); i > 0; i--) {
+          // Each connection starts at the next of a name's addresses, as the last may lead to a
+          // dead
+          // host. Its place is looked for, as resolvers turn the order too.
+          InetAddress last = beganAt.get(address);
+          for (int i = last == null ? -1 : addresses.indexOf(last); i >= 0; i--) {
             found.add(found.remove());
+          }
+          if (found.size() > 1) {
+            beganAt.put(address, found.element().getAddress());
           }
           connection.open(found, selector, tls);
         });
