@@ -829,6 +829,24 @@ class RebuildTest {
     assertThat(stage.get("a", "inventory", "p")).isEqualTo("sword");
   }
 
+  @Test
+  void norDoesADamagedRecordThatAnotherClusterGaveUp() {
+    begin(3, "a", "b", "c");
+    IDS.forEach(id -> stage.put("a", "inventory", id, "sword"));
+    stage.put("b", "inventory", "unlucky", "a state that rots");
+    stage.run(2);
+    stage
+        .group
+        .hosts("b")
+        .forEach(host -> host.disk().corrupt(ByteString.copyFromUtf8("that rots")));
+    stage.run(90);
+    stage.await(stage.group.node("b").giveUps().giveUp(null, "", "test", false));
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    rebuild();
+
+    assertThat(IDS).map(id -> stage.shown("a", "inventory", id)).containsOnly("sword");
+  }
+
   private void begin(int racks, String... joined) {
     stage = new Stage(racks, List.of(joined));
     survivor = stage.group.host("a/" + stage.group.node("a").roster().voters().getFirst());
