@@ -19,6 +19,7 @@ import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -75,7 +76,10 @@ class MinuteToSaveTest {
     assertThat(rebuildWithoutTheOwner("b")).containsOnly(GRANTED);
   }
 
-  /** What came of a rival's claims. The lost hosts are cut off from those clusters too. */
+  /**
+   * What came of a rival's first claims. One that was refused must be granted if it then waits. The
+   * lost hosts are cut off from those clusters too.
+   */
   private static List<String> rebuildWithoutTheOwner(String... outOfReach) {
     var group = new SimGroup(new World(1), Settings.DEFAULTS);
     World world = group.world();
@@ -103,17 +107,28 @@ class MinuteToSaveTest {
 
     SimClient rival = group.client("b", ofMinutes(2));
     assertThat(held).allMatch(Holding::isOwned);
-    List<Async<String>> outcomes = held.stream().map(old -> claimFrom(old, rival)).toList();
+    List<Async<String>> outcomes =
+        held.stream().map(old -> claimFrom(old, rival, Claim.FAIL)).toList();
+    var inTheEnd = new ArrayList<Async<String>>();
+    for (int i = 0; i < held.size(); i++) {
+      Holding old = held.get(i);
+      inTheEnd.add(
+          outcomes
+              .get(i)
+              .then(
+                  first ->
+                      first.equals(GRANTED) ? Async.of(first) : claimFrom(old, rival, Claim.WAIT)));
+    }
     world.runFor(ofSeconds(35));
 
-    assertThat(outcomes).allMatch(Async::isDone);
+    assertThat(inTheEnd).allMatch(Async::isDone).map(Async::now).containsOnly(GRANTED);
     group.check();
     return outcomes.stream().map(Async::now).toList();
   }
 
-  private static Async<String> claimFrom(Holding old, SimClient rival) {
+  private static Async<String> claimFrom(Holding old, SimClient rival, Claim claim) {
     return rival
-        .activate("escrow", old.id(), Claim.FAIL)
+        .activate("escrow", old.id(), claim)
         .handle(
             _ -> Async.of(old.isOwned() ? "granted beside its owner" : GRANTED),
             refusal -> Async.of(refusal.code() + (old.isOwned() ? "" : " with no owner")));
