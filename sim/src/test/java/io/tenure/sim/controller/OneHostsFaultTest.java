@@ -1,6 +1,7 @@
 package io.tenure.sim.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fault of one host's links, or its restart, stops nothing that the other hosts could do. */
 class OneHostsFaultTest {
@@ -111,6 +113,20 @@ class OneHostsFaultTest {
   }
 
   @Test
+  void ownersSaveAfterEveryHostHasRestartedAtOnce() {
+    assertASaveOutlastsARestartOfAll(() -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "restart-ends-isolation-limit: no host is left that knows when standing ended",
+      withExceptions = AssertionError.class)
+  void evenInACutOffCluster() {
+    assertASaveOutlastsARestartOfAll(
+        () -> world.network().cut(group.site("a"), group.site("b", "c")));
+  }
+
+  @Test
   void oneThatRestartsJustAfterTheCutKnowsHowMuchStandingItsOwnersHaveLeft() {
     world.network().cut(group.site("a"), group.site("b", "c"));
     Machine<Node> old = leader();
@@ -130,6 +146,19 @@ class OneHostsFaultTest {
     assertThat(next.get().group().owningLeftNanos(seat))
         .isPositive()
         .isLessThanOrEqualTo(end - world.nowNanos());
+  }
+
+  private void assertASaveOutlastsARestartOfAll(Runnable aMinuteBefore) {
+    Holding held = world.await(game.activate("inventory", "p", Claim.FAIL.orCreate()));
+    aMinuteBefore.run();
+    run(60);
+    world.await(game.write(held, "sword"));
+
+    group.hosts("a").forEach(Machine::kill);
+    group.hosts("a").forEach(Machine::start);
+    run(45);
+
+    assertThat(catchThrowable(() -> world.await(game.write(held, "shield")))).isNull();
   }
 
   private void saveAll(SimClient client, String className) {

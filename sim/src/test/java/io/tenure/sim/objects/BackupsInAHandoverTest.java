@@ -4,6 +4,7 @@ import static io.tenure.sim.objects.Forgetting.DIRECTORY;
 import static io.tenure.sim.objects.Forgetting.INVENTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.core.backup.Backups;
 import io.tenure.core.config.change.Change;
@@ -14,8 +15,10 @@ import io.tenure.core.wire.ShardMark;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.world.SimNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group moves from cluster a to cluster b. What its backup lacks, a restore would delete. */
 class BackupsInAHandoverTest {
@@ -55,6 +58,35 @@ class BackupsInAHandoverTest {
   }
 
   @Test
+  void aCutOutlastsAClustersBeingAdded() {
+    stage.put("a", "inventory", NAME.id(), "sword");
+
+    assertACutOutlasts(this::addB);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "backup-fails-after-its-cut: lost names are read later, from the directory",
+      withExceptions = AssertionError.class)
+  void evenIfAClassHasHadALoss() {
+    loseTheName();
+
+    assertACutOutlasts(this::addB);
+  }
+
+  private void assertACutOutlasts(Runnable change) {
+    Keeper keeper = keeper("a");
+    Keeper.Backup before = keeper.backup();
+    Backups.Taken cut = keeper.cut();
+    change.run();
+
+    var read = new ArrayList<Keeper.Backup>();
+    assertThat(catchThrowable(() -> read.add(keeper.read(cut)))).isNull();
+    assertThat(read.getFirst().objects()).isEqualTo(before.objects());
+    assertThat(read.getFirst().absences()).isEqualTo(before.absences());
+  }
+
+  @Test
   void aNameIsSavedThoughItsHeirHasAFalseMark() {
     stage.put("a", "inventory", NAME.id(), "sword");
     forgetting.drop(
@@ -81,9 +113,13 @@ class BackupsInAHandoverTest {
     assertThat(keeper("a").backup().absences()).containsKey(NAME);
   }
 
-  private void moveToB() {
+  private void addB() {
     stage.group.change("a", new Change.Add(List.of("b")));
     stage.run(5);
+  }
+
+  private void moveToB() {
+    addB();
     stage.retire("b", "a", "b");
   }
 

@@ -172,6 +172,29 @@ class UnopenedShardTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "vacant-replica-called-safe: a backup needs the only replica of a vacant shard",
+      withExceptions = AssertionError.class)
+  void aHostThatIsCalledSafeToStopIsNotNeededForABackup() {
+    stage.group.addHost("b", Map.of("rack", "spare")).start();
+    giveSsds("a");
+    var mail = new ClassSpec("mail", 1, false, List.of("disk = ssd"));
+    stage.group.change("a", new Change.ApplyClasses(List.of(mail)));
+    stage.run(60);
+    stage.put("a", "mail", "p", "letter");
+    assertThat(backup()).containsExactly("p");
+    Node inB = stage.group.node("b");
+    String only = Terms.hosts(inB.shards().map().state(new ShardId(3, 0)).getOpen()).getFirst();
+
+    if (stage.await(inB.layout().safeToStop(only)).safe()) {
+      stage.group.host("b/" + only).kill();
+      stage.run(60);
+    }
+
+    assertThat(catchThrowable(this::backup)).isNull();
+  }
+
+  @Test
   void norFromBeingDrainedAfterABackup() {
     addClassThatOnlyACanPlace();
     assertThat(backup()).isEmpty();

@@ -68,6 +68,30 @@ class FullDiskTest {
     assertThat(disk.usedBytes()).isLessThan(BYTES / 2);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "compaction-passes-quota: a compaction writes before it frees",
+      withExceptions = AssertionError.class)
+  void aLogThatIsAtItsQuotaDoesNotPassIt() {
+    int records = 0;
+    while (disk.usedBytes() < BYTES) {
+      change(Kind.PUT, records++, 4000);
+    }
+    for (int n = 0; n < records; n++) {
+      change(Kind.TOMBSTONE, n, 0);
+    }
+    rig.sync();
+    long quota = disk.usedBytes();
+    disk.quota(quota);
+    var used = new LongSummaryStatistics();
+    used.accept(quota);
+    disk.watch(_ -> used.accept(disk.usedBytes()));
+    rig.restart();
+    rig.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(used.getMax()).isLessThanOrEqualTo(quota);
+  }
+
   /** Release 0.3.0 let them in past today's reserve, and a deleted name keeps such a record. */
   @Test
   @ExpectedToFail(

@@ -1,0 +1,13 @@
+# A log that is at its quota compacts beyond it
+
+**Open.** It came with the fix for [a full disk that never compacted](bug-full-disk-never-compacts.md). A model that read the docs against the promises saw that it breaks one.
+
+**How it showed.** In the simulator every record of a log was deleted, and its quota lowered to its size of 8,790,016 bytes. It grew to 8,904,704.
+
+**Cause.** A compaction writes before it frees, and nothing else frees anything. So `Compactor.consider` lets it take its working room from beyond the quota.
+
+**Why it stays.** No fix was tried. Without that room such a log would stay full until its quota was raised.
+
+**Cost.** Up to eight segments and two checkpoints of disk beyond the quota, though never past a `freedisk` bound.
+
+**Test.** `store.FullDiskTest.aLogThatIsAtItsQuotaDoesNotPassIt`, which is expected to fail.
