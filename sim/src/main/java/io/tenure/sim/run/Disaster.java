@@ -2,9 +2,11 @@ package io.tenure.sim.run;
 
 import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
+import io.tenure.core.controller.RebuildMachine;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Outage;
+import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardEntry;
@@ -17,7 +19,9 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
@@ -75,6 +79,7 @@ final class Disaster {
     world.runFor(dice.millis(1000, 30_000));
     world.trace().note("an operator recovers " + cluster + " at " + survivor);
     var controller = survivor.get().controller();
+    Set<Integer> unsure = unsureTables(controller.rebuild());
     Async<?> recovered =
         group.persist(
             () ->
@@ -100,8 +105,8 @@ final class Disaster {
     }
     world.pollWithin(Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null);
     // Amid faults the other clusters may have lost track, or the rack have missed news of a term.
-    // And a power cut may have torn both a write and its mark.
-    boolean torn = world.probe("shard_word_doubted") > 0;
+    // And a power cut may have torn both a write and its mark on a survivor's disk.
+    boolean torn = unsure.containsAll(doubtedTables());
     boolean amidFaults = !calm && plan.disturbsHosts();
     if ((wasAlone(cluster) || amidFaults || mayBeReplacing || torn) && isInDoubt()) {
       world.count("operator_keep_older");
@@ -109,6 +114,21 @@ final class Disaster {
       insist(() -> world.await(group.persist(() -> group.inject(survivor, keep))));
       giveUpWhatHasStandbys(survivor);
     }
+  }
+
+  /**
+   * Fills with the tables of which the survivors say, as the rebuild begins, that they are unsure.
+   */
+  private static Set<Integer> unsureTables(RebuildMachine rebuild) {
+    var tables = new HashSet<Integer>();
+    rebuild.onChange(
+        () -> {
+          PendingRebuild pending = rebuild.pending();
+          if (pending != null) {
+            tables.addAll(pending.getUnsureTablesList());
+          }
+        });
+    return tables;
   }
 
   /** A colleague's change may come first. */
