@@ -3,6 +3,7 @@
 Against 0.3.0, the main job does 54% fewer cycles per core-second. When a rack is killed, the longest write takes 0.76 s where it took 0.47 s,
 and the repair takes 33 s where it took 1.6 s. Before that loss, the local p99 is 77 ms where it was 11. These are medians of three runs.
 For each, every new run was worse than every old one. None is traced to its cause, and [a fix for the repair](bug-slow-repair.md) did not shorten it.
+On six clusters, the steady p99 is 17 ms where it was 8, and a live retirement takes 0.78 s until a grant where it took 0.51.
 
 Since [acf7ada8](#the-main-job-at-acf7ada8), a write takes two syncs and three round trips in a row inside its cluster
 ([why](bug-rebuild-revives-dropped-write.md)).
@@ -12,6 +13,46 @@ Since [acf7ada8](#the-main-job-at-acf7ada8), a write takes two syncs and three r
 Old is 26dc97f (0.3.0), and new is the commit in each heading, latest first. Each was built with `bin/tenure --help` and ran its own `bench/run`, whose sections here are the same in both.
 They ran in turn, old first, three times each, with no warm-up run. Each section had a fresh virtual machine with 32 AMD EPYC cores and 126 GiB that ran nothing else,
 on hardware shared with other tenants. The first pair of a section takes about a minute longer from start to end than the others. No run is left out.
+
+## A dark cluster's retirement at 06516ff8
+
+`bench/run --quick --json --only outage`. Nothing was evicted. Waits in ms for the worst 5 s are the printed ratio times the steady p99.
+
+| Figure | Old, runs 1 to 3 | New, runs 1 to 3 | Median, old | New |
+|---|---|---|---|---|
+| Until the request is accepted, s | 0.59, 0.60, 0.59 | 0.76, 0.77, 0.76 | 0.59 | 0.76 |
+| Until a grant at the heir, s | 22.6, 22.6, 22.6 | 22.8, 22.8, 22.8 | 22.6 | 22.8 |
+| Until the handover ends, s | 27.2, 27.2, 27.2 | 27.5, 27.5, 27.5 | 27.2 | 27.5 |
+| Records inherited | 1,040, 1,064, 1,036 | 995, 992, 1,029 | 1,040 | 995 |
+| Steady local p99, ms | 14.1, 8.5, 8.5 | 17.9, 15.3, 14.5 | 8.5 | 15.3 |
+| Worst 5 s before the cut, over steady | 1.10, 1.27, 1.09 | 1.09, 1.12, 1.04 | 1.10 | 1.09 |
+| Worst 5 s while it is dark, over steady | 0.83, 1.16, 1.37 | 1.28, 1.23, 1.12 | 1.16 | 1.23 |
+| Worst 5 s of the retirement, over steady | 2.27, 2.29, 2.02 | 1.98, 1.77, 2.50 | 2.27 | 1.98 |
+| The same in ms | 32, 20, 17 | 35, 27, 36 | 20 | 35 |
+| CPU of the whole run, s | 2,149, 1,737, 1,701 | 2,626, 2,178, 2,158 | 1,737 | 2,178 |
+| Time that the machine's cores waited for the hardware, s | 14, 29, 6 | 95, 5, 4 | 14 | 5 |
+
+## An add and a live retirement at 06516ff8
+
+`bench/run --quick --json --only change`. Nothing was evicted.
+
+| Figure | Old, runs 1 to 3 | New, runs 1 to 3 | Median, old | New |
+|---|---|---|---|---|
+| Until the retirement is accepted, s | 0.44, 0.45, 0.45 | 0.61, 0.60, 0.62 | 0.45 | 0.61 |
+| Until a grant at the heir, s | 0.51, 0.54, 0.51 | 0.79, 0.75, 0.78 | 0.51 | 0.78 |
+| Until the handover ends, s | 48.1, 48.1, 48.1 | 47.6, 48.6, 48.7 | 48.1 | 48.6 |
+| Records inherited | 14,091, 14,094, 14,022 | 13,917, 14,023, 14,006 | 14,091 | 14,006 |
+| Steady local p99, ms | 13.0, 8.4, 8.3 | 19.5, 14.9, 16.6 | 8.4 | 16.6 |
+| Worst 5 s before the add, over steady | 1.30, 1.16, 1.23 | 1.14, 1.07, 1.09 | 1.23 | 1.09 |
+| Worst 5 s of the add, over steady | 1.79, 1.17, 1.09 | 1.33, 1.48, 1.51 | 1.17 | 1.48 |
+| The same in ms | 23, 10, 9 | 26, 22, 25 | 10 | 25 |
+| Worst 5 s of the retirement, over steady | 2.03, 3.23, 3.21 | 1.51, 1.81, 2.19 | 3.21 | 1.81 |
+| The same in ms | 26, 27, 26 | 29, 27, 36 | 26 | 29 |
+| CPU of the whole run, s | 2,142, 1,781, 1,711 | 2,687, 2,198, 2,235 | 1,781 | 2,235 |
+| Time that the machine's cores waited for the hardware, s | 8, 8, 3 | 73, 2, 28 | 8 | 28 |
+
+In both sections the retirement's ratio fell only because the steady p99 rose: in ms it is no better. The new runs with the highest steady p99 also waited longest for the shared hardware,
+but those that hardly waited still had 14 to 15 ms. Whole runs took a quarter more CPU. That counts the start of 18 hosts and the load generator too, so it does not give the cost of an activation.
 
 ## The main job at 06516ff8
 
