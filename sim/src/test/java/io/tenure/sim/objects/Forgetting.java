@@ -2,6 +2,7 @@ package io.tenure.sim.objects;
 
 import io.tenure.core.config.change.Change;
 import io.tenure.core.directory.Directory;
+import io.tenure.core.record.Key;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
@@ -37,6 +38,21 @@ record Forgetting(Stage stage) {
         new Change.GiveUp(
             cluster, stage.group.node(cluster).controller().clusterId(), SHARDS, shards));
     stage.run(2);
+  }
+
+  /** Damages the records of these objects on every replica, and waits until that is noticed. */
+  void ruin(String cluster, List<String> ids) {
+    stage.run(2);
+    for (Key key : stage.records(cluster)) {
+      if (key.kind() == Key.Kind.HOME && ids.contains(key.id())) {
+        stage.group.hosts(cluster).forEach(host -> host.disk().corrupt(key.bytes()));
+      }
+    }
+    stage.run(90);
+  }
+
+  void giveUpRuins(String cluster) {
+    stage.await(stage.group.node(cluster).giveUps().giveUp(null, "", "test", false));
   }
 
   /** An id whose record and directory entry are both in their table's shard of that index. */

@@ -4,23 +4,23 @@ import static io.tenure.sim.objects.Forgetting.INVENTORY;
 import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
-import io.tenure.core.record.Key;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster a gives up a damaged record while b still carries states that it has sent there. */
 class RuinBesideAMoveTest {
   private static final String ID = idIn(INVENTORY, 0, "unlucky");
-  private static final List<String> OTHERS =
-      IntStream.range(0, 6).mapToObj(n -> idIn(INVENTORY, 0, "p" + n + "-")).toList();
+  private static final List<String> OTHERS = ids(0, "p", 6);
 
   private final Stage stage = Stage.of("a", "b", "c");
+  private final Forgetting forgetting = new Forgetting(stage);
 
   @Test
   void thoseThatNeverArrivedAreKeptAndTheOneThatDidIsNotServedOlder() {
@@ -30,15 +30,9 @@ class RuinBesideAMoveTest {
     SimNetwork.Fault uncollected =
         stage.drop(ClusterRequest.KindCase.COLLECT_FROM, (from, to) -> true);
     stage.put("a", "inventory", ID, "latest");
-    ruin();
-    SimNetwork.Fault unanswered = stage.world.network().drop(RuinBesideAMoveTest::carriesAState);
-    OTHERS.forEach(id -> stage.client("a").activate("inventory", id, Claim.FAIL));
-    stage.run(1);
-    stage.killClient("a");
+    forgetting.ruin("a", List.of(ID));
 
-    stage.await(stage.group.node("a").giveUps().giveUp(null, "", "test", false));
-    stage.run(3);
-    unanswered.heal();
+    giveUp(setOut(OTHERS));
     uncollected.heal();
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
 
@@ -48,21 +42,122 @@ class RuinBesideAMoveTest {
     stage.group.check();
   }
 
+  @Test
+  void theyAreKeptIfTheClusterWasRebuiltBeforeTheySetOut() {
+    OTHERS.forEach(id -> stage.put("b", "inventory", id, "kept"));
+    rebuild();
+    ruin(List.of(ID));
+    SimNetwork.Fault unanswered = setOut(OTHERS);
+
+    giveUp(unanswered);
+
+    assertThatTheyAreKept(OTHERS);
+  }
+
+  @Test
+  void orAfterwardsWithNothingGivenUp() {
+    OTHERS.forEach(id -> stage.put("b", "inventory", id, "kept"));
+    SimNetwork.Fault unanswered = setOut(OTHERS);
+
+    rebuild();
+    stage.run(90);
+    unanswered.heal();
+
+    assertThatTheyAreKept(OTHERS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "travellers-lost-after-a-rebuild: a seat from before a rebuild is never spared",
+      withExceptions = AssertionError.class)
+  void orBetweenThatAndTheGiveUp() {
+    OTHERS.forEach(id -> stage.put("b", "inventory", id, "kept"));
+    SimNetwork.Fault unanswered = setOut(OTHERS);
+    rebuild();
+    ruin(List.of(ID));
+
+    giveUp(unanswered);
+
+    assertThatTheyAreKept(OTHERS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "travellers-lost-after-a-rebuild: a seat from before a rebuild is never spared",
+      withExceptions = AssertionError.class)
+  void orLongAfterTheGiveUpWithNoClaimSince() {
+    OTHERS.forEach(id -> stage.put("b", "inventory", id, "kept"));
+    ruin(List.of(ID));
+    giveUp(setOut(OTHERS));
+    stage.run(600);
+
+    rebuild();
+
+    assertThatTheyAreKept(OTHERS);
+  }
+
+  @Test
+  void theyAreKeptIfAllThatIsGivenUpHasDigests() {
+    assertThatTheyAreKept(movingIntoTheSecondShardAfter(255));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "many-ruins-doubt-whole-shards: one change has the digests of at most 256 records",
+      withExceptions = AssertionError.class)
+  void andIfThereIsOneRecordMore() {
+    assertThatTheyAreKept(movingIntoTheSecondShardAfter(256));
+  }
+
+  /** That many records of the first shard are given up, with one of the second. */
+  private List<String> movingIntoTheSecondShardAfter(int records) {
+    List<String> moving = ids(1, "p", 6);
+    moving.forEach(id -> stage.put("b", "inventory", id, "kept"));
+    ruin(Stream.concat(ids(0, "r", records).stream(), ids(1, "s", 1).stream()).toList());
+    giveUp(setOut(moving));
+    return moving;
+  }
+
+  private static List<String> ids(int shard, String prefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(n -> idIn(INVENTORY, shard, prefix + n + "-"))
+        .toList();
+  }
+
+  private void ruin(List<String> ids) {
+    ids.forEach(id -> stage.put("a", "inventory", id, "damaged"));
+    forgetting.ruin("a", ids);
+  }
+
+  private void rebuild() {
+    stage.client("a");
+    stage.rebuild("a");
+  }
+
+  /** They are claimed at a, and their states do not get there until the fault is healed. */
+  private SimNetwork.Fault setOut(List<String> ids) {
+    SimNetwork.Fault unanswered = stage.world.network().drop(RuinBesideAMoveTest::carriesAState);
+    ids.forEach(id -> stage.client("a").activate("inventory", id, Claim.FAIL));
+    stage.run(1);
+    stage.killClient("a");
+    return unanswered;
+  }
+
+  private void giveUp(SimNetwork.Fault unanswered) {
+    forgetting.giveUpRuins("a");
+    stage.run(3);
+    unanswered.heal();
+  }
+
+  private void assertThatTheyAreKept(List<String> ids) {
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    assertThat(ids).map(id -> stage.shown("c", "inventory", id)).containsOnly("kept");
+    stage.group.check();
+  }
+
   private static boolean carriesAState(SimNetwork.Flight flight) {
     return flight.to().cluster().equals("a")
         && flight.body() instanceof ClusterAnswer answer
         && !answer.getBody().isEmpty();
-  }
-
-  private void ruin() {
-    stage.run(2);
-    ByteString key =
-        stage.records("a").stream()
-            .filter(each -> each.kind() == Key.Kind.HOME && each.id().equals(ID))
-            .findAny()
-            .orElseThrow()
-            .bytes();
-    stage.group.hosts("a").forEach(host -> host.disk().corrupt(key));
-    stage.run(90);
   }
 }

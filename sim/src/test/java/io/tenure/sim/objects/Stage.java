@@ -151,6 +151,21 @@ final class Stage {
     run(1);
   }
 
+  /** Destroys two of its three hosts, and rebuilds the cluster from the third. */
+  void rebuild(String cluster) {
+    Machine<Node> survivor = group.host(cluster + "/h3");
+    List<Machine<Node>> lost = group.hosts(cluster).subList(0, 2);
+    group.hosts(cluster).forEach(Machine::powerOff);
+    lost.forEach(host -> host.disk().wipe());
+    survivor.start();
+    run(3);
+    await(group.persist(() -> survivor.get().controller().recover(List.of("h1", "h2"), true)));
+    lost.forEach(Machine::start);
+    killClient(cluster);
+    client(cluster);
+    run(40);
+  }
+
   /** A call past the client library, which neither retries nor minds its lease. */
   Response raw(String cluster, Request.Builder request) {
     return await(client(cluster).raw(group.hosts(cluster).getFirst(), request));

@@ -41,7 +41,7 @@ class UnopenedShardTest {
   void aShardThatNeverOpenedHoldsNothingUp() {
     addClassThatOnlyACanPlace();
     stage.put("a", "mail", "p", "letter");
-    rebuild("a");
+    stage.rebuild("a");
 
     assertThat(stage.get("a", "mail", "p")).isEqualTo("letter");
     stage.put("a", "mail", "fresh", "card");
@@ -54,7 +54,7 @@ class UnopenedShardTest {
     stage.put("a", "mail", "p", "letter");
     stage.retire("a", "c", "b");
     stage.run(30);
-    rebuild("a");
+    stage.rebuild("a");
 
     assertThat(stage.shown("a", "mail", "p")).isEqualTo("letter");
   }
@@ -63,8 +63,8 @@ class UnopenedShardTest {
   void norOneWhoseClusterWasRebuiltItself() {
     addClassThatOnlyACanPlace();
     stage.put("a", "mail", "p", "letter");
-    rebuild("b");
-    rebuild("a");
+    stage.rebuild("b");
+    stage.rebuild("a");
 
     assertThat(stage.shown("a", "mail", "p")).isEqualTo("letter");
   }
@@ -205,7 +205,7 @@ class UnopenedShardTest {
   @Test
   void norAfterARebuild() {
     addClassThatOnlyACanPlace();
-    rebuild("b");
+    stage.rebuild("b");
 
     assertH3CanBeDrained();
   }
@@ -232,7 +232,7 @@ class UnopenedShardTest {
     assertThat(survivor.get().shards().isVacant(shard)).isTrue();
     deaf.heal();
 
-    rebuild("b");
+    stage.rebuild("b");
     stage.group.change("b", new Change.KeepOlder("b", survivor.get().controller().clusterId()));
     stage.run(10);
 
@@ -327,7 +327,7 @@ class UnopenedShardTest {
     stage.group.hosts("b").forEach(Machine::powerOff);
     stage.group.hosts("b").forEach(Machine::start);
     stage.run(10);
-    rebuild("a");
+    stage.rebuild("a");
 
     assertThat(stage.refusal(stage.client("a").activate("inventory", "p", Claim.FAIL)))
         .isIn(ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN);
@@ -352,20 +352,5 @@ class UnopenedShardTest {
         new ClassSpec("mail", 3, survivesCluster, List.of("at most 1 per rack", "disk = ssd"));
     stage.group.change("a", new Change.ApplyClasses(List.of(mail)));
     stage.run(10);
-  }
-
-  private void rebuild(String cluster) {
-    Machine<Node> survivor = stage.group.host(cluster + "/h3");
-    List<Machine<Node>> lost = stage.group.hosts(cluster).subList(0, 2);
-    stage.group.hosts(cluster).forEach(Machine::powerOff);
-    lost.forEach(host -> host.disk().wipe());
-    survivor.start();
-    stage.run(3);
-    stage.await(
-        stage.group.persist(() -> survivor.get().controller().recover(List.of("h1", "h2"), true)));
-    lost.forEach(Machine::start);
-    stage.killClient(cluster);
-    stage.client(cluster);
-    stage.run(40);
   }
 }
