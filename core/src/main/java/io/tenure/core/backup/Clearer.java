@@ -201,7 +201,8 @@ final class Clearer {
     return !rewriter.isRewritten(latest)
         && (latest.getLost()
             || (latest.getKind() == Head.Kind.MOVED
-                && configView.losses().mayHaveTaken(table, latest.getMovedTo(), id)));
+                && configView.losses().mayHaveTaken(table, latest.getMovedTo(), id)
+                && !configView.losses().isKept(table, id, latest)));
   }
 
   private Async<Done> clearRecord(ServedShard served, int seat, String id, long restore) {

@@ -95,17 +95,14 @@ final class Sieve {
     // It is an older copy that an operator has kept, unless it came and went on.
     return configView.losses().keepsCarried(table, receiver, id)
         ? latestAnywhere(id)
-            .map(last -> isKept(last, id) && last.getGeneration() == record.getGeneration())
+            .map(
+                last ->
+                    configView.losses().isKept(table, id, last)
+                        && last.getGeneration() == record.getGeneration())
         : Async.of(false);
   }
 
   /** Whether it is a pointer whose state stands for the object, as a claim would find. */
-  private boolean isKept(Head latest, String id) {
-    return latest.getKind() == Head.Kind.MOVED
-        && latest.getCarrying() != Head.Kind.NONE
-        && configView.losses().keepsCarried(table, latest.getMovedTo(), id);
-  }
-
   private Async<Head> latestAnywhere(String id) {
     return Async.all(bySeat.values().stream().map(holders -> latest(holders, id, 0)).toList())
         .map(found -> Collections.max(found.stream().map(Found::head).toList(), LATEST));
@@ -132,7 +129,7 @@ final class Sieve {
                       || latest.getLost()
                       || (latest.getKind() == Head.Kind.MOVED
                           && mayHaveBeenLostAt(latest.getMovedTo(), id)
-                          && !isKept(latest, id));
+                          && !configView.losses().isKept(table, id, latest));
               boolean exists =
                   latest.getKind() == Head.Kind.HELD || latest.getCarrying() == Head.Kind.HELD;
               return lost || (!exists && configView.losses().isLostUnlessRecorded(table, id))

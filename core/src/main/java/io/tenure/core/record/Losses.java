@@ -7,6 +7,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.LostShards;
 import io.tenure.core.wire.Ruin;
@@ -129,6 +130,15 @@ public final class Losses {
     return Rebuilds.keptOlder(configuration(), table, seat)
         && configView.chains(table).stream()
             .noneMatch(chain -> wroteOff(table, chain.getSubject(), id));
+  }
+
+  /**
+   * Whether an object's latest record is a pointer with {@linkplain #keepsCarried such a state}.
+   */
+  public boolean isKept(int table, String id, Head latest) {
+    return latest.getKind() == Head.Kind.MOVED
+        && latest.getCarrying() != Head.Kind.NONE
+        && keepsCarried(table, latest.getMovedTo(), id);
   }
 
   /** The latest version that may have lost the name's directory entry; 0 if none did. */

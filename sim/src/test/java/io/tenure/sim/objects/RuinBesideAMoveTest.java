@@ -4,11 +4,14 @@ import static io.tenure.sim.objects.Forgetting.INVENTORY;
 import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.sim.group.Keeper;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +43,21 @@ class RuinBesideAMoveTest {
     assertThat(stage.shown("c", "inventory", ID)).isEqualTo("LOST");
     assertThat(stage.world.probe("rebuild_carried_state_kept")).isEqualTo(OTHERS.size());
     stage.group.check();
+  }
+
+  @Test
+  void butTheyDoNotOutliveTheRestoreOfAnEarlierBackupThatRecordsNoLosses() {
+    var keeper = new Keeper(stage.group, () -> stage.group.hosts("c").getFirst(), Keeper.PATIENCE);
+    Keeper.Backup full = keeper.backup();
+    List<String> later = Stream.generate(this::mintAtB).limit(12).toList();
+    ruin(List.of(ID));
+    giveUp(setOut(later));
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+
+    keeper.restore(
+        new Keeper.Backup(full.name(), full.era(), full.objects(), full.homes(), Map.of(), null));
+
+    assertThat(later).map(id -> stage.shown("c", "inventory", id)).containsOnly("NOT_FOUND");
   }
 
   @Test
@@ -122,6 +140,12 @@ class RuinBesideAMoveTest {
     return IntStream.range(0, count)
         .mapToObj(n -> idIn(INVENTORY, shard, prefix + n + "-"))
         .toList();
+  }
+
+  private String mintAtB() {
+    var minted = stage.await(stage.client("b").mint("inventory", ByteString.copyFromUtf8("later")));
+    stage.await(stage.client("b").release(minted));
+    return minted.id();
   }
 
   private void ruin(List<String> ids) {
