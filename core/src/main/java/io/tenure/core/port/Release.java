@@ -10,7 +10,8 @@ public record Release(int number) implements Comparable<Release> {
   public static final Release V0_2 = new Release(0);
   public static final Release V0_3 = new Release(300);
   public static final Release V0_3_1 = new Release(301);
-  public static final Release CURRENT = V0_3_1;
+  public static final Release V0_4 = new Release(400);
+  public static final Release CURRENT = V0_4;
 
   public boolean atLeast(Release other) {
     return number >= other.number;

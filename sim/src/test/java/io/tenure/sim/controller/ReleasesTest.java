@@ -94,7 +94,7 @@ class ReleasesTest {
     Machine<Node> old = group.host("b/h4");
     assertThat(group.node("b").controller().status().hosts())
         .extracting(host -> host.release())
-        .containsExactly("0.3.1", "0.3.1", "0.3.1", "0.2.0");
+        .containsExactly("0.4.0", "0.4.0", "0.4.0", "0.2.0");
     old.kill();
     world.runFor(Duration.ofSeconds(20));
     assertThat(clusterRuns("a")).isTrue();
@@ -112,15 +112,15 @@ class ReleasesTest {
   void aHostOfTheLastReleaseHoldsBackOnlyWhatIsNewer() {
     List.of("a", "b", "c").forEach(name -> group.addCluster(name, 4, 4));
     Machine<Node> old = group.host("b/h4");
-    old.install(Release.V0_3);
+    old.install(Release.V0_3_1);
     group.init(2);
     group.found(List.of("a", "b", "c"), List.of(SimGroup.INVENTORY));
-    assertThat(group.node("a").group().groupRuns(Release.V0_3)).isTrue();
+    assertThat(group.node("a").group().groupRuns(Release.V0_3_1)).isTrue();
     assertThat(clusterRuns("b")).isFalse();
     assertThat(groupRuns("a")).isFalse();
 
     old.kill();
-    old.install(Release.V0_3_1);
+    old.install(Release.CURRENT);
     old.start();
     world.runFor(Duration.ofSeconds(10));
     assertThat(clusterRuns("b")).isTrue();
@@ -134,7 +134,7 @@ class ReleasesTest {
     old.install(Release.V0_2);
     old.start();
     world.runFor(Duration.ofSeconds(10));
-    assertThat(old.get().controller().problem()).contains("runs 0.2.0", "moved on to 0.3.1");
+    assertThat(old.get().controller().problem()).contains("runs 0.2.0", "moved on to 0.4.0");
     assertThat(group.node("a").roster().host(old.name())).isNull();
   }
 
