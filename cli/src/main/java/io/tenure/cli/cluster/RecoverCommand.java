@@ -37,6 +37,28 @@ final class RecoverCommand implements Runnable {
   boolean rebuild;
 
   @Option(
+      names = "--switched-off",
+      description = "The lost hosts are off or destroyed, and not just cut off.")
+  boolean switchedOff;
+
+  @Option(
+      names = "--unchanged",
+      description =
+          "No host was added, and no tag or configuration changed, since the survivors last heard.")
+  boolean unchanged;
+
+  @Option(
+      names = "--gather",
+      description =
+          "Rebuild a controller that works, so that lost shards gather all copies that are left.")
+  boolean gather;
+
+  @Option(
+      names = "--current",
+      description = "No disk of this cluster was put back from an earlier day.")
+  boolean current;
+
+  @Option(
       names = "--keep-older",
       description =
           "After a rebuild: go on from the survivors' copies, though they may lack later writes.")
@@ -49,8 +71,8 @@ final class RecoverCommand implements Runnable {
 
   @Override
   public void run() {
-    if (Stream.of(keepOlder, ignoreSilent, rebuild || !lose.isEmpty()).filter(on -> on).count()
-        > 1) {
+    boolean confirms = rebuild || !lose.isEmpty() || gather || current || unchanged || switchedOff;
+    if (Stream.of(keepOlder, ignoreSilent, confirms).filter(on -> on).count() > 1) {
       throw CommandFailure.refused(
           "nothing was changed; give --keep-older or --ignore-silent by itself, after a rebuild, when `tenure status` names it");
     }
@@ -62,9 +84,9 @@ final class RecoverCommand implements Runnable {
       ignoreSilent();
       return;
     }
-    if (rebuild || !lose.isEmpty()) {
-      RecoveryPlan done =
-          host.client().post(PATH, new ClusterRoutes.Recover(lose, rebuild), RecoveryPlan.class);
+    if (confirms) {
+      var body = new ClusterRoutes.Recover(lose, rebuild, gather, current, unchanged, switchedOff);
+      RecoveryPlan done = host.client().post(PATH, body, RecoveryPlan.class);
       out.print(done, () -> outcome(done));
       return;
     }

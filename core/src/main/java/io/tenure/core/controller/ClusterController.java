@@ -330,9 +330,18 @@ public final class ClusterController implements Controller {
    * Declares hosts lost for good, provided that the plan is still what the operator agreed to.
    * While the controller works, any of the plan's lost hosts may be named; otherwise all must be.
    */
-  public Async<RecoveryPlan> recover(List<String> lost, boolean rebuild) {
+  public Async<RecoveryPlan> recover(
+      List<String> lost, boolean rebuild, RecoveryOption... options) {
+    List<RecoveryOption> given = List.of(options);
     var request =
-        ClusterRecoverRequest.newBuilder().setConfirmed(true).addAllLost(lost).setRebuild(rebuild);
+        ClusterRecoverRequest.newBuilder()
+            .setConfirmed(true)
+            .addAllLost(lost)
+            .setRebuild(rebuild)
+            .setGather(given.contains(RecoveryOption.GATHER))
+            .setCurrent(given.contains(RecoveryOption.CURRENT))
+            .setUnchanged(given.contains(RecoveryOption.UNCHANGED))
+            .setSwitchedOff(given.contains(RecoveryOption.SWITCHED_OFF));
     return recovery.recover(request.build()).map(this::describe);
   }
 

@@ -1,15 +1,20 @@
 package io.tenure.host.api;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.core.Node;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.controller.ClusterController;
+import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.rpc.Async;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Forming this host's cluster, looking at it, and recovering it. */
@@ -17,8 +22,31 @@ public final class ClusterRoutes implements RouteSet {
   /** The body of {@code POST /v1/cluster/init}. */
   public record Init(@Nullable Integer shards) {}
 
-  /** The body of {@code POST /v1/cluster/recover}: the parts of the plan that were agreed to. */
-  public record Recover(List<String> lost, boolean rebuild) {}
+  /**
+   * The body of {@code POST /v1/cluster/recover}: the parts of the plan that were agreed to, and
+   * each {@link RecoveryOption}. One that is not given is not sent, as an older host refuses fields
+   * that it does not know.
+   */
+  public record Recover(
+      List<String> lost,
+      boolean rebuild,
+      @JsonInclude(NON_DEFAULT) boolean gather,
+      @JsonInclude(NON_DEFAULT) boolean current,
+      @JsonInclude(NON_DEFAULT) boolean unchanged,
+      @JsonInclude(NON_DEFAULT) boolean switchedOff) {
+    private RecoveryOption[] options() {
+      return Stream.of(RecoveryOption.values())
+          .filter(
+              option ->
+                  switch (option) {
+                    case GATHER -> gather;
+                    case CURRENT -> current;
+                    case UNCHANGED -> unchanged;
+                    case SWITCHED_OFF -> switchedOff;
+                  })
+          .toArray(RecoveryOption[]::new);
+    }
+  }
 
   /** The body of a call that only gives an operator's word. */
   public record Consent() {}
@@ -45,7 +73,7 @@ public final class ClusterRoutes implements RouteSet {
         "/v1/cluster/recover",
         Role.OPERATOR,
         Recover.class,
-        (call, body) -> controller.recover(body.lost(), body.rebuild()));
+        (call, body) -> controller.recover(body.lost(), body.rebuild(), body.options()));
     router.post(
         "/v1/cluster/keep-older",
         Role.OPERATOR,

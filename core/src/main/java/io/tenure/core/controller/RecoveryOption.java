@@ -1,0 +1,16 @@
+package io.tenure.core.controller;
+
+/** What an operator adds to {@code cluster recover}. Most state a fact that no host can know. */
+public enum RecoveryOption {
+  /** Rebuild a controller that works, so that the shards gather all copies that are left. */
+  GATHER,
+
+  /** No disk of this cluster was put back from an earlier day. */
+  CURRENT,
+
+  /** No host was added, and no tag or configuration changed, since the survivors last heard. */
+  UNCHANGED,
+
+  /** The lost hosts do not run, and never will again with their disks. */
+  SWITCHED_OFF
+}
