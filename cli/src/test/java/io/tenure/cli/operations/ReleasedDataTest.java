@@ -1,5 +1,6 @@
 package io.tenure.cli.operations;
 
+import static io.tenure.cli.Waiting.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cli.lab.Lab;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class ReleasedDataTest {
   private static final Path FIXTURES = Path.of("src/test/resources/released-data");
+  private static final Path AFTER_A_LOSS = FIXTURES.resolve("after-a-loss");
   private static final List<String> CLUSTERS = List.of("use", "deu", "jpn");
   private static final int OBJECTS = 20;
   private static final String TOPOLOGY =
@@ -39,21 +41,23 @@ class ReleasedDataTest {
         escrow: {replicas: 1, survive: cluster}
       """;
 
+  private static final String QUICK_TO_ABANDON =
+      TOPOLOGY.replace(
+          "{session-ttl", "{standing: 6s, isolation-limit: 6s, host-lease: 3s, session-ttl");
+
   @TempDir Path folder;
 
   static List<Path> fixtures() throws IOException {
     try (Stream<Path> files = Files.list(FIXTURES)) {
-      return files.sorted().toList();
+      return files.filter(Files::isRegularFile).sorted().toList();
     }
   }
 
   @ParameterizedTest
   @MethodSource("fixtures")
   void opensWhole(Path fixture) throws IOException {
-    try (var zip = FileSystems.newFileSystem(fixture)) {
-      copy(zip.getPath("/"), folder);
-    }
-    try (Lab lab = up()) {
+    unpack(fixture);
+    try (Lab lab = up(TOPOLOGY)) {
       assertThat(new Terminal(lab.host("use/h1")).run("config history"))
           .contains("retire jpn", "add jpn");
       var players = new Players(lab, "use");
@@ -68,11 +72,37 @@ class ReleasedDataTest {
     }
   }
 
+  @Test
+  void whatWasLostStaysLost() throws IOException {
+    unpack(AFTER_A_LOSS.resolve("0.3.1.zip"));
+    try (Lab lab = up(QUICK_TO_ABANDON)) {
+      assertOnlyWhatJpnHadIsLost(lab);
+    }
+  }
+
+  @Test
+  void aBackupBringsItsLossesToAnotherGroup() throws IOException {
+    unpack(AFTER_A_LOSS.resolve("0.3.1.zip"));
+    assertThat(backup().resolve("backup.json")).content().containsPattern("\"format\" ?: 2");
+    try (Lab lab = anotherGroup()) {
+      new Terminal(lab.host("use/h1")).run("restore " + backup());
+      assertOnlyWhatJpnHadIsLost(lab);
+    }
+  }
+
+  private void assertOnlyWhatJpnHadIsLost(Lab lab) throws IOException {
+    var players = new Players(lab, "use");
+    assertThat(List.of("kept", "lost", Files.readString(folder.resolve("minted.txt"))))
+        .map(id -> players.load("inventory", id))
+        .containsExactly("shield", "LOST", "LOST");
+    assertThat(players.load("escrow", "protected")).isEqualTo("gold");
+  }
+
   /** Run once for each release: {@code bin/test -Dtest=ReleasedDataTest -Drelease=VERSION}. */
   @Test
   @EnabledIfSystemProperty(named = "release", matches = ".+")
   void writeAFixture() throws IOException {
-    try (Lab lab = up()) {
+    try (Lab lab = up(TOPOLOGY)) {
       for (int i = 0; i < OBJECTS; i++) {
         new Players(lab, CLUSTERS.get(i % 3)).save("inventory", "p" + i, state(i));
       }
@@ -89,9 +119,48 @@ class ReleasedDataTest {
         lab.hosts().stream().map(LabHost::id).forEach(lab::kill);
       }
     }
-    Path fixture = FIXTURES.resolve(System.getProperty("release") + ".zip");
+    pack(FIXTURES);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "release", matches = ".+")
+  void writeAFixtureAfterALoss() throws IOException {
+    try (Lab lab = up(QUICK_TO_ABANDON)) {
+      new Players(lab, "deu").save("inventory", "kept", "shield");
+      var doomed = new Players(lab, "jpn");
+      doomed.save("inventory", "lost", "sword");
+      doomed.save("escrow", "protected", "gold");
+      try (Tenure tenure = doomed.connect();
+          var minted = tenure.mint("inventory")) {
+        Files.writeString(folder.resolve("minted.txt"), minted.id());
+      }
+      lab.kill("jpn/h1");
+      var operator = new Terminal(lab.host("use/h1"));
+      until(() -> operator.run("config retire jpn --strand"));
+      until(() -> operator.run("config abandon jpn --wait"));
+      until(() -> operator.run("backup " + backup()));
+      List.of("use/h1", "deu/h1").forEach(lab::kill);
+    }
+    pack(AFTER_A_LOSS, "backup", "minted.txt");
+  }
+
+  private Path backup() {
+    return folder.resolve("backup");
+  }
+
+  private void unpack(Path fixture) throws IOException {
+    try (var zip = FileSystems.newFileSystem(fixture)) {
+      copy(zip.getPath("/"), folder);
+    }
+  }
+
+  private void pack(Path into, String... besidesData) throws IOException {
+    Path fixture = into.resolve(System.getProperty("release") + ".zip");
     assertThat(fixture).doesNotExist();
     try (var zip = FileSystems.newFileSystem(fixture, Map.of("create", true))) {
+      for (String name : besidesData) {
+        copy(folder.resolve(name), zip.getPath("/", name));
+      }
       for (String cluster : CLUSTERS) {
         String data = "hosts/" + cluster + "/h1/data";
         // It only takes up room, with megabytes of noise that would not compress.
@@ -115,13 +184,18 @@ class ReleasedDataTest {
         .formatted(CLUSTERS.get(i), i);
   }
 
-  private Lab up() throws IOException {
+  private Lab anotherGroup() throws IOException {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY);
+    return Lab.temporary(topology, folder.resolve("another"), _ -> {});
+  }
+
+  private Lab up(String topology) throws IOException {
     Files.writeString(
         folder.resolve("hosts.json"),
         IntStream.range(0, CLUSTERS.size())
             .mapToObj(ReleasedDataTest::host)
             .collect(Collectors.joining(",", "[", "]")));
-    return Lab.temporary(Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY), folder, _ -> {});
+    return Lab.temporary(Files.writeString(folder.resolve("lab.yaml"), topology), folder, _ -> {});
   }
 
   private static void copy(Path from, Path to) throws IOException {
