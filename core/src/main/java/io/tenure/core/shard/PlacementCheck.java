@@ -85,6 +85,16 @@ public final class PlacementCheck {
     return policy().breach(table, term);
   }
 
+  /**
+   * Whether the term's members, once complete, make every earlier copy needless: they are as many
+   * as a save needs, and as far apart. One that is leaving may share a rack with its successor.
+   * Free disk is not judged, since dropping copies is what frees it.
+   */
+  public boolean isFullSet(ShardState state, ShardTerm term) {
+    return Terms.canSave(term)
+        && (Terms.isVacant(state) || breach(state.getPlacement().getTable(), term) == null);
+  }
+
   public HostPolicy.@Nullable Reservation reserve(ShardState shard, long bytes) {
     return hasRoom() ? policy().reserve(shard, bytes) : null;
   }

@@ -16,6 +16,7 @@ import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.wire.TermIssue;
 import io.tenure.core.wire.TermProgress;
+import io.tenure.core.wire.TermProgressOrBuilder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -336,12 +337,17 @@ public final class ShardMapMachine
     result.clearDigests().addAllDigests(progress.getDigestsList());
     result.setPrimaryFilling(progress.getPrimaryFilling());
     result.setLost(state.getLost() && progress.getPrimaryFilling());
-    int complete = progress.getCompleteCount();
-    if (complete == result.getOpen().getMembersCount()
-        && complete >= result.getOpen().getReplicas()) {
+    if (settles(result.getOpen(), progress)) {
       result.clearFormer().setSettledTerm(progress.getTerm());
     }
     return result.build();
+  }
+
+  /** Whether the report shows a full set of complete members, so that no former one is needed. */
+  public static boolean settles(ShardTerm term, TermProgressOrBuilder progress) {
+    return progress.getCompleteCount() == term.getMembersCount()
+        && !Terms.isShortHanded(term)
+        && !progress.getFallsShort();
   }
 
   /** Whether the term would save writes where the planner has since said that they may not go. */

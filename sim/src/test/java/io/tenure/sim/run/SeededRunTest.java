@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeededRunTest {
   private static final Set<Trouble> ALL = EnumSet.allOf(Trouble.class);
@@ -63,9 +62,6 @@ class SeededRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "returning-rack-lacks-a-shard: it is LOST after the rebuild",
-      withExceptions = AssertionError.class)
   void aRackThatHasJustComeBackHasEveryShard() {
     assertThat(new SeededRun(605_929, ALL).run().failure()).isNull();
   }

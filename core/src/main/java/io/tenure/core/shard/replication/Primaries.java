@@ -228,6 +228,17 @@ public final class Primaries {
     return controller.clusterRuns(Release.V0_3_1);
   }
 
+  /** An older host would settle the term all the same, and its map would differ. */
+  boolean mustNotSettle(ShardState state, ShardTerm term) {
+    return controller.clusterRuns(Release.V0_4) && !placementCheck.isFullSet(state, term);
+  }
+
+  /** Whether the shard has former members, for whose copies this term cannot make up. */
+  boolean needsFormerMembers(ShardId shard, ShardTerm term) {
+    ShardState state = map.state(shard);
+    return state == null || (state.getFormerCount() > 0 && !placementCheck.isFullSet(state, term));
+  }
+
   boolean hasFormerMembers(ShardId shard) {
     ShardState state = map.state(shard);
     return state == null || state.getFormerCount() > 0;

@@ -95,6 +95,7 @@ final class Primary {
   private long progressAtTick;
   private int stalledTicks;
   private int horizonTicks;
+  private boolean needsFormerMembers;
   private long nextHorizon;
 
   Primary(Primaries host, Replica replica, Tail.Budget budget) {
@@ -483,7 +484,8 @@ final class Primary {
         TermProgress.newBuilder()
             .setShard(replica.id.packed())
             .setTerm(term.getNumber())
-            .setPrimaryFilling(replica.hasGaps());
+            .setPrimaryFilling(replica.hasGaps())
+            .setFallsShort(host.mustNotSettle(state, term));
     if (replica.complete()) {
       progress.addComplete(term.getMembers(0).getHost());
     }
@@ -496,6 +498,8 @@ final class Primary {
     }
     boolean known =
         !state.hasNext()
+            && (state.getSettledTerm() == term.getNumber()
+                || !ShardMapMachine.settles(term, progress))
             && state.getRuinedList().equals(progress.getRuinedList())
             && state.getCompleteList().equals(progress.getCompleteList())
             && state.getPrimaryFilling() == progress.getPrimaryFilling()
@@ -505,6 +509,11 @@ final class Primary {
 
   /** Runs about once a second. */
   void tick() {
+    if (needsFormerMembers != host.needsFormerMembers(replica.id, term)) {
+      // A change of rules or tags can let the term settle, though its members stay the same.
+      needsFormerMembers = !needsFormerMembers;
+      host.report(this);
+    }
     if (nextHorizon > replica.horizon() || tail.committed() > nextHorizon) {
       considerHorizon();
     }
@@ -536,7 +545,11 @@ final class Primary {
   /** Tombstones may go once every member has them, and no other copy is likely to be wanted. */
   private void considerHorizon() {
     // An absent member would have to give up its records, which may be needed to rebuild from.
-    if (!open || isShortHanded() || !replica.complete() || !backupsComplete()) {
+    if (!open
+        || isShortHanded()
+        || needsFormerMembers
+        || !replica.complete()
+        || !backupsComplete()) {
       horizonTicks = 0;
     } else if (++horizonTicks % HORIZON_TICKS == 0
         && (horizonTicks >= PATIENT_HORIZON_TICKS || !host.hasFormerMembers(replica.id))) {

@@ -36,6 +36,7 @@ import io.tenure.core.shard.terms.Receipts;
 import io.tenure.core.shard.terms.TermIssuer;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.WorkScheduler;
 import java.time.Duration;
@@ -260,13 +261,19 @@ public final class ShardService implements Shards {
     primaries.coverageChanged(replica);
   }
 
-  /** A later term was complete without this copy. That stays true however old the map is. */
+  /**
+   * Whether the shard has a full set of complete members without this copy. That a later term has
+   * settled is not enough: the shard may have lost a member since, and a log that an earlier
+   * release wrote settles terms that fall short.
+   */
   private boolean isSpare(Replica replica, ShardState state) {
-    String self = ports.self().name();
+    ShardTerm open = state.getOpen();
     return replica.promised() < state.getSettledTerm()
         && !state.getRecovering()
-        && !Terms.hosts(state.getOpen()).contains(self)
-        && !Terms.hosts(state.getNext()).contains(self);
+        && !state.hasNext()
+        && !Terms.hosts(open).contains(ports.self().name())
+        && state.getCompleteCount() == open.getMembersCount()
+        && placementCheck.isFullSet(state, open);
   }
 
   private void damaged(long shard) {
