@@ -123,7 +123,8 @@ final class Recovery {
         .then(
             found -> {
               HostReport source = source(found);
-              ClusterRecoverReply plan = plan(request, found, !works(source, found));
+              ClusterRecoverReply plan =
+                  plan(request, found, request.getGather() || !works(source, found));
               if (!request.getConfirmed()) {
                 return Async.of(plan);
               }
@@ -161,24 +162,27 @@ final class Recovery {
     return RosterMachine.replay(ports.self(), consensus.everything());
   }
 
-  /** An earlier release would serve whatever its disk has. */
+  /** An earlier release would serve whatever its disk has, or take no notice of a gathering. */
   private static void requireAbleTo(ClusterRecoverRequest request, Census.Result found) {
+    Release needed = request.getGather() ? Release.V0_4 : Release.V0_3_1;
     List<String> older =
         found.hosts().stream()
-            .filter(host -> !new Release(host.getRelease()).atLeast(Release.V0_3_1))
+            .filter(host -> !new Release(host.getRelease()).atLeast(needed))
             .map(HostReport::getName)
             .toList();
-    if (request.getRebuild() && !older.isEmpty()) {
+    if ((request.getRebuild() || request.getGather()) && !older.isEmpty()) {
       throw new Refusal(
           ErrorCode.CHANGE_PENDING,
           "a rebuild needs every running host on release %s or later; restart %s with it first"
-              .formatted(Release.V0_3_1, String.join(", ", older)));
+              .formatted(needed, String.join(", ", older)));
     }
   }
 
   /** A working controller may lose some of its missing hosts; a rebuilt one must lose them all. */
   private static void requireAgreed(ClusterRecoverRequest request, ClusterRecoverReply plan) {
-    if (request.getRebuild() != plan.getRebuild()) {
+    if (request.getGather()) {
+      requireNoneMissing(plan);
+    } else if (request.getRebuild() != plan.getRebuild()) {
       throw changed(
           plan.getRebuild() ? "the controller is not working" : "the controller is working");
     }
@@ -190,6 +194,19 @@ final class Recovery {
     }
     if (plan.getRebuild() && !request.getLostList().containsAll(plan.getLostList())) {
       throw changed("the hosts that do not answer are " + plan.getLostList());
+    }
+  }
+
+  /**
+   * A rebuild must doubt whatever its lost hosts could have saved alone. Hosts that a working
+   * controller has struck off leave no such doubt.
+   */
+  private static void requireNoneMissing(ClusterRecoverReply plan) {
+    if (plan.getLostCount() > 0) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          "gathering needs every host, and gives none up; start %1$s, or first run `cluster recover --lose %1$s`"
+              .formatted(String.join(",", plan.getLostList())));
     }
   }
 

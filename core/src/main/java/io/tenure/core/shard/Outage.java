@@ -28,7 +28,11 @@ public record Outage(ShardId shard, boolean lost, String reason) {
     if (state.getLost()) {
       return "it is LOST: no surviving disk has all its writes, which were on "
           + String.join(", ", lastHolders(state))
-          + ". Put one of those disks back, or see `tenure config give-up`";
+          + ". Put one of those disks back"
+          + (state.getRecovering()
+              ? ""
+              : ", or try `tenure cluster recover --gather` once, as the other disks may have them together")
+          + ". Failing that, see `tenure config give-up`";
     }
     if (Terms.running(Terms.primary(state), roster) != null) {
       if (state.hasNext()) {

@@ -3,6 +3,7 @@ package io.tenure.sim.objects;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
@@ -10,6 +11,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
+import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.CopyRequest;
@@ -26,16 +28,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rack of two loses power and comes back host by host, just before the other racks are lost. */
 class SplitOverARackTest {
   private static final List<String> IDS = IntStream.range(0, 32).mapToObj(n -> "p" + n).toList();
+  private static final List<String> LOST = List.of("h2", "h3");
 
   private final World world = new World(1);
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
   private SimClient game;
   private boolean rebuilt;
+  private Runnable whileOff = () -> {};
 
   @Test
   void aRebuildFromItHasEveryWrite() {
@@ -164,26 +167,84 @@ class SplitOverARackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no-gathering-without-a-rebuild: a controller that works cannot be rebuilt",
-      withExceptions = AssertionError.class)
   void theRackHasEveryWriteEvenIfTheControllerOutlivesTheOthers() {
     build("sword");
+    loseTwoRacksButNotTheController();
+    strikeOff();
+    assertThat(group.node("a").shards().unavailable())
+        .isNotEmpty()
+        .allMatch(outage -> outage.reason().matches(".*LOST.*recover --gather.*give-up.*"));
+
+    gather();
+
+    assertThat(group.node("a").shards().unavailable()).isEmpty();
+    assertThat(IDS).map(this::shown).containsOnly("sword");
+  }
+
+  @Test
+  void alsoInAGroupOfOne() {
+    build("sword", List.of());
+    loseTwoRacksButNotTheController();
+    strikeOff();
+    gather();
+    game = group.client("a");
+    save("new", "bow");
+
+    assertThat(IDS)
+        .map(id -> Stage.text(world.await(game.activate("inventory", id, Claim.FAIL))))
+        .containsOnly("sword");
+    group.check();
+  }
+
+  @Test
+  void gatheringBringsBackNoObjectThatHadLeftUnknownToTheRack() {
+    build("sword");
+    whileOff =
+        () -> {
+          game = group.client("b");
+          IDS.forEach(id -> save(id, "shield"));
+        };
+    loseTwoRacksButNotTheController();
+    strikeOff();
+    gather();
+    game = group.client("a");
+
+    assertThat(IDS)
+        .map(id -> Stage.text(world.await(game.activate("inventory", id, Claim.FAIL))))
+        .containsOnly("shield");
+    group.check();
+  }
+
+  @Test
+  void gatheringIsRefusedWhileAHostIsMissing() {
+    build("sword");
+    loseTwoRacksButNotTheController();
+
+    assertThatThrownBy(this::gather).hasMessageContaining("cluster recover --lose h2,h3");
+    assertThat(world.probe("controller_recovered")).isZero();
+    strikeOff();
+  }
+
+  private void loseTwoRacksButNotTheController() {
     withholdPagesAfter(0);
     standIn(true);
     // These take votes, and have yet to be filled.
     List.of("r4", "r5").forEach(rack -> group.addHost("a", Map.of("rack", rack)).start());
     world.runFor(ofSeconds(15));
-    List<String> lost = List.of("h2", "h3");
-    lost.forEach(name -> group.host("a/" + name).powerOff());
+    LOST.forEach(name -> group.host("a/" + name).powerOff());
     group.host("a/h1").start();
     rebuilt = true;
     world.runFor(ofSeconds(10));
-    world.await(group.persist(() -> group.node("a").controller().recover(lost, false)));
-    world.runFor(ofMinutes(1));
+  }
 
-    assertThat(group.node("a").shards().unavailable()).isEmpty();
-    assertThat(IDS).map(this::shown).containsOnly("sword");
+  private void strikeOff() {
+    world.await(group.persist(() -> group.node("a").controller().recover(LOST, false)));
+    world.runFor(ofMinutes(1));
+  }
+
+  private void gather() {
+    world.await(group.node("a").controller().recover(List.of(), false, RecoveryOption.GATHER));
+    world.runFor(ofMinutes(1));
   }
 
   @Test
@@ -237,10 +298,14 @@ class SplitOverARackTest {
   }
 
   private void build(String state) {
+    build(state, List.of("b", "c"));
+  }
+
+  private void build(String state, List<String> otherClusters) {
     List.of("r1", "r2", "r3", "r1").forEach(rack -> group.addHost("a", Map.of("rack", rack)));
-    List.of("b", "c").forEach(name -> group.addCluster(name, 3, 3));
+    otherClusters.forEach(name -> group.addCluster(name, 3, 3));
     group.init(8);
-    group.found(List.of("a", "b", "c"), List.of(SimGroup.INVENTORY));
+    group.found(group.clusters(), List.of(SimGroup.INVENTORY));
     game = group.client("a");
     IDS.forEach(id -> save(id, state));
   }
@@ -253,18 +318,18 @@ class SplitOverARackTest {
     for (String id : claimedMeanwhile ? IDS : List.<String>of()) {
       world.await(game.release(world.await(game.activate("inventory", id, Claim.FAIL))));
     }
+    whileOff.run();
     spare.start();
     world.runFor(ofSeconds(6));
   }
 
   private void rebuild() {
     Machine<Node> first = group.host("a/h1");
-    List<String> lost = List.of("h2", "h3");
-    lost.forEach(name -> group.host("a/" + name).powerOff());
+    LOST.forEach(name -> group.host("a/" + name).powerOff());
     first.start();
     rebuilt = true;
     world.runFor(ofSeconds(5));
-    world.await(group.persist(() -> first.get().controller().recover(lost, true)));
+    world.await(group.persist(() -> first.get().controller().recover(LOST, true)));
     List.of("r2", "r3").forEach(rack -> group.addHost("a", Map.of("rack", rack)).start());
     world.runFor(ofMinutes(2));
   }
