@@ -34,19 +34,13 @@ public final class SleepWatch {
     bootLead = leadOf(boot);
   }
 
-  /** For one who waits leases out, and so must never count too much. Off Linux it sees no sleep. */
-  public static SleepWatch forHost() {
-    return ofThisMachine(System::nanoTime);
-  }
-
-  /** For one who only holds leases. Off Linux, a wall clock that is set ahead counts as sleep. */
+  /**
+   * Only Linux offers Java 17 a boot clock. Elsewhere, and in a sandbox whose uptime follows the
+   * wall clock, a wall clock that is set ahead counts as sleep. That is safe only for one who holds
+   * leases and waits none out.
+   */
   public static SleepWatch forOwner() {
-    return ofThisMachine(SleepWatch::wallNanos);
-  }
-
-  /** Only Linux offers Java a boot clock. */
-  private static SleepWatch ofThisMachine(LongSupplier elsewhere) {
-    LongSupplier boot = UPTIME.canRead() ? SleepWatch::uptimeNanos : elsewhere;
+    LongSupplier boot = UPTIME.canRead() ? SleepWatch::uptimeNanos : SleepWatch::wallNanos;
     return new SleepWatch(System::nanoTime, SleepWatch::wallNanos, boot);
   }
 

@@ -20,7 +20,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.port.Scheduler;
-import io.tenure.protocol.SleepWatch;
 import java.nio.channels.spi.SelectorProvider;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -30,6 +29,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +47,11 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   private static final long GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** One for the process, so that all its loops tell the same time. */
-  private static final SleepWatch CLOCK = SleepWatch.forHost();
+  /** A host waits leases out, so it must never count too much. Off Linux it misses a suspension. */
+  private static final LongSupplier CLOCK =
+      "Linux".equals(System.getProperty("os.name")) ? BootClock::nanos : System::nanoTime;
 
-  private final SleepWatch clock;
+  private final LongSupplier clock;
   private final long originNanos;
   private final boolean epoll = Epoll.isAvailable();
   private final EventLoopGroup group;
@@ -73,9 +74,9 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     this(name, onBug, CLOCK, null);
   }
 
-  Loop(String name, Consumer<Throwable> onBug, SleepWatch clock, @Nullable Loop served) {
+  Loop(String name, Consumer<Throwable> onBug, LongSupplier clock, @Nullable Loop served) {
     this.clock = clock;
-    originNanos = clock.nowNanos();
+    originNanos = clock.getAsLong();
     gathering = new Gathering(originNanos);
     this.onBug = onBug;
     this.served = served;
@@ -103,7 +104,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   /** Runs on while the machine is suspended, so that to the core a suspension is just a pause. */
   @Override
   public long nowNanos() {
-    return clock.nowNanos();
+    return clock.getAsLong();
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.tenure.host.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.protocol.SleepWatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,8 +18,7 @@ class LoopTest {
   @Test
   void theTimeForWhichTheMachineWasSuspendedHasPassed() {
     var slept = new AtomicLong();
-    var clock = new SleepWatch(() -> 7, slept::get, slept::get);
-    try (var suspended = new Loop("suspended", bug::complete, clock, null)) {
+    try (var suspended = new Loop("suspended", bug::complete, slept::get, null)) {
       long before = suspended.nowNanos();
       slept.set(3_600_000_000_000L);
       assertThat(suspended.nowNanos() - before).isEqualTo(slept.get());
