@@ -1,17 +1,15 @@
 package io.tenure.cli.certs;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.host.disk.OwnerOnly;
 import io.tenure.protocol.tls.Pem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Set;
 
 /** Writes files that only their owner can read, from their first byte, and never over another. */
 public final class SecretFiles {
@@ -36,10 +34,7 @@ public final class SecretFiles {
     try {
       Files.createDirectories(file.toAbsolutePath().getParent());
       try (var channel =
-          FileChannel.open(
-              file,
-              Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+          OwnerOnly.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
         for (var left = ByteBuffer.wrap(bytes); left.hasRemaining(); ) {
           channel.write(left);
         }

@@ -6,6 +6,7 @@ import io.tenure.core.backup.LostIds;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.BackupRoutes;
 import io.tenure.host.api.config.ClassEntry;
+import io.tenure.host.disk.OwnerOnly;
 import io.tenure.host.json.Json;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
@@ -279,7 +280,7 @@ final class BackupFolder {
   /** Never over another's file: two backups that start together both find the folder empty. */
   private FileChannel create(String name) throws IOException {
     try {
-      return FileChannel.open(
+      return OwnerOnly.open(
           folder.resolve(name), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     } catch (FileAlreadyExistsException taken) {
       throw CommandFailure.refused("another backup has begun in " + folder + "; name a new folder");

@@ -5,6 +5,7 @@ import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.host.disk.OwnerOnly;
 import io.tenure.host.json.Json;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
@@ -15,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,7 +65,9 @@ public final class ExportCommand implements Subcommand, Runnable {
   private Path newPartial() throws IOException {
     for (int n = 1; ; n++) {
       try {
-        return Files.createFile(Path.of(file + ".partial" + (n == 1 ? "" : "-" + n)));
+        Path partial = Path.of(file + ".partial" + (n == 1 ? "" : "-" + n));
+        OwnerOnly.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE).close();
+        return partial;
       } catch (FileAlreadyExistsException anothers) {
         // The next number may be free.
       }

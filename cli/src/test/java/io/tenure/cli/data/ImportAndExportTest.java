@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
@@ -77,11 +78,14 @@ class ImportAndExportTest {
   }
 
   @Test
-  void mintedIdsAreLeftOutForTheTrueReason() {
+  void mintedIdsAreLeftOutForTheTrueReason() throws Exception {
     try (var tenure = Tenure.connect(lab.host("use/h1").address())) {
       tenure.mint("minted").writeAndRelease(new byte[1]);
     }
     run("export", "minted", folder.resolve("minted.jsonl"));
+    assertThat(Files.getPosixFilePermissions(folder.resolve("minted.jsonl")))
+        .as("who may read an export")
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
 
     Ran ran = run("import", "renamed", folder.resolve("minted.jsonl"));
 

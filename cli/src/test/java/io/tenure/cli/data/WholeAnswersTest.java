@@ -22,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,11 +126,17 @@ class WholeAnswersTest {
   }
 
   @Test
-  void twoClustersOfOneNameAreBothInABackup() {
+  void twoClustersOfOneNameAreBothInABackup() throws Exception {
     on("/v1/backup", _ -> cut(new Source(1, "deu", 1), new Source(2, "deu", 1)));
     on("/v1/backup/page", asked -> pages(asked.contains("\"seat\":1") ? "old" : "new"));
 
     assertThat(Ran.at(url, "backup", folder).status()).isZero();
+    try (var files = Files.list(folder)) {
+      assertThat(files)
+          .as("who may read a backup")
+          .map(file -> PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+          .containsOnly("rw-------");
+    }
 
     assertThat(idsInBackup()).containsExactlyInAnyOrder("old", "new");
   }

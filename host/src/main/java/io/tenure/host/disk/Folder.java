@@ -112,7 +112,7 @@ final class Folder implements AutoCloseable {
   static void replace(Path file, byte[] contents) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + DRAFT_SUFFIX);
     // Synced where it was written: a descriptor opened later may never hear of a failed write-back.
-    try (var out = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
+    try (var out = OwnerOnly.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
       Channels.newOutputStream(out).write(contents);
       out.force(true);
     }
@@ -170,6 +170,7 @@ final class Folder implements AutoCloseable {
       replace(marker, (FORMAT + "\n").getBytes(UTF_8));
     }
     createDurably(files());
+    OwnerOnly.restrict(files());
   }
 
   private List<Path> contents() throws IOException {

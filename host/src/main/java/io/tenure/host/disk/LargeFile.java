@@ -62,7 +62,7 @@ final class LargeFile implements Disk.File {
     lanes.run(
         name,
         () -> {
-          room.patiently(() -> channel = FileChannel.open(path, CREATE_NEW, READ, WRITE));
+          room.patiently(() -> channel = OwnerOnly.open(path, CREATE_NEW, READ, WRITE));
           Folder.syncName(path);
         });
   }

@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -40,6 +42,19 @@ class FolderDiskTest {
       disk.open("log").read(3, into);
       assertThat(into.flip()).isEqualTo(ByteBuffer.wrap(bytes));
     }
+  }
+
+  @Test
+  void otherUsersCanReadNeitherNewFilesNorThoseOfAnEarlierRelease() throws Exception {
+    Path files = Files.createDirectory(folder.resolve("files"));
+    Files.setPosixFilePermissions(files, PosixFilePermissions.fromString("rwxr-xr-x"));
+    try (FolderDisk disk = open()) {
+      await(done -> disk.save("vote", VOTE, done));
+      await(done -> disk.open("log").write(0, ByteBuffer.allocate(1), done));
+    }
+    assertThat(List.of(files, files.resolve("vote"), files.resolve("log")))
+        .map(path -> PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+        .containsExactly("rwx------", "rw-------", "rw-------");
   }
 
   @Test
