@@ -1,5 +1,6 @@
 package io.tenure.core.directory;
 
+import io.tenure.core.config.change.Gone;
 import io.tenure.core.gossip.Places;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -176,16 +177,23 @@ final class Slot {
         : configView.group().roundTripNanos(configView.seat(member));
   }
 
+  /** A lone member says that it has nothing, which is known to prove nothing. */
   private boolean abstains(int member, KeeperList list) {
-    return configView.losses().abstains(member, ShardId.DIRECTORY, list, name);
+    return list.getMembersCount() > 1
+        && configView.losses().gone().isGone(member, ShardId.DIRECTORY, Ids.hash(name));
   }
 
   /** No vote that counts was cast in a list that is written off, or in one before it. */
   private List<KeeperList> sinceWriteOff(List<KeeperList> newestFirst) {
+    Gone gone = configView.losses().gone();
     return since == 0
         ? newestFirst
         : newestFirst.stream()
-            .takeWhile(list -> !configView.losses().isWrittenOff(ShardId.DIRECTORY, list, name))
+            .takeWhile(
+                list ->
+                    !list.getAbandoned()
+                        && !gone.writesOff(
+                            ShardId.DIRECTORY, list.getMembersList(), Ids.hash(name)))
             .toList();
   }
 

@@ -8,6 +8,7 @@ import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.KeyBatch;
+import io.tenure.core.record.MissingRecord.Loss;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.Scanned;
 import io.tenure.core.record.SeatRecords;
@@ -19,7 +20,6 @@ import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
-import io.tenure.protocol.Ids;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -151,8 +151,8 @@ public final class Chores {
     KeeperList list = ConfigView.list(configView.chain(duty.table(), duty.subject()), duty.index());
     return duty.role() == Duty.Role.STAND_IN
         && list != null
-        && configView.losses().isWrittenOff(duty.table(), list, key.id())
-        && !configView.losses().gone().isStillRead(duty.table(), list, Ids.hash(key.id()));
+        && configView.losses().missing(duty.table(), duty.subject(), key.id()).atList(list)
+            == Loss.SHARD;
   }
 
   /** Must be done before any record of the key's list is removed. */

@@ -10,6 +10,8 @@ import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
 import io.tenure.core.record.Losses;
+import io.tenure.core.record.MissingRecord;
+import io.tenure.core.record.MissingRecord.Loss;
 import io.tenure.core.record.RecordBatch;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
@@ -27,9 +29,7 @@ import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.Recall;
 import io.tenure.core.wire.Seat;
-import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.work.Memory;
-import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.Collections;
@@ -182,25 +182,19 @@ public final class Heir implements SeatRecords.Inheritance {
       return null;
     }
 
-    private boolean isWrittenOff(KeeperList list) {
-      return configView.losses().isWrittenOff(record.served().table(), list, record.id())
-          && !isSpared(list);
+    private MissingRecord missing() {
+      return configView.losses().missing(record.served().table(), record.seat(), record.id());
     }
 
-    private boolean isSpared(KeeperList list) {
-      return configView
-          .losses()
-          .isSpared(record.served().table(), record.seat(), list, record.id());
+    private boolean isWrittenOff(KeeperList list) {
+      return missing().atList(list).isWrittenOff();
     }
 
     /** Whether enough of its members have lost just some records, and may have this one. */
     private boolean isStillRead(KeeperList list) {
       return unfinished.contains(list)
           && !without.contains(list.getHolderSince())
-          && configView
-              .losses()
-              .gone()
-              .isStillRead(record.served().table(), list, Ids.hash(record.id()));
+          && missing().atList(list) != Loss.SHARD;
     }
 
     /**
@@ -208,15 +202,8 @@ public final class Heir implements SeatRecords.Inheritance {
      * the chain to show that of a holder that gave shards up.
      */
     boolean followsLoss(KeeperList list) {
-      ShardLoss loss =
-          configView.losses().ofOnlyCopy(record.served().table(), record.seat(), record.id());
       long retiredIn = configView.seat(ConfigView.holder(list)).getRemovedVersion();
-      return !lost.isEmpty()
-          || (loss != null
-              && loss.getVersion() > retiredIn
-              && !configView
-                  .losses()
-                  .isSpared(record.served().table(), record.seat(), record.id()));
+      return !lost.isEmpty() || missing().onlyCopyLostAfter(retiredIn);
     }
 
     List<Rebuild> rebuildsSince(int holder) {
@@ -248,7 +235,7 @@ public final class Heir implements SeatRecords.Inheritance {
               answer -> {
                 if (leftNanos == 0
                     && mayHaveForgotten(list, holder.getId(), answer)
-                    && standbysKeepTheRest(list)) {
+                    && missing().atStandbys(list) != Loss.SHARD) {
                   return readStandbys(list, recall.build());
                 }
                 without.add(list.getHolderSince());
@@ -264,7 +251,7 @@ public final class Heir implements SeatRecords.Inheritance {
                 if (leftNanos > 0) {
                   throw rpc.seemsDark(holder.getId()) ? outwaiting(holder, leftNanos) : refusal;
                 }
-                if (isWrittenOff(list) && keepsTheRest(holder)) {
+                if (isWrittenOff(list) && missing().atMember(list, holder.getId()) != Loss.SHARD) {
                   throw Refusals.unavailable(
                       "the object waits for its retired home, as a standby is gone: "
                           + refusal.reason());
@@ -273,25 +260,11 @@ public final class Heir implements SeatRecords.Inheritance {
               });
     }
 
-    private boolean keepsTheRest(Seat holder) {
-      return configView
-          .losses()
-          .gone()
-          .keepsTheRest(holder.getId(), record.served().table(), Ids.hash(record.id()));
-    }
-
-    private boolean standbysKeepTheRest(KeeperList list) {
-      return configView
-          .losses()
-          .gone()
-          .standbysKeepTheRest(record.served().table(), list, Ids.hash(record.id()));
-    }
-
     /** Whether the member lacks the record, and may have given it up as damaged. */
     private boolean mayHaveForgotten(KeeperList list, int member, ClusterAnswer answer) {
       return answer.getHead().getKind() == Head.Kind.NONE
-          && configView.losses().abstains(member, record.served().table(), list, record.id())
-          && !(member == ConfigView.holder(list) && isSpared(list));
+          && list.getMembersCount() > 1
+          && missing().atMember(list, member).isWrittenOff();
     }
 
     /** Unless the list is written off, its other members may still have such a record. */

@@ -6,6 +6,8 @@ import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
+import io.tenure.core.record.MissingRecord;
+import io.tenure.core.record.MissingRecord.Loss;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -23,7 +25,6 @@ import io.tenure.core.wire.Recall;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.Permit;
-import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.IfOwned;
 
 /** This cluster as a member of a superseded list, answering the {@link Heir}. */
@@ -137,11 +138,9 @@ public final class Predecessor {
       throw Refusals.superseded();
     }
     // A member that has given up only damaged records hands the rest over, once no owner is left.
-    if (!recall.getOutwaited()
-        || !configView
-            .losses()
-            .gone()
-            .keepsTheRest(request.getToSeat(), served.table(), Ids.hash(request.getId()))) {
+    MissingRecord missing =
+        configView.losses().missing(served.table(), request.getSubject(), request.getId());
+    if (!recall.getOutwaited() || missing.atMember(list, request.getToSeat()) == Loss.SHARD) {
       configView.losses().requireMemory(request.getToSeat(), list, served);
     }
     return list;

@@ -166,8 +166,7 @@ public final class Verification implements Doubt.Judge {
     }
     for (Survey.Sighting other : others) {
       if (mayHaveGoneTo(table, doubt, other)
-          && configView.losses().wroteOff(table, other.seat(), id)
-          && !configView.losses().isSpared(table, other.seat(), id)) {
+          && configView.losses().missing(table, other.seat(), id).atSeat().isWrittenOff()) {
         throw inDoubt(
             other,
             "whose records have been lost; `tenure cluster recover --keep-older`, at a host of the"

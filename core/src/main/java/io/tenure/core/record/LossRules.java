@@ -5,13 +5,15 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.LossRule;
 import io.tenure.core.wire.LostEntryRange;
+import io.tenure.core.wire.LostShards;
+import io.tenure.core.wire.RuinedRecords;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.protocol.Ids;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -34,11 +36,11 @@ public final class LossRules {
   public static List<LossRule> of(ConfigView configView, int table) {
     var rules = new LossRules(configView, table);
     return Stream.concat(
-            Stream.concat(rules.ofMints(), rules.ofNames())
+            rules
+                .ofSeats()
                 .map(
                     rule ->
-                        rule.toBuilder()
-                            .setTable(table)
+                        rule.setTable(table)
                             .setGroup((int) rules.configuration.getGroup())
                             .build()),
             rules.configuration.getLossRulesList().stream()
@@ -62,7 +64,17 @@ public final class LossRules {
     return within(rule.getBoundsList(), Ids.hash(id))
         && Ids.minted(rule.getGroup(), id)
             .map(minted -> rule.getSeatsList().contains(Ids.seatOf(minted.session())))
-            .orElseGet(() -> rule.hasEntries() && hasEntryOf(rule.getEntries(), id));
+            .orElseGet(() -> rule.hasEntries() && hasEntryOf(rule.getEntries(), id))
+        && (rule.getDigestsCount() == 0
+            || rule.getSeatsList().stream().anyMatch(seat -> hasDigestOf(rule, seat, id)));
+  }
+
+  private static boolean hasDigestOf(LossRule rule, int seat, String id) {
+    MissingRecord.KeyTest keys = MissingRecord.keysOf(seat, id);
+    return rule.getDigestsList().stream()
+        .anyMatch(
+            keys.upTo(Key.Kind.HOME, rule.getLastList())
+                .or(keys.upTo(Key.Kind.COPY, rule.getLastList())));
   }
 
   private static boolean hasEntryOf(LostEntryRange range, String id) {
@@ -77,33 +89,61 @@ public final class LossRules {
     return boundsPassed % 2 == 1;
   }
 
-  private Stream<LossRule> ofMints() {
-    var byBounds = new LinkedHashMap<List<Long>, LossRule.Builder>();
+  /** For each seat's minted ids, and for the names that have lost their entries too. */
+  private Stream<LossRule.Builder> ofSeats() {
+    var shared = new LinkedHashMap<LossRule, LossRule.Builder>();
     for (ListChain chain : configView.chains(table)) {
       int seat = chain.getSubject();
-      List<Long> bounds =
-          bounds(table, hash -> configView.losses().mayHaveTaken(table, seat, hash));
-      if (!bounds.isEmpty()) {
-        byBounds
-            .computeIfAbsent(bounds, _ -> LossRule.newBuilder().addAllBounds(bounds))
-            .addSeats(seat);
+      List<LossRule> lost = lostAt(chain);
+      List<LostEntryRange> entries =
+          lost.isEmpty()
+              ? List.of()
+              : entriesLostAfter(configView.seat(seat).getJoinedVersion()).toList();
+      for (LossRule mints : lost) {
+        Stream<LossRule> names =
+            entries.stream().map(range -> mints.toBuilder().setEntries(range).build());
+        Stream.concat(Stream.of(mints), names)
+            .forEach(rule -> shared.computeIfAbsent(rule, LossRule::toBuilder).addSeats(seat));
       }
     }
-    return byBounds.values().stream().map(LossRule.Builder::build);
+    return shared.values().stream();
   }
 
-  private Stream<LossRule> ofNames() {
-    var rules = new LinkedHashSet<LossRule>();
-    for (ListChain chain : configView.chains(table)) {
-      int seat = chain.getSubject();
-      List<Long> bounds = bounds(table, hash -> configView.losses().wroteOff(table, seat, hash));
-      if (!bounds.isEmpty()) {
-        entriesLostAfter(configView.seat(seat).getJoinedVersion())
-            .map(range -> LossRule.newBuilder().addAllBounds(bounds).setEntries(range).build())
-            .forEach(rules::add);
+  /** The ranges that the seat may have lost whole, and then each shard's damaged records. */
+  private List<LossRule> lostAt(ListChain chain) {
+    var rules = new ArrayList<LossRule>();
+    NavigableSet<Long> edges = edges(table);
+    rules.add(
+        LossRule.newBuilder()
+            .addAllBounds(bounds(edges, hash -> isLost(chain, hash, false)))
+            .build());
+    for (ShardLoss loss : configuration.getLossesList()) {
+      for (RuinedRecords ruined :
+          shardsOf(loss, table).flatMap(lost -> lost.getRuinedList().stream()).toList()) {
+        NavigableSet<Long> inShard =
+            edges.subSet(
+                firstHash(loss, ruined.getIndex()),
+                true,
+                firstHash(loss, ruined.getIndex() + 1),
+                true);
+        rules.add(
+            LossRule.newBuilder()
+                .addAllBounds(
+                    bounds(
+                        inShard, hash -> isLost(chain, hash, true) && !isLost(chain, hash, false)))
+                .addAllDigests(ruined.getDigestsList())
+                .setLastList(ConfigView.current(chain).getIndex())
+                .build());
       }
     }
-    return rules.stream();
+    rules.removeIf(rule -> rule.getBoundsCount() == 0);
+    return rules;
+  }
+
+  /** For an id of that hash whose records were all damaged, or none of them. */
+  private boolean isLost(ListChain chain, long hash, boolean damaged) {
+    return new MissingRecord(configuration, chain, hash, (_, _, _) -> damaged).atSeat()
+        != MissingRecord.Loss.NOTHING;
   }
 
   private Stream<LostEntryRange> entriesLostAfter(long version) {
@@ -112,7 +152,9 @@ public final class LossRules {
     for (ListChain chain : slots) {
       int slot = chain.getSubject();
       List<Long> bounds =
-          bounds(ShardId.DIRECTORY, hash -> configView.losses().entryLostIn(slot, hash) > version);
+          bounds(
+              edges(ShardId.DIRECTORY),
+              hash -> configView.losses().entryLostIn(slot, hash) > version);
       if (!bounds.isEmpty()) {
         byBounds
             .computeIfAbsent(bounds, _ -> LostEntryRange.newBuilder().addAllBounds(bounds))
@@ -123,19 +165,31 @@ public final class LossRules {
         .map(range -> range.setTable(table).setSlotCount(slots.size()).build());
   }
 
-  /** The ranges that pass a test, whose answer changes only at the edge of a lost shard. */
-  private List<Long> bounds(int ofTable, LongPredicate test) {
+  /** The hashes at which an answer may change: where lost shards begin and end. */
+  private NavigableSet<Long> edges(int ofTable) {
     var edges = new TreeSet<>(List.of(0L, HASH_END));
     for (ShardLoss loss : configuration.getLossesList()) {
-      loss.getTablesList().stream()
-          .filter(lost -> lost.getTable() == ofTable)
+      shardsOf(loss, ofTable)
           .flatMap(lost -> lost.getIndexesList().stream())
           .flatMap(index -> Stream.of(index, index + 1))
-          .forEach(index -> edges.add(Math.ceilDiv(index * HASH_END, loss.getShardCount())));
+          .forEach(index -> edges.add(firstHash(loss, index)));
     }
+    return edges;
+  }
+
+  private static Stream<LostShards> shardsOf(ShardLoss loss, int ofTable) {
+    return loss.getTablesList().stream().filter(lost -> lost.getTable() == ofTable);
+  }
+
+  private static long firstHash(ShardLoss loss, int shard) {
+    return Math.ceilDiv(shard * HASH_END, loss.getShardCount());
+  }
+
+  /** The ranges between the first edge and the last that pass a test. */
+  private static List<Long> bounds(NavigableSet<Long> edges, LongPredicate test) {
     var bounds = new ArrayList<Long>();
     for (long edge : edges) {
-      if ((edge < HASH_END && test.test(edge)) == (bounds.size() % 2 == 0)) {
+      if ((edge < edges.last() && test.test(edge)) == (bounds.size() % 2 == 0)) {
         bounds.add(edge);
       }
     }

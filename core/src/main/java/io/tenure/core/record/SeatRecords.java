@@ -1,6 +1,7 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.record.MissingRecord.Loss;
 import io.tenure.core.record.SeatRecord.Purpose;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -10,7 +11,6 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Parcel;
-import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
@@ -317,7 +317,7 @@ public final class SeatRecords {
     KeeperList list = ConfigView.lastOfHolder(configView.chain(served.table(), seat), 0);
     return list != null
         && list.getMembersCount() == 1
-        && configView.losses().gone().keepsTheRest(seat, served.table(), Ids.hash(id));
+        && configView.losses().missing(served.table(), seat, id).atList(list) != Loss.SHARD;
   }
 
   /** For a holder that has been superseded: the record just as it lies here. */

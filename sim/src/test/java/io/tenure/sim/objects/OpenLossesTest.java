@@ -6,7 +6,6 @@ import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.PrimaryHandle;
@@ -73,35 +72,6 @@ class OpenLossesTest {
 
     assertThat(catchThrowable(() -> lone.hold("a", "inventory", idIn(INVENTORY, 0, "new"))))
         .isNull();
-  }
-
-  @Test
-  void aForgottenIdIsNotFoundAfterADamagedRecordOfAnotherShardIsGivenUp() {
-    assertThat(forgottenIdAfterAGiveUp(false)).isEqualTo("NOT_FOUND");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "give-up-doubts-forgotten-ids: for an id with no record, the digests are not read",
-      withExceptions = AssertionError.class)
-  void orOneOfItsOwnShard() {
-    assertThat(forgottenIdAfterAGiveUp(true)).isEqualTo("NOT_FOUND");
-  }
-
-  private String forgottenIdAfterAGiveUp(boolean inItsShard) {
-    Holding minted = stage.await(stage.client("a").mint("inventory", ByteString.EMPTY));
-    stage.await(stage.client("a").delete(minted));
-    stage.run(100);
-    assertThat(stage.records("a")).as("forgotten").isEmpty();
-    int shard = Ids.shard(Ids.hash(minted.id()), 2);
-    String unlucky = idIn(INVENTORY, inItsShard ? shard : 1 - shard, "unlucky");
-    stage.put("a", "inventory", unlucky, "damaged");
-    forgetting.ruin("a", List.of(unlucky));
-
-    forgetting.giveUpRuins("a");
-    stage.run(OWNERS_STOP_SECONDS);
-
-    return stage.shown("b", "inventory", minted.id());
   }
 
   private void retireUnderAFalseMark(String id) {

@@ -3,7 +3,9 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
 import io.tenure.core.record.Key;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
@@ -103,6 +105,40 @@ class RuinBesideALossTest {
   @Test
   void aStandbysOtherCopiesOutliveTheirHolder() {
     save();
+
+    loseTheHolderAndOneCopy();
+
+    assertThatOnlyTheRecordIsLost();
+  }
+
+  @Test
+  void soDoThoseThatOnlyTheOtherStandbyWasSent() {
+    stage.put("a", "escrow", ID, "damaged at a keeper");
+    stage.run(2);
+    stage.drop(ClusterRequest.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(leaving));
+    OTHERS.forEach(id -> stage.put("a", "escrow", id, "kept"));
+
+    loseTheHolderAndOneCopy();
+
+    assertThatOnlyTheRecordIsLost();
+  }
+
+  @Test
+  void andThoseThatWereOnTheirWayToTheHolder() {
+    stage.put("a", "escrow", ID, "damaged at a keeper");
+    OTHERS.forEach(id -> stage.put(staying, "escrow", id, "kept"));
+    stage.world.network().drop(RuinBesideAMoveTest::carriesAState);
+    stage.drop(ClusterRequest.KindCase.COLLECT_FROM, (_, _) -> true);
+    OTHERS.forEach(id -> stage.client("a").activate("escrow", id, Claim.FAIL));
+    stage.run(1);
+    stage.killClient("a");
+
+    loseTheHolderAndOneCopy();
+
+    assertThatOnlyTheRecordIsLost();
+  }
+
+  private void loseTheHolderAndOneCopy() {
     ruin(leaving, Key.Kind.COPY, ID);
     SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
     stage.darken("a");
@@ -111,8 +147,6 @@ class RuinBesideALossTest {
     stage.abandon(staying, "a");
     stalled.heal();
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
-
-    assertThatOnlyTheRecordIsLost();
   }
 
   private void save() {

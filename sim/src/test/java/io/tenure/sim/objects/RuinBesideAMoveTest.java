@@ -15,7 +15,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cluster a gives up a damaged record while b still carries states that it has sent there. */
 class RuinBesideAMoveTest {
@@ -37,11 +38,11 @@ class RuinBesideAMoveTest {
 
     giveUp(setOut(OTHERS));
     uncollected.heal();
-    stage.run(Forgetting.OWNERS_STOP_SECONDS);
 
     assertThat(OTHERS).map(id -> stage.shown("c", "inventory", id)).containsOnly("kept");
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
     assertThat(stage.shown("c", "inventory", ID)).isEqualTo("LOST");
-    assertThat(stage.world.probe("rebuild_carried_state_kept")).isEqualTo(OTHERS.size());
+
     stage.group.check();
   }
 
@@ -85,9 +86,6 @@ class RuinBesideAMoveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "travellers-lost-after-a-rebuild: a seat from before a rebuild is never spared",
-      withExceptions = AssertionError.class)
   void orBetweenThatAndTheGiveUp() {
     OTHERS.forEach(id -> stage.put("b", "inventory", id, "kept"));
     SimNetwork.Fault unanswered = setOut(OTHERS);
@@ -100,9 +98,6 @@ class RuinBesideAMoveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "travellers-lost-after-a-rebuild: a seat from before a rebuild is never spared",
-      withExceptions = AssertionError.class)
   void orLongAfterTheGiveUpWithNoClaimSince() {
     OTHERS.forEach(id -> stage.put("b", "inventory", id, "kept"));
     ruin(List.of(ID));
@@ -114,17 +109,68 @@ class RuinBesideAMoveTest {
     assertThatTheyAreKept(OTHERS);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void theyAreKeptThoughTheirWholeShardWasOnceGivenUpIn(String cluster) {
+    forgetting.giveUp(cluster, INVENTORY, 0);
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    OTHERS.forEach(id -> stage.put("b", "inventory", id, "kept"));
+    ruin(List.of(ID));
+
+    giveUp(setOut(OTHERS));
+
+    assertThatTheyAreKept(OTHERS);
+  }
+
+  @Test
+  void aNameWhoseCreationTheGiveUpCutShortIsNotLost() {
+    ruin(List.of(ID));
+    SimNetwork.Fault unanswered =
+        stage
+            .world
+            .network()
+            .drop(
+                flight ->
+                    flight.to().cluster().equals("a")
+                        && flight.body() instanceof ClusterAnswer answer
+                        && answer.hasEntry());
+    OTHERS.forEach(id -> stage.client("a").activate("inventory", id, Claim.FAIL.orCreate()));
+    stage.run(1);
+    stage.killClient("a");
+
+    giveUp(unanswered);
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+
+    assertThat(OTHERS).map(id -> stage.shown("c", "inventory", id)).containsOnly("NOT_FOUND");
+  }
+
   @Test
   void theyAreKeptIfAllThatIsGivenUpHasDigests() {
     assertThatTheyAreKept(movingIntoTheSecondShardAfter(255));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "many-ruins-doubt-whole-shards: one change has the digests of at most 256 records",
-      withExceptions = AssertionError.class)
   void andIfThereIsOneRecordMore() {
     assertThatTheyAreKept(movingIntoTheSecondShardAfter(256));
+  }
+
+  @Test
+  void aGiveUpThatLeavesRecordsSaysSoAndTheNextTakesThem() {
+    List<String> moving = movingIntoTheSecondShardAfter(256);
+    assertThat(lastChange())
+        .isEqualTo("give up 256 damaged records of a; run this again for at least 1 more");
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+
+    forgetting.giveUpRuins("a");
+
+    assertThat(lastChange()).isEqualTo("give up 1 damaged record of a");
+    assertThatTheyAreKept(moving);
+    assertThat(stage.shown("c", "inventory", ids(1, "s", 1).getFirst())).isEqualTo("LOST");
+    stage.awaitHandover("a");
+  }
+
+  private String lastChange() {
+    return stage.group.configurations().latest().getHistoryList().getLast().getSummary();
   }
 
   /** That many records of the first shard are given up, with one of the second. */
@@ -179,7 +225,7 @@ class RuinBesideAMoveTest {
     stage.group.check();
   }
 
-  private static boolean carriesAState(SimNetwork.Flight flight) {
+  static boolean carriesAState(SimNetwork.Flight flight) {
     return flight.to().cluster().equals("a")
         && flight.body() instanceof ClusterAnswer answer
         && !answer.getBody().isEmpty();

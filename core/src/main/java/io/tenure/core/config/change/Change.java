@@ -45,17 +45,19 @@ public sealed interface Change {
    * @param shardCount how many shards each of its tables has
    * @param shards the indexes of those that are lost, by table
    * @param ruined of other shards, the records that are damaged on every replica
+   * @param deferred how many more such records are left to a later change
    */
   record GiveUp(
       String cluster,
       long clusterId,
       int shardCount,
       SortedMap<Integer, List<Integer>> shards,
-      SortedMap<Integer, List<RuinedRecords>> ruined)
+      SortedMap<Integer, List<RuinedRecords>> ruined,
+      int deferred)
       implements Change {
     public GiveUp(
         String cluster, long clusterId, int shardCount, SortedMap<Integer, List<Integer>> shards) {
-      this(cluster, clusterId, shardCount, shards, Collections.emptySortedMap());
+      this(cluster, clusterId, shardCount, shards, Collections.emptySortedMap(), 0);
     }
 
     @Override

@@ -95,7 +95,11 @@ final class GivingUp {
     if (records > 0) {
       parts.add("%d damaged record%s".formatted(records, records == 1 ? "" : "s"));
     }
-    return "give up %s of %s".formatted(String.join(" and ", parts), change.cluster());
+    String rest =
+        change.deferred() == 0
+            ? ""
+            : "; run this again for at least %d more".formatted(change.deferred());
+    return "give up %s of %s%s".formatted(String.join(" and ", parts), change.cluster(), rest);
   }
 
   static int ruinedRecords(LostShards lost) {

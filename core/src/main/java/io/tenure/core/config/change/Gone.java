@@ -3,16 +3,12 @@ package io.tenure.core.config.change;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.Places;
 import io.tenure.core.wire.ConfigurationOrBuilder;
-import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.LostShards;
-import io.tenure.core.wire.Ruin;
-import io.tenure.core.wire.RuinedRecords;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.protocol.Ids;
 import java.util.List;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -20,7 +16,8 @@ import java.util.stream.LongStream;
  * abandoned, or has given up the name's shard. It is then never counted and never awaited. If too
  * few members are left to tell what the list had, the list is <b>written off</b> for that name.
  *
- * <p>Members are seats, and names are given by their hashes.
+ * <p>Members are seats, and names are given by their hashes. So a shard counts here even if only
+ * damaged records of it were given up; {@code record.MissingRecord} tells their ids from the rest.
  *
  * @param asOf what later versions did is left out
  */
@@ -60,63 +57,6 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
         (_, lost) ->
             lost.getIndexesList().contains(index)
                 && lost.getRuinedList().stream().noneMatch(each -> each.getIndex() == index));
-  }
-
-  /**
-   * Whether a class's list can be read for the name, even if it is written off: its holder, or each
-   * of its standbys, has lost at most damaged records. Only what they lack is then lost.
-   */
-  public boolean isStillRead(int table, KeeperList list, long hash) {
-    return keepsTheRest(list.getMembers(0), table, hash) || standbysKeepTheRest(table, list, hash);
-  }
-
-  /** False if it has none. */
-  public boolean standbysKeepTheRest(int table, KeeperList list, long hash) {
-    return list.getMembersCount() > 1
-        && list.getMembersList().stream().skip(1).allMatch(each -> keepsTheRest(each, table, hash));
-  }
-
-  /** Whether the member still has what it had of an object, unless that was a damaged record. */
-  public boolean keepsTheRest(int member, int table, long hash) {
-    return table != ChainId.DIRECTORY
-        && !isAbandoned(member)
-        && !anyLoss(
-            member,
-            table,
-            (loss, lost) ->
-                covers(loss, lost, hash)
-                    && emptiedShard(member, table, Ids.shard(hash, loss.getShardCount())));
-  }
-
-  /**
-   * Whether all that the member has given up in the name's shard are damaged records whose keys are
-   * known to be others.
-   */
-  public boolean lostOnlyOthers(int member, int table, long hash, Predicate<Ruin> isOther) {
-    return keepsTheRest(member, table, hash) && !mayHaveGivenUp(member, table, hash, isOther);
-  }
-
-  /** The same of every cluster. */
-  public boolean allLostOnlyOthers(int table, long hash, Predicate<Ruin> isOther) {
-    return configuration.getSeatsList().stream()
-        .noneMatch(seat -> mayHaveGivenUp(seat.getId(), table, hash, isOther));
-  }
-
-  private boolean mayHaveGivenUp(int member, int table, long hash, Predicate<Ruin> isOther) {
-    return anyLoss(
-        member,
-        table,
-        (loss, lost) ->
-            covers(loss, lost, hash)
-                && lost.getRuinedList().stream()
-                    .filter(each -> each.getIndex() == Ids.shard(hash, loss.getShardCount()))
-                    .noneMatch(each -> areOthers(each, isOther)));
-  }
-
-  private static boolean areOthers(RuinedRecords ruined, Predicate<Ruin> isOther) {
-    List<Ruin> digests = ruined.getDigestsList();
-    return digests.stream().allMatch(isOther)
-        && digests.stream().map(Ruin::getPosition).toList().containsAll(ruined.getPositionsList());
   }
 
   public boolean forgotAny(int member, int table) {
@@ -179,12 +119,16 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
   }
 
   /** A cluster forgets what it kept under its earlier seats, not what it keeps under later ones. */
+  public boolean concerns(ShardLoss loss, int member) {
+    Seat seat = Seats.byId(configuration, member);
+    return seat.getClusterId() == loss.getClusterId()
+        && seat.getJoinedVersion() < loss.getVersion()
+        && loss.getVersion() <= asOf;
+  }
+
   private boolean anyLoss(int member, int table, BiPredicate<ShardLoss, LostShards> test) {
     for (ShardLoss loss : configuration.getLossesList()) {
-      Seat seat = Seats.byId(configuration, member);
-      if (seat.getClusterId() == loss.getClusterId()
-          && seat.getJoinedVersion() < loss.getVersion()
-          && loss.getVersion() <= asOf
+      if (concerns(loss, member)
           && loss.getTablesList().stream()
               .anyMatch(lost -> lost.getTable() == table && test.test(loss, lost))) {
         return true;

@@ -14,7 +14,6 @@ import io.tenure.core.wire.ShardState;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -81,39 +80,34 @@ public final class GiveUps {
                 shards
                     .computeIfAbsent(shard.getTable(), _ -> new ArrayList<>())
                     .add(shard.getIndex()));
-    return new Change.GiveUp(
-        cluster, controller.clusterId(), controller.shardCount(), shards, ruined(chosen.negate()));
-  }
-
-  private SortedMap<Integer, List<RuinedRecords>> ruined(Predicate<ShardState> kept) {
     var ruined = new TreeMap<Integer, List<RuinedRecords>>();
     int digests = 0;
+    int deferred = 0;
     for (ShardState state : map.states()) {
-      if (state.getRuinedCount() > 0
-          && kept.test(state)
-          && !state.getForgoneList().containsAll(state.getRuinedList())) {
+      if (chosen.test(state) || state.getForgoneList().containsAll(state.getRuinedList())) {
+        continue;
+      }
+      // Without its digest a record could be any id's, and the whole shard would be in doubt.
+      if (digests > 0 && digests + state.getDigestsCount() > MOST_DIGESTS) {
+        deferred += state.getRuinedCount();
+      } else {
         digests += state.getDigestsCount();
         ruined
             .computeIfAbsent(state.getPlacement().getTable(), _ -> new ArrayList<>())
-            .add(
-                RuinedRecords.newBuilder()
-                    .setIndex(state.getPlacement().getIndex())
-                    .addAllPositions(state.getRuinedList())
-                    .addAllDigests(digests <= MOST_DIGESTS ? state.getDigestsList() : List.of())
-                    .build());
+            .add(ruinedIn(state));
       }
     }
-    // An earlier release would take all of such a shard for lost.
-    if (!ruined.isEmpty() && !group.groupRuns(Release.V0_3_1)) {
-      if (map.states().stream().allMatch(kept)) {
-        throw new Refusal(
-            ErrorCode.CHANGE_PENDING,
-            "damaged records can be given up only once every host of the group runs release "
-                + Release.V0_3_1);
-      }
-      ruined.clear();
-    }
-    return ruined;
+    return new Change.GiveUp(
+        cluster, controller.clusterId(), controller.shardCount(), shards, ruined, deferred);
+  }
+
+  private RuinedRecords ruinedIn(ShardState state) {
+    return RuinedRecords.newBuilder()
+        .setIndex(state.getPlacement().getIndex())
+        .addAllPositions(state.getRuinedList())
+        .addAllDigests(state.getDigestsList())
+        .setJudgedByName(group.groupRuns(Release.V0_4))
+        .build();
   }
 
   private void requireUpgraded() {

@@ -1,0 +1,99 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Holding;
+import io.tenure.protocol.Ids;
+import io.tenure.sim.group.Keeper;
+import io.tenure.sim.world.World;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Giving up a damaged record casts no doubt on other ids that have no record, in any group. */
+class ForgottenBesideARuinTest {
+  private final Stage stage = Stage.of("a");
+  private final Forgetting forgetting = new Forgetting(stage);
+
+  @Test
+  void aDeletedMintedIdIsNotFoundAndTheDamagedOneIsLost() {
+    List<String> forgotten = mintAndForget();
+
+    String damaged = mintAndGiveUp();
+
+    assertThatOnlyOneIsLost(stage, damaged, forgotten);
+  }
+
+  @Test
+  void soTheyAreInAnotherGroupAndInThatOnesBackup() {
+    List<String> forgotten = mintAndForget();
+    String damaged = mintAndGiveUp();
+
+    Stage second = restoredElsewhere(stage, 2);
+    Stage third = restoredElsewhere(second, 3);
+
+    assertThatOnlyOneIsLost(second, damaged, forgotten);
+    assertThatOnlyOneIsLost(third, damaged, forgotten);
+  }
+
+  @Test
+  void aNewNameIsNotFoundThoughTheDirectoryWasLostToo() {
+    List<String> names =
+        IntStream.range(0, 7)
+            .mapToObj(n -> Forgetting.idIn(Forgetting.INVENTORY, 0, "p" + n + "-"))
+            .toList();
+    String damaged = names.getFirst();
+    List<String> unused = names.subList(1, names.size());
+    stage.put("a", "inventory", damaged, "sword");
+    giveUp(damaged);
+    forgetting.giveUp("a", Forgetting.DIRECTORY, 0);
+    stage.awaitHandover("a");
+
+    assertThatOnlyOneIsLost(restoredElsewhere(stage, 2), damaged, unused);
+    assertThatOnlyOneIsLost(stage, damaged, unused);
+  }
+
+  private List<String> mintAndForget() {
+    List<Holding> minted = Stream.generate(this::mint).limit(20).toList();
+    minted.forEach(each -> stage.await(stage.client("a").delete(each)));
+    stage.run(100);
+    assertThat(stage.records("a")).as("forgotten").isEmpty();
+    assertThat(minted).map(each -> Ids.shard(Ids.hash(each.id()), 2)).contains(0, 1);
+    return minted.stream().map(Holding::id).toList();
+  }
+
+  private String mintAndGiveUp() {
+    Holding minted = mint();
+    stage.await(stage.client("a").release(minted));
+    giveUp(minted.id());
+    return minted.id();
+  }
+
+  private Holding mint() {
+    return stage.await(stage.client("a").mint("inventory", ByteString.copyFromUtf8("coins")));
+  }
+
+  private void giveUp(String id) {
+    forgetting.ruin("a", List.of(id));
+    forgetting.giveUpRuins("a");
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+  }
+
+  private static Stage restoredElsewhere(Stage from, int seed) {
+    var other = new Stage(new World(seed), 3, List.of("a"));
+    keeper(other).restore(keeper(from).backup());
+    other.run(2);
+    return other;
+  }
+
+  private static Keeper keeper(Stage stage) {
+    return new Keeper(stage.group, () -> stage.group.hosts("a").getFirst(), Keeper.PATIENCE);
+  }
+
+  private static void assertThatOnlyOneIsLost(Stage stage, String damaged, List<String> others) {
+    assertThat(others).map(id -> stage.shown("a", "inventory", id)).containsOnly("NOT_FOUND");
+    assertThat(stage.shown("a", "inventory", damaged)).isEqualTo("LOST");
+  }
+}
