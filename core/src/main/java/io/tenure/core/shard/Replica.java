@@ -137,9 +137,14 @@ public final class Replica {
     if (position <= unvouchedFrom) {
       return false;
     }
-    unvouchedFrom = position;
-    disk.setMeta(meta());
+    writeWord(position);
     return true;
+  }
+
+  /** As {@link #vouchBefore}, but it takes a write even if it is no news. */
+  public void writeWord(long position) {
+    unvouchedFrom = Math.max(unvouchedFrom, position);
+    disk.setMeta(meta());
   }
 
   /**

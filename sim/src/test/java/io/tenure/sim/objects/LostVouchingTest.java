@@ -2,7 +2,6 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
@@ -10,12 +9,10 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.protocol.Ids;
+import io.tenure.sim.store.LastWrite;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,20 +23,18 @@ import org.junit.jupiter.params.provider.CsvSource;
  * word that vouched for that save.
  */
 class LostVouchingTest {
-  private static final String LOG = "log-1";
-  private static final List<String> MARKS = List.of("mark-0", "mark-1");
   private static final int INVENTORY = 2;
 
   private final Stage stage = Stage.of("a", "b");
   private final Machine<Node> survivor = aBackup();
-  private final Map<String, ByteString> beforeTheWord = new HashMap<>();
+  private final LastWrite word = new LastWrite(survivor.disk());
 
   @ParameterizedTest
   @CsvSource({"GARBLED, false", "ZEROED, false", "GARBLED, true"})
   void theSaveOutlivesDamageToThatWriteAndItsMark(SimDisk.Spoiling how, boolean restartsTwice) {
     saveAndLosePower();
-    spoilWrite(how);
-    spoilMark();
+    word.spoil(how);
+    word.spoilMark();
     if (restartsTwice) {
       survivor.start();
       stage.run(5);
@@ -57,7 +52,7 @@ class LostVouchingTest {
   @Test
   void damageToTheWriteAloneNeedsNoOperator() {
     saveAndLosePower();
-    spoilWrite(SimDisk.Spoiling.GARBLED);
+    word.spoil(SimDisk.Spoiling.GARBLED);
     rebuild();
 
     assertThat(stage.shown("a", "inventory", "p")).isEqualTo("new");
@@ -66,7 +61,7 @@ class LostVouchingTest {
   @Test
   void norDoesDamageToTheMarkAlone() {
     saveAndLosePower();
-    spoilMark();
+    word.spoilMark();
     rebuild();
 
     assertThat(stage.shown("a", "inventory", "p")).isEqualTo("new");
@@ -83,7 +78,6 @@ class LostVouchingTest {
     stage.put("a", "inventory", "p", "old");
     Holding held = stage.hold("a", "inventory", "p");
     stage.run(5);
-    SimDisk disk = survivor.disk();
     stage
         .world
         .network()
@@ -92,27 +86,11 @@ class LostVouchingTest {
               if (flight.to().equals(survivor)
                   && flight.body() instanceof ShardBatch batch
                   && batch.getRunsList().stream().anyMatch(run -> run.getUnvouchedFrom() > 0)) {
-                disk.list().forEach(file -> beforeTheWord.putIfAbsent(file, disk.contents(file)));
+                word.comesNext();
               }
             });
     stage.await(stage.client("a").write(held, "new"));
     stage.group.hosts("a").forEach(Machine::powerOff);
-  }
-
-  private void spoilWrite(SimDisk.Spoiling how) {
-    survivor.disk().spoil(LOG, firstChange(LOG), 4096, how);
-  }
-
-  private void spoilMark() {
-    List<String> written = MARKS.stream().filter(mark -> firstChange(mark) >= 0).toList();
-    assertThat(written).hasSize(1);
-    survivor.disk().spoil(written.getFirst(), 0, 4096, SimDisk.Spoiling.GARBLED);
-  }
-
-  private int firstChange(String file) {
-    return Arrays.mismatch(
-        Objects.requireNonNull(beforeTheWord.get(file)).toByteArray(),
-        survivor.disk().contents(file).toByteArray());
   }
 
   private void rebuild() {

@@ -154,7 +154,9 @@ public final class Backup {
       ports.probe().count("shard_tail_in_parts");
     }
     disk.commit(run.getCommitted());
-    replica.vouchBefore(run.getUnvouchedFrom());
+    if (run.getUnvouchedFrom() > 0) {
+      replica.writeWord(run.getUnvouchedFrom());
+    }
     replica.raiseHorizon(run.getHorizon());
     MemoryState memory = placementCheck.memory();
     long has = asksFirst(run) ? disk.last() : 0;

@@ -84,7 +84,9 @@ final class BackupProgress {
     shard = primary.replica().id.packed();
     sent = start.getCommitted();
     toldHorizon = start.getHorizon();
-    unvouchedFrom = start.getUnvouchedFrom();
+    // The start's word does not count for its tail. The member may take both in one write, and if
+    // that were lost, no record would be left to show that a word may be missing.
+    unvouchedFrom = Math.min(start.getUnvouchedFrom(), start.getCommitted() + 1);
     toldUnvouched = unvouchedFrom;
     link.retain();
     wake();
@@ -98,7 +100,7 @@ final class BackupProgress {
     return synced;
   }
 
-  /** As its disk has it, once it has joined. */
+  /** For each entry before it, the member has synced the word in a later write than the entry. */
   long unvouchedFrom() {
     return unvouchedFrom;
   }
@@ -161,12 +163,16 @@ final class BackupProgress {
         || !started
         || sent < primary.tail().last()
         || toldHorizon < primary.replica().horizon()
-        || toldUnvouched < primary.replica().unvouchedFrom()
+        || isOwedWord()
         || !complete
         || !objection.isEmpty()
         || memory != MemoryState.MEMORY_ROOMY) {
       wake();
     }
+  }
+
+  private boolean isOwedWord() {
+    return joined() && toldUnvouched < primary.replica().unvouchedFrom();
   }
 
   /** Fills in the next run, up to about so many bytes. */
@@ -183,7 +189,7 @@ final class BackupProgress {
       toldHorizon = primary.replica().horizon();
       run.setHorizon(toldHorizon);
     }
-    if (toldUnvouched < primary.replica().unvouchedFrom()) {
+    if (isOwedWord()) {
       toldUnvouched = primary.replica().unvouchedFrom();
       run.setUnvouchedFrom(toldUnvouched);
     }
@@ -279,7 +285,7 @@ final class BackupProgress {
     boolean wasHeard = synced >= 0;
     synced = Math.max(synced, Math.max(run.through(), remark.getLast()));
     sent = Math.max(sent, synced);
-    if (!wasHeard && sent < primary.tail().last()) {
+    if ((!wasHeard && sent < primary.tail().last()) || isOwedWord()) {
       wake();
     }
     unvouchedFrom = Math.max(unvouchedFrom, run.unvouchedFrom());
