@@ -71,7 +71,8 @@ class Recover(Stage):
             self.expect(
                 "RECOVERY_NEEDS_CONSENT", names[1] in said, "recover", *words, "said:", said
             )
-        rebuild = partial(recover, "--rebuild", "--lose", ",".join(names))
+        answers = ("--switched-off", "--unchanged")
+        rebuild = partial(recover, "--rebuild", "--lose", ",".join(names), *answers)
         self.service.demand("RECOVERY_PROCEEDS", str(survivor), rebuild, now() + RECOVERY)
 
     def _bring_back(self, host: Host) -> None:

@@ -46,7 +46,7 @@ class Seal(Stage):
         time.sleep(OUTWAITED)
         returned = now()
         self.lab.start(survivor)
-        steps.recover(self, survivor, lost, "--rebuild")
+        steps.recover(self, survivor, lost, "--rebuild", "--switched-off", "--unchanged")
         steps.replace(self, lost)
         steps.opened(self, STANDBY).close()
         self.lab.command("heal")

@@ -51,17 +51,15 @@ class Unrecorded(Stage):
 
         self._cut(leader)
         self.lab.start(left_out)
-        steps.recover(self, leader, lost, *["--rebuild"] * self.rebuilds)
+        rebuild = ["--rebuild", "--switched-off", "--unchanged"] if self.rebuilds else []
+        steps.recover(self, leader, lost, *rebuild)
         reader = steps.opened(self, HOME)
         claim = steps.claim(reader, KEY, RECOVERY)
         reader.close()
         self.expect("OLDER_IS_REFUSED", claim.outcome == "UNAVAILABLE", claim)
 
     def _save(self, owner: Session, holding: Holding, primary: Host, leader: Host) -> str:
-        """If the write waits for its term to be recorded, the leader is cut off for that.
-
-        It must run on: a rebuild doubts every shard if all its survivors have restarted.
-        """
+        """If the write waits for its term to be recorded, the leader is cut off for that."""
         write = partial(owner.write, holding, holding.version + 1, states.fresh())
         owner.only, owner.attempts = [primary], 1
         if write().ok:

@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -173,7 +175,10 @@ class AcrossARestoreTest {
             () ->
                 controller
                     .planRecovery()
-                    .then(plan -> controller.recover(plan.lost(), plan.rebuild()))));
+                    .then(
+                        plan ->
+                            controller.recover(
+                                plan.lost(), plan.rebuild(), SWITCHED_OFF, UNCHANGED))));
 
     operator.close(backup);
 

@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
@@ -80,7 +82,9 @@ class KeptArrivalTest {
     stage.run(20);
     heal.run();
     var controller = survivor.get().controller();
-    stage.await(controller.recover(lost.stream().map(Machine::name).toList(), true));
+    stage.await(
+        controller.recover(
+            lost.stream().map(Machine::name).toList(), true, SWITCHED_OFF, UNCHANGED));
     lost.forEach(Machine::start);
     stage.run(40);
     stage.group.change("a", new Change.KeepOlder("a", controller.clusterId()));

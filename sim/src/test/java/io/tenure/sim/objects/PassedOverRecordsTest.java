@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -128,7 +130,13 @@ class PassedOverRecordsTest {
 
   private List<String> grantedAfterARebuild() {
     world.runFor(ofSeconds(5));
-    world.await(group.persist(() -> first.get().controller().recover(List.of("h2", "h3"), true)));
+    world.await(
+        group.persist(
+            () ->
+                first
+                    .get()
+                    .controller()
+                    .recover(List.of("h2", "h3"), true, SWITCHED_OFF, UNCHANGED)));
     List.of("r2", "r3").forEach(rack -> group.addHost("a", Map.of("rack", rack)).start());
     world.runFor(ofMinutes(2));
     var answers = new ArrayList<String>();

@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,7 +39,9 @@ class RebuiltSpareTest {
     unheard.heal();
     world.runFor(ofSeconds(5));
     List<String> names = lost.stream().map(Machine::name).toList();
-    world.await(group.persist(() -> survivor.get().controller().recover(names, true)));
+    world.await(
+        group.persist(
+            () -> survivor.get().controller().recover(names, true, SWITCHED_OFF, UNCHANGED)));
     lost.forEach(Machine::start);
     world.runFor(ofSeconds(60));
 

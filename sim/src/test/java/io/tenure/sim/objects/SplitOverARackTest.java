@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -329,7 +331,8 @@ class SplitOverARackTest {
     first.start();
     rebuilt = true;
     world.runFor(ofSeconds(5));
-    world.await(group.persist(() -> first.get().controller().recover(LOST, true)));
+    world.await(
+        group.persist(() -> first.get().controller().recover(LOST, true, SWITCHED_OFF, UNCHANGED)));
     List.of("r2", "r3").forEach(rack -> group.addHost("a", Map.of("rack", rack)).start());
     world.runFor(ofMinutes(2));
   }

@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -159,7 +161,13 @@ final class Stage {
     lost.forEach(host -> host.disk().wipe());
     survivor.start();
     run(3);
-    await(group.persist(() -> survivor.get().controller().recover(List.of("h1", "h2"), true)));
+    await(
+        group.persist(
+            () ->
+                survivor
+                    .get()
+                    .controller()
+                    .recover(List.of("h1", "h2"), true, SWITCHED_OFF, UNCHANGED)));
     lost.forEach(Machine::start);
     killClient(cluster);
     client(cluster);

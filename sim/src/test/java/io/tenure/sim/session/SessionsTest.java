@@ -1,5 +1,7 @@
 package io.tenure.sim.session;
 
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -376,7 +378,7 @@ class SessionsTest {
     world.runFor(ofSeconds(15));
     ClusterController controller = follower.get().controller();
     ClusterController.RecoveryPlan plan = world.await(controller.planRecovery());
-    world.await(controller.recover(plan.lost(), plan.rebuild()));
+    world.await(controller.recover(plan.lost(), plan.rebuild(), SWITCHED_OFF, UNCHANGED));
     world.runUntil(() -> sessions.live(session) == null);
     world.runFor(ofSeconds(10));
     assertRefused(() -> sessions.catchUp(session), ErrorCode.UNAVAILABLE);

@@ -1,5 +1,7 @@
 package io.tenure.sim.shard;
 
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
@@ -49,7 +51,7 @@ class LastRackTest {
     world.runFor(Duration.ofSeconds(20));
     var controller = group.host("use/h3").get().controller();
     var plan = world.await(controller.planRecovery());
-    world.await(controller.recover(plan.lost(), plan.rebuild()));
+    world.await(controller.recover(plan.lost(), plan.rebuild(), SWITCHED_OFF, UNCHANGED));
     if (replace) {
       lost.forEach(host -> host.disk().wipe());
       lost.forEach(Machine::start);
