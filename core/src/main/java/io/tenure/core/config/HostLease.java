@@ -57,7 +57,7 @@ final class HostLease {
     this.parts = parts;
     this.acceptor = acceptor;
     this.contacts = contacts;
-    pastStanding = new PastStanding(parts, roster, ownersStanding);
+    pastStanding = new PastStanding(parts, roster, ownersStanding, parting, partedSeats::contains);
     leaseNanos = parts.settings().hostLease().toNanos();
     endNanos = parts.nowNanos();
     parts.held().onChange(this::start);

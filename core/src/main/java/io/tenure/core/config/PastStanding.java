@@ -1,17 +1,22 @@
 package io.tenure.core.config;
 
+import io.tenure.core.config.change.Parting;
 import io.tenure.core.controller.Roster;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.PastStandingReply;
 import io.tenure.core.wire.PastStandingRequest;
+import io.tenure.core.wire.Seat;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Tells a process that has had no standing since it started when its cluster's last one ends, or
  * ended. Owners may save until the isolation limit after that, which no disk can say, as no clock
  * counts across a restart.
+ *
+ * <p>It learns what is left of a {@link Parting} in the same way. A leader renews only one that it
+ * knows to be running, so one that had restarted would otherwise let it end.
  *
  * <p>The age is counted back from when the question left, so a slow answer only shortens the time.
  */
@@ -21,24 +26,42 @@ final class PastStanding {
   private final Parts parts;
   private final Roster roster;
   private final SeatLeases standing;
+  private final SeatLeases parting;
+  private final IntPredicate hasParted;
   private long asked;
 
-  PastStanding(Parts parts, Roster roster, SeatLeases standing) {
+  PastStanding(
+      Parts parts, Roster roster, SeatLeases standing, SeatLeases parting, IntPredicate hasParted) {
     this.parts = parts;
     this.roster = roster;
     this.standing = standing;
+    this.parting = parting;
+    this.hasParted = hasParted;
     parts
         .messenger()
-        .serve(PastStandingRequest.class, Messenger.Scope.CLUSTER, (_, _) -> Async.of(answer()));
+        .serve(
+            PastStandingRequest.class,
+            Messenger.Scope.CLUSTER,
+            (_, request) -> Async.of(answer(request)));
   }
 
-  /** Asks the next few hosts, unless this one knows already. */
+  /** Asks the next few hosts for whatever this one may have missed. */
   void learn() {
-    if (standing.latest().seat() != 0
-        || !everJoined()
-        || !parts.controller().clusterRuns(Release.V0_3_1)) {
-      return;
+    if (standing.latest().seat() == 0 && everJoined()) {
+      ask(PastStandingRequest.getDefaultInstance());
     }
+    for (Seat seat : Parting.unfinished(parts.held().get())) {
+      if (seat.getClusterId() == parts.clusterId() && mayHaveMissedParting(seat.getId())) {
+        ask(PastStandingRequest.newBuilder().setSeat(seat.getId()).build());
+      }
+    }
+  }
+
+  private boolean mayHaveMissedParting(int seat) {
+    return parting.leftNanos(seat, parts.nowNanos()) == 0 && !hasParted.test(seat);
+  }
+
+  private void ask(PastStandingRequest request) {
     List<Roster.Host> others =
         roster.hosts().stream()
             .filter(host -> host.up() && !host.peer().equals(parts.ports().self()))
@@ -49,16 +72,17 @@ final class PastStanding {
           .messenger()
           .call(
               others.get(Math.floorMod(asked++, others.size())).peer().address(),
-              PastStandingRequest.getDefaultInstance(),
+              request,
               PastStandingReply.class,
               parts.renewalNanos())
-          .whenDone(
-              reply -> {
-                if (reply.getSeat() != 0) {
-                  standing.extend(reply.getSeat(), sent - reply.getOverForNanos());
-                }
-              },
-              askedAgainAtTheNextRenewal -> {});
+          .whenDone(reply -> adopt(reply, sent), askedAgainAtTheNextRenewal -> {});
+    }
+  }
+
+  private void adopt(PastStandingReply reply, long sentNanos) {
+    if (reply.getSeat() != 0) {
+      standing.extend(reply.getSeat(), sentNanos - reply.getOverForNanos());
+      parting.extend(reply.getSeat(), sentNanos + reply.getPartingLeftNanos());
     }
   }
 
@@ -67,11 +91,13 @@ final class PastStanding {
         .anyMatch(seat -> seat.getClusterId() == parts.clusterId());
   }
 
-  private PastStandingReply answer() {
-    SeatLease latest = standing.latest();
+  private PastStandingReply answer(PastStandingRequest request) {
+    SeatLease known = request.getSeat() == 0 ? standing.latest() : standing.of(request.getSeat());
+    long now = parts.nowNanos();
     return PastStandingReply.newBuilder()
-        .setSeat(latest.seat())
-        .setOverForNanos(latest.overForNanos(parts.nowNanos()))
+        .setSeat(known.seat())
+        .setOverForNanos(known.overForNanos(now))
+        .setPartingLeftNanos(parting.leftNanos(known.seat(), now))
         .build();
   }
 }

@@ -26,6 +26,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.params.LongRangeSource;
 
 /** The owners in a live cluster have a minute to save once it is retired. */
 class MinuteToSaveTest {
@@ -220,36 +222,63 @@ class MinuteToSaveTest {
 
   @Test
   void andTheClustersBeingAddedAgain() {
-    addAgainInTheMinute(_ -> {});
+    assertTheMinuteOutlasts(1, MinuteToSaveTest::addAgain);
   }
 
-  @Test
-  void evenIfEachOfItsHostsThenRestarts() {
-    addAgainInTheMinute(
+  @ParameterizedTest
+  @LongRangeSource(from = 1, to = 20, closed = true)
+  void evenIfEachOfItsHostsThenRestarts(long seed) {
+    assertTheMinuteOutlasts(
+        seed,
         group -> {
-          for (Machine<Node> host : group.hosts("a")) {
-            host.kill();
-            host.start();
-            group.world().runFor(ofSeconds(8));
-          }
+          addAgain(group);
+          restartInTurn(group);
+        });
+  }
+
+  /** By then only the renewals are left, so it is not enough to know when the standing ended. */
+  @ParameterizedTest
+  @LongRangeSource(from = 1, to = 20, closed = true)
+  void orItStaysRetiredAndTheyRestartAfterItsOwnStanding(long seed) {
+    assertTheMinuteOutlasts(
+        seed,
+        group -> {
+          group.world().runFor(ofSeconds(21));
+          restartInTurn(group);
         });
   }
 
   @Test
   void orItIsRetiredOnceMore() {
-    addAgainInTheMinute(group -> group.change("b", new Change.Retire(List.of("a"), false, "b")));
+    assertTheMinuteOutlasts(
+        1,
+        group -> {
+          addAgain(group);
+          group.change("b", new Change.Retire(List.of("a"), false, "b"));
+        });
   }
 
-  private static void addAgainInTheMinute(Consumer<SimGroup> then) {
-    SimGroup group = SimGroup.serving(1, List.of("a", "b", "c"));
+  private static void addAgain(SimGroup group) {
+    group.change("b", new Change.Add(List.of("a")));
+    group.world().runFor(ofSeconds(4));
+  }
+
+  private static void restartInTurn(SimGroup group) {
+    for (Machine<Node> host : group.hosts("a")) {
+      host.kill();
+      host.start();
+      group.world().runFor(ofSeconds(8));
+    }
+  }
+
+  private static void assertTheMinuteOutlasts(long seed, Consumer<SimGroup> trouble) {
+    SimGroup group = SimGroup.serving(seed, List.of("a", "b", "c"));
     World world = group.world();
     SimClient client = group.client("a");
     Holding held = world.await(client.activate("escrow", "x", Claim.FAIL.orCreate()));
     group.change("b", new Change.Retire(List.of("a"), false, "b"));
     long minuteEnds = world.nowNanos() + ofSeconds(59).toNanos();
-    group.change("b", new Change.Add(List.of("a")));
-    world.runFor(ofSeconds(4));
-    then.accept(group);
+    trouble.accept(group);
     world.runFor(ofNanos(minuteEnds - world.nowNanos()));
 
     assertThat(held.isOwned()).isTrue();
@@ -280,6 +309,24 @@ class MinuteToSaveTest {
 
     assertThat(stage.group.hosts("a"))
         .allMatch(host -> host.get().group().owningLeftNanos(seat) == 0);
+  }
+
+  @ParameterizedTest
+  @LongRangeSource(from = 1, to = 10, closed = true)
+  void hostsThatRestartWhileCutOffDoNotLengthenIt(long seed) {
+    SimGroup group = SimGroup.serving(seed, List.of("a", "b", "c"));
+    World world = group.world();
+    Holding held = world.await(group.client("a").activate("escrow", "x", Claim.FAIL.orCreate()));
+    group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    addAgain(group);
+    world.runFor(ofSeconds(seed));
+    group.isolate(group.site("a"));
+
+    Async<String> next = claimFrom(held, group.client("b", ofMinutes(2)), Claim.FAIL);
+    restartInTurn(group);
+
+    assertThat(world.await(next)).isEqualTo(GRANTED);
+    group.check();
   }
 
   private static void savesLateInTheMinute(String className) {
