@@ -28,6 +28,7 @@ public final class Node {
   private final ClusterController controller;
   private final GroupMember group;
   private final ClusterSessions sessions;
+  private final LogStore store;
   private final ShardService shards;
   private final GiveUps giveUps;
   private final Layout layout;
@@ -48,7 +49,7 @@ public final class Node {
     Roster roster = controller.roster();
     group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
-    var store = new LogStore(ports, work);
+    store = new LogStore(ports, work);
     shards = new ShardService(ports, messenger, work, controller, roster, store);
     new Reopener(ports.scheduler(), controller, group, shards.map()).listen();
     giveUps = new GiveUps(ports.self().cluster(), controller, group, shards.map());
@@ -119,6 +120,10 @@ public final class Node {
 
   public ClusterSessions sessions() {
     return sessions;
+  }
+
+  public LogStore store() {
+    return store;
   }
 
   public ShardService shards() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class LogReplica implements Store.Replica {
   final ReplicaState state;
   final Records records;
+  ReplicaObserver observer = ReplicaObserver.NONE;
   private final long id;
   private final Log log;
   private final RollCall rollCall;
@@ -52,6 +53,7 @@ final class LogReplica implements Store.Replica {
   @Override
   public void setMeta(ByteString meta) {
     write(Op.META, 0, meta);
+    observer.metaChanged(this);
   }
 
   @Override
@@ -96,6 +98,7 @@ final class LogReplica implements Store.Replica {
     List<Logged> kept = state.tail().subList(0, (int) (last - committed));
     var count = ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(0, kept.size()));
     write(Op.RESET, Frame.arguments(committed, count, meta), stage(kept));
+    observer.metaChanged(this);
   }
 
   @Override
@@ -125,7 +128,9 @@ final class LogReplica implements Store.Replica {
 
   @Override
   public void discard(ByteString meta, long through) {
+    observer.discarding(this);
     write(Op.DISCARD, through, meta);
+    observer.metaChanged(this);
   }
 
   @Override
@@ -209,6 +214,7 @@ final class LogReplica implements Store.Replica {
   @Override
   public void drop() {
     if (isOnDisk()) {
+      observer.discarding(this);
       write(Op.DROP, 0, ByteString.EMPTY);
     }
     if (!dropped) {

@@ -44,6 +44,7 @@ public final class LogStore implements Store {
   private final List<Consumer<Replica>> damageListeners = new ArrayList<>();
   private final Set<Long> newlyDamaged = new TreeSet<>();
   private final long mostUnsyncedBytes;
+  private ReplicaObserver observer = ReplicaObserver.NONE;
   private int ticksInSegment;
   private final boolean mayLackLastWrite;
   private boolean inDoubt;
@@ -155,6 +156,11 @@ public final class LogStore implements Store {
     damageListeners.add(listener);
   }
 
+  public void observe(ReplicaObserver next) {
+    observer = next;
+    replicas.values().forEach(replica -> replica.observer = next);
+  }
+
   @Override
   public void prefetchCommits(List<Replica> some) {
     lookahead.forCommits(some);
@@ -197,6 +203,7 @@ public final class LogStore implements Store {
   private LogReplica add(long id, ReplicaState state) {
     var replica =
         new LogReplica(id, state, log, rollCall, ports.scheduler(), () -> replicas.remove(id));
+    replica.observer = observer;
     replicas.put(id, replica);
     return replica;
   }
