@@ -59,7 +59,7 @@ class HostFuzzTest {
       POST /v1/objects/$C/$I/delete {"session":"$S","epoch":"$E"}
       GET /v1/objects/$C/$I?state=true&placement=true
       GET /v1/catalog/$C
-      GET /v1/catalog/$C/page?seat=1&hash=0&end=4294967296&cursor=0&states=true&directory=false
+      GET /v1/catalog/$C/page?seat=1&hash=0&end=4294967296&cursor=0&rereads&states=true&directory=false
       POST /v1/catalog/$C {"objects":[{"id":"i$R","state":"AAAA","version":2,"home":"use"}]}
       POST /v1/config {"clusters":["use","deu"],"after":1,"comment":"c","strand":false,"dryRun":true}
       POST /v1/config {"clusters":["use"],"after":0,"classes":{"a":{"survive":"rack"}}}

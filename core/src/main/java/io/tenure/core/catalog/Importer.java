@@ -82,7 +82,7 @@ public final class Importer {
     var byHome = new LinkedHashMap<@Nullable String, List<Line>>();
     var ids = new HashSet<String>();
     for (Line line : lines) {
-      if (rpc.takesParcels() && isPlain(line) && ids.add(line.id())) {
+      if (isPlain(line) && ids.add(line.id())) {
         byHome.computeIfAbsent(line.home(), _ -> new ArrayList<>()).add(line);
       }
     }

@@ -1,7 +1,6 @@
 package io.tenure.core.catalog;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.config.change.Chains;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.directory.Directory;
@@ -100,7 +99,7 @@ public final class Pages {
   /**
    * One page. The next begins at the same hash with the cursor, or else at {@code nextHash}.
    *
-   * @param version no host that had a part in it knew of a later one; 0 from a host before 0.3.1
+   * @param version no host that had a part in it knew of a later one
    */
   public record Page(List<ObjectInfo> objects, String cursor, long nextHash, long version) {}
 
@@ -244,7 +243,6 @@ public final class Pages {
         .map(permit::keep)
         // Then the next stamp from this host tells the reader of any change that the page shows.
         .then(answer -> configView.group().catchUp(answer.getVersion()).map(caughtUp -> answer))
-        .map(answer -> requireHeardOfFinished(asked, answer))
         .map(
             answer ->
                 new Page(
@@ -255,34 +253,6 @@ public final class Pages {
                     Long.toString(answer.getPage().getCursor()),
                     Math.min(answer.getPage().getNextHash(), request.getEndHash()),
                     configView.version()));
-  }
-
-  /**
-   * For a reader that goes by this host's stamp alone. It may have read the heir before a record
-   * came, and this page is from after that was dropped. A new stamp has it read both again.
-   */
-  private ClusterAnswer requireHeardOfFinished(int table, ClusterAnswer answer) {
-    for (PageAnswer.Finished finished : answer.getPage().getFinishedList()) {
-      ListChain chain = configView.findChain(table, finished.getSubject());
-      if (chain != null
-          && configView.unfinished(chain).stream()
-              .anyMatch(list -> list.getIndex() == finished.getList() && !list.getAbandoned())) {
-        throw Refusals.unavailable(
-            "this host has not heard that a handover has finished, so this command could miss"
-                + " objects; name another host, or use the commands of release 0.3.1");
-      }
-    }
-    return answer;
-  }
-
-  private void addFinished(PageAnswer.Builder page, int table) {
-    for (ListChain chain : configView.chains(table)) {
-      for (KeeperList list : Chains.superseded(chain)) {
-        if (!configView.unfinished(chain).contains(list)) {
-          page.addFinishedBuilder().setSubject(chain.getSubject()).setList(list.getIndex());
-        }
-      }
-    }
   }
 
   /** The first part, and as many of the next as are whole and follow on without a gap. */
@@ -351,9 +321,6 @@ public final class Pages {
       if (cursors.size() > MAX_CURSORS) {
         cursors.pollFirstEntry();
       }
-    }
-    if (request.getTellFinished()) {
-      addFinished(page, served.table());
     }
     return served
         .confirm()

@@ -106,14 +106,18 @@ public final class CatalogRoutes implements RouteSet {
   }
 
   private static Async<?> page(Node node, Call call) {
+    if (!call.flag("rereads") && !call.flag("directory")) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "a tenure command before 0.3.1 can miss objects during a handover; use that of "
+              + node.ports().release());
+    }
     var request =
         PageRequest.newBuilder()
             .setHash(number(call, "hash"))
             .setEndHash(number(call, "end"))
             .setCursor(number(call, "cursor"))
-            .setStates(call.flag("states"))
-            // Earlier releases' commands do not read twice during a handover.
-            .setTellFinished(!call.flag("rereads") && !call.flag("directory"));
+            .setStates(call.flag("states"));
     int seat = Math.clamp(number(call, "seat"), 0, Integer.MAX_VALUE);
     return node.objects()
         .pages()
