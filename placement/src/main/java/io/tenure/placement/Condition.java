@@ -3,7 +3,7 @@ package io.tenure.placement;
 import java.util.List;
 
 /** The {@code TAG OP VALUE} of a rule: a question about one host. */
-sealed interface Condition permits Condition.OneOf, Condition.Compare, AsText {
+sealed interface Condition permits Condition.OneOf, Condition.Compare {
   /** How far a host misses when it has no number to compare: further than any that has. */
   double FARTHEST = 1e6;
 

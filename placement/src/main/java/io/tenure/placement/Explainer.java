@@ -127,7 +127,7 @@ public final class Explainer {
     List<String> groups = sites.stream().map(form::group).toList();
     long failing = groups.stream().filter(Form.FAILS::equals).count();
     return switch (form) {
-      case Form.Spread(int _, String tag, boolean _) ->
+      case Form.Spread(int _, String tag) ->
           "%s values of %s%s"
               .formatted(
                   groups.stream().filter(group -> !group.equals(Form.FAILS)).distinct().count(),

@@ -41,14 +41,11 @@ sealed interface Form {
   }
 
   /** {@code at most N per TAG}. A host without the tag is in no rack, so it can hold nothing. */
-  record Spread(int limit, String tag, boolean asText) implements Form {
-    Spread(int limit, String tag) {
-      this(limit, tag, false);
-    }
+  record Spread(int limit, String tag) implements Form {
 
     @Override
     public String group(Site site) {
-      String value = asText ? AsText.value(site, tag) : site.meaning(tag);
+      String value = site.meaning(tag);
       return value == null ? FAILS : "=" + value;
     }
 

@@ -32,11 +32,6 @@ public record Policy(int replicas, List<Rule> rules) {
     return new Policy(replicas, rules.stream().map(Rule::stored).toList());
   }
 
-  /** The same rules as release 0.2 reads them, comparing spellings and not meanings. */
-  public Policy asText() {
-    return new Policy(replicas, rules.stream().map(Rule::asText).toList());
-  }
-
   /** With each rule that {@link Rule#countsDisks} tightened until hosts can keep it alone. */
   public Policy forEachHost() {
     return new Policy(replicas, rules.stream().map(rule -> rule.forEachHost(replicas)).toList());

@@ -32,25 +32,6 @@ public final class Rule {
     return new RuleParser(text, true).rule();
   }
 
-  Rule asText() {
-    return new Rule(text, strict, AsText.of(form));
-  }
-
-  /** Whether release 0.2 takes it as meant on these hosts, and it has no pattern for others. */
-  public boolean readsAlikeAsText(List<Site> sites) {
-    if (form.condition() instanceof Condition.OneOf oneOf
-        && oneOf.values().stream().anyMatch(Value::isPattern)) {
-      return false;
-    }
-    Form old = AsText.of(form);
-    if (form instanceof Form.Spread) {
-      return sites.stream().allMatch(site -> excludes(site, 1) == asText().excludes(site, 1))
-          && sites.stream().map(form::group).distinct().count()
-              == sites.stream().map(old::group).distinct().count();
-    }
-    return sites.stream().allMatch(site -> form.group(site).equals(old.group(site)));
-  }
-
   /**
    * Whether it is strict, and lets only some replicas be on one side of a {@code freedisk} bound.
    * Nobody can keep that: a host knows only its own disk, and the leader's readings are old.

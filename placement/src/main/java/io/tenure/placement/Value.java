@@ -35,11 +35,6 @@ final class Value {
     return tidy.isEmpty();
   }
 
-  /** Whether it stands for many values, with {@code *} or as a subnet or a range. */
-  boolean isPattern() {
-    return pieces.size() > 1 || (addresses != null && addresses.isMultiple());
-  }
-
   /** Whether a host's {@code ip} could ever match it. */
   boolean namesMachines() {
     return addresses != null || DNS_NAME.matcher(tidy).matches();

@@ -1,6 +1,7 @@
 package io.tenure.cli.config;
 
 import io.tenure.cli.HostClient;
+import io.tenure.cli.OldHost;
 import io.tenure.cli.Output;
 import io.tenure.host.api.config.ConfigDocument;
 import java.time.Duration;

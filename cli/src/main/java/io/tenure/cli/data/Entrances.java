@@ -48,7 +48,7 @@ final class Entrances {
       entries.forEach(entry -> checks.run(() -> addIfItIs(entry)));
       checks.finish();
     } catch (CommandFailure untold) {
-      // A host of release 0.2 does not know the call, and can do the import alone.
+      // The named host can do the work alone.
     }
   }
 

@@ -44,8 +44,8 @@ final class Restoration {
   private final LongAdder restored = new LongAdder();
   private boolean madeRoom;
 
-  /** The group's, when this run last looked or began one. Null at a host that does not say. */
-  private @Nullable Integer era;
+  /** The group's, when this run last looked or began one. */
+  private int era;
 
   /**
    * Begins nothing yet.
@@ -59,7 +59,7 @@ final class Restoration {
       Map<String, String> homes,
       SavedLosses losses,
       Selection selection,
-      @Nullable Integer era,
+      int era,
       Consumer<String> progress) {
     this.era = era;
     this.named = named;
@@ -73,13 +73,8 @@ final class Restoration {
 
   /** Refuses as {@link #close} would, and changes nothing. */
   void check(String name, int savedEra, @Nullable String replacing) {
-    if (era != null) {
-      Restores.Begin begin = begin(name, savedEra, replacing, false);
-      Pending.begin(progress, () -> named.post("/v1/restore/check", begin, Map.class));
-    } else if (losses.any()) {
-      throw CommandFailure.refused(
-          "the backup has objects that were lost, so every host needs release 0.3.1; upgrade them");
-    }
+    Restores.Begin begin = begin(name, savedEra, replacing, false);
+    Pending.begin(progress, () -> named.post("/v1/restore/check", begin, Map.class));
   }
 
   /**
@@ -97,13 +92,12 @@ final class Restoration {
   private Restores.Begin begin(
       String name, int savedEra, @Nullable String replacing, boolean onlyToLook) {
     List<String> only =
-        era == null || selection.isAll()
+        selection.isAll()
             ? null
             : Stream.concat(selection.classes().stream(), selection.ids().keySet().stream())
                 .toList();
-    Restores.Losses lost = era == null || onlyToLook ? null : losses.toRestore();
-    return new Restores.Begin(
-        name, savedEra, replacing, era, only, lost, era == null ? null : homesByClass());
+    Restores.Losses lost = onlyToLook ? null : losses.toRestore();
+    return new Restores.Begin(name, savedEra, replacing, era, only, lost, homesByClass());
   }
 
   private Map<String, Set<String>> homesByClass() {
@@ -117,8 +111,7 @@ final class Restoration {
 
   /** Returns once every owner must have stopped. */
   Restores.Plan plan(String name) {
-    String path =
-        "/v1/restore/plan/" + HostClient.encode(name) + (era == null ? "" : "?era=" + era);
+    String path = "/v1/restore/plan/" + HostClient.encode(name) + "?era=" + era;
     return Pending.await(progress, () -> named.get(path, Restores.Plan.class));
   }
 
@@ -257,7 +250,7 @@ final class Restoration {
             call(entrances, step, body, Map.class);
             return true;
           } catch (CommandFailure failure) {
-            if (plan.makesRoom() && System.nanoTime() - began > ROOM_AFTER.toNanos()) {
+            if (System.nanoTime() - began > ROOM_AFTER.toNanos()) {
               return false;
             }
             throw failure;

@@ -3,6 +3,7 @@ package io.tenure.cli.data;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.cli.HostOption;
+import io.tenure.cli.OldHost;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.backup.Restores;
@@ -34,6 +35,8 @@ import picocli.CommandLine.Parameters;
 public final class RestoreCommand implements Subcommand, Runnable {
   private static final String PART_WARNING =
       "Restoring only part of a backup can duplicate or lose the items that its objects have traded with others since";
+  private static final String LOSSES_WARNING =
+      "This backup is from before release 0.3.1, and does not say what was LOST. An object that was lost then may be restored as deleted";
   private static final int NAMES_SHOWN = 5;
 
   @Mixin HostOption host;
@@ -71,7 +74,8 @@ public final class RestoreCommand implements Subcommand, Runnable {
 
   @Option(
       names = "--force",
-      description = "Go on with --class or --ids, although that can duplicate items.")
+      description =
+          "Go on with --class or --ids, although that can duplicate items, or with a backup that does not say what was lost.")
   boolean force;
 
   @Option(
@@ -104,7 +108,14 @@ public final class RestoreCommand implements Subcommand, Runnable {
     if (!selection.isAll() && !force && !dryRun) {
       throw CommandFailure.refused(PART_WARNING + ". --force does it all the same");
     }
+    // Every write-off begins an era, so nothing was lost before the first.
+    boolean forgetsLosses = manifest.losses() == null && manifest.era() > 0;
+    if (forgetsLosses && !force && !dryRun) {
+      throw CommandFailure.refused(
+          LOSSES_WARNING + ". Use a later backup, or --force if you have none");
+    }
     long objects = checkAndCount();
+    OldHost.refuse(named);
 
     BackupRoutes.Standing standing = standing();
     Map<String, String> homes = homes(standing.homes());
@@ -121,9 +132,8 @@ public final class RestoreCommand implements Subcommand, Runnable {
           "The saved rules of %s differ from the present ones, which %s"
               .formatted(otherRules, rules ? "they replace" : "stay unless you give --rules"));
     }
-    if (manifest.losses() == null && manifest.era() > 0) {
-      out.progress(
-          "Release 0.3.0 took part in this backup, so it does not say what was LOST. What was lost then, and has been started again since, is restored as deleted");
+    if (forgetsLosses) {
+      out.progress(LOSSES_WARNING);
     }
     if (!selection.isAll()) {
       out.progress(PART_WARNING);

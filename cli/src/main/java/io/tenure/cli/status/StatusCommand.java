@@ -3,6 +3,7 @@ package io.tenure.cli.status;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostOption;
+import io.tenure.cli.OldHost;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.cli.data.ClassSize;
@@ -34,7 +35,6 @@ public final class StatusCommand implements Subcommand, Runnable {
           "Count each class's objects and their states' bytes exactly, by reading them all.")
   boolean objects;
 
-  /** A host of release 0.2 counts none. */
   private record Counted(@Nullable List<ClassSize> classes) {}
 
   private record Shown(@JsonUnwrapped Status status, List<ClassSize> classes) {}
@@ -46,10 +46,9 @@ public final class StatusCommand implements Subcommand, Runnable {
       output.print(sizes, () -> ClassSize.table(sizes));
       return;
     }
-    Status status = host.client().get("/v1/status", Status.class).proven();
+    Status status = host.client().get("/v1/status", Status.class);
     if (status.release() == null) {
-      output.progress(
-          "that host is older than 0.3.1; ask an upgraded one what is protected or safe to switch off");
+      throw OldHost.refusal();
     }
     List<ClassSize> sizes = counted();
     output.print(new Shown(status, sizes), () -> StatusText.of(status, all) + describe(sizes));

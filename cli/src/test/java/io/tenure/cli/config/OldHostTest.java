@@ -58,15 +58,15 @@ class OldHostTest {
     assertThat(run(CLUSTER.replace("MORE", ", \"release\": \"0.3.0\""), args)).isEqualTo(1);
 
     assertThat(methods).containsOnly("GET");
-    assertThat(said.toString()).contains("runs release 0.2.0", "runs release 0.3.0", "--host");
+    assertThat(said.toString()).contains("before 0.3.1", "command of its own release");
   }
 
   @Test
   void itsWordOnWhatIsSafeIsNotPassedOn() throws IOException {
-    assertThat(run(STATUS, "status")).isZero();
+    assertThat(run(STATUS, "status")).isEqualTo(1);
 
     assertThat(said.toString())
-        .contains("older than 0.3.1", "Would not yet survive")
+        .contains("before 0.3.1")
         .doesNotContain("Would survive", "Safe to switch off");
   }
 

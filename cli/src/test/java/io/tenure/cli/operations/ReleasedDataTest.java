@@ -21,6 +21,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The data folders that each release wrote, after a crash. Every later one must open them whole.
@@ -72,9 +73,10 @@ class ReleasedDataTest {
     }
   }
 
-  @Test
-  void whatWasLostStaysLost() throws IOException {
-    unpack(AFTER_A_LOSS.resolve("0.3.1.zip"));
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0.zip", "0.3.1.zip"})
+  void whatWasLostStaysLost(String fixture) throws IOException {
+    unpack(AFTER_A_LOSS.resolve(fixture));
     try (Lab lab = up(QUICK_TO_ABANDON)) {
       assertOnlyWhatJpnHadIsLost(lab);
     }
@@ -87,6 +89,20 @@ class ReleasedDataTest {
     try (Lab lab = anotherGroup()) {
       new Terminal(lab.host("use/h1")).run("restore " + backup());
       assertOnlyWhatJpnHadIsLost(lab);
+    }
+  }
+
+  @Test
+  void aBackupThatDoesNotSayWhatWasLostNeedsForce() throws IOException {
+    unpack(AFTER_A_LOSS.resolve("0.3.0.zip"));
+    try (Lab lab = anotherGroup()) {
+      var operator = new Terminal(lab.host("use/h1"));
+      var players = new Players(lab, "use");
+      assertThat(operator.refused("restore " + backup())).contains("LOST", "--force");
+      assertThat(players.load("inventory", "kept")).isEqualTo("NOT_FOUND");
+
+      operator.run("restore --force " + backup());
+      assertThat(players.load("inventory", "kept")).isEqualTo("shield");
     }
   }
 

@@ -129,7 +129,7 @@ public final class Backups {
         .getClassesList()
         .forEach(type -> holders.put(type.getName(), Holder.ofAll(configView, type.getTable())));
     requireDirectoryInSight();
-    List<LostIds> lostIds = configView.group().groupRuns(Release.V0_3_1) ? lostIds() : null;
+    List<LostIds> lostIds = lostIds();
     long id = ports.random().nextLong(1, 1L << 53);
     long version = configuration.getVersion();
     return prepare(seats, id, version)

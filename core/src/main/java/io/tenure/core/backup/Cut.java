@@ -38,7 +38,7 @@ final class Cut {
   final Losses losses;
   final long id;
 
-  /** The configuration that it was made under; zero if a host before 0.3.1 handed it down. */
+  /** The configuration that it was made under. */
   final long version;
 
   final long mark;

@@ -5,7 +5,6 @@ import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShards;
@@ -84,10 +83,6 @@ final class Musters {
     // Its configuration may be so old as to have no class, and then no primary would object.
     if (!configView.group().active()) {
       throw Refusals.unavailable("this host is out of touch with its controller or the group");
-    }
-    if (!configView.group().groupRuns(Release.V0_3)) {
-      throw new Refusal(
-          ErrorCode.CHANGE_PENDING, "waiting for every host to run release 0.3 or later");
     }
     var byCluster = new LinkedHashMap<Long, Seat>();
     for (Seat seat : configView.joined()) {

@@ -4,7 +4,6 @@ import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.Seats;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
@@ -82,7 +81,7 @@ public final class Restores {
    *
    * @param restore the configuration version that began it
    * @param loaded whether that is only to finish
-   * @param makesRoom whether every host knows {@link #makeRoom}; an older one would clear instead
+   * @param makesRoom always true; the command of 0.3.1 calls {@link #makeRoom} only if it is
    */
   public record Plan(
       long restore,
@@ -142,7 +141,7 @@ public final class Restores {
   private Restore describe(Begin begin) {
     Restore.Builder restore = Restore.newBuilder().setBackup(begin.backup());
     Losses losses = begin.losses();
-    if (losses != null && group.groupRuns(Release.V0_3_1)) {
+    if (losses != null) {
       restore.setTellsLosses(true);
       for (LostIds each : losses.ids()) {
         restore.addLossRules(each.inTable(configView.objectClass(each.className()).getTable()));
@@ -182,14 +181,6 @@ public final class Restores {
       throw conflict("the restore of backup " + unfinished + " has begun meanwhile");
     }
     musters.requireAtRest();
-    Losses losses = begin.losses();
-    if (losses != null
-        && (losses.any() || !losses.ids().isEmpty())
-        && !group.groupRuns(Release.V0_3_1)) {
-      throw new Refusal(
-          ErrorCode.CHANGE_PENDING,
-          "waiting for every host to run release 0.3.1, since the backup has objects that were lost");
-    }
     // The look at whether it can save only spares an open group the closing.
     List<ObjectClass> types = present.hasRestore() ? List.of() : touched(begin).toList();
     var asked = new ArrayList<Async<Musters.Present>>();
@@ -266,8 +257,7 @@ public final class Restores {
                     "waiting for the leases of " + sessions + " sessions to run out");
               }
               List<Source> sources = all.stream().map(Musters.Present::source).toList();
-              return new Plan(
-                  restore.getSince(), false, group.groupRuns(Release.V0_3_1), classes, sources);
+              return new Plan(restore.getSince(), false, true, classes, sources);
             });
   }
 

@@ -28,7 +28,7 @@ final class OtherEras {
             OtherEraRequest.class, OtherEraReply.class, OtherEraRequest::getTo, this::answer);
   }
 
-  /** On the leader: a controller has asked for standing. Releases before 0.3.1 give no era. */
+  /** On the leader: a controller has asked for standing. */
   void heard(String cluster, long era) {
     heardNanos.put(new Asker(cluster, era), parts.nowNanos());
   }

@@ -1,7 +1,6 @@
 package io.tenure.core.config;
 
 import io.tenure.core.config.change.Seats;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -88,7 +87,7 @@ final class Relearning {
 
   /** An operator's word that the clusters which are silent now are off for good. Names them. */
   Async<List<String>> ignoreSilent() {
-    if (!acceptor.abstains() || !parts.controller().clusterRuns(Release.V0_3_1)) {
+    if (!acceptor.abstains()) {
       throw new Refusal(
           ErrorCode.INVALID, "this cluster has no rebuild that waits for other clusters' answers");
     }

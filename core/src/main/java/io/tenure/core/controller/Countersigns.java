@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.controller.raft.Formats;
 import io.tenure.core.port.Peer;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -57,10 +56,6 @@ public final class Countersigns {
    * @param unsigned the answer to a call that succeeded, but was not countersigned
    */
   public <T> Async<T> with(ErrorCode unsigned, Supplier<Async<T>> call) {
-    // An older voter cannot answer, and its cluster cannot give shards up.
-    if (!controller.clusterRuns(Release.V0_3_1)) {
-      return call.get();
-    }
     Async<Done> signed = next;
     rounds.request();
     if (asksFirst()) {

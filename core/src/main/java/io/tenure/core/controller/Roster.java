@@ -23,7 +23,7 @@ public interface Roster {
   /**
    * A disk reading from a heartbeat, so somewhat stale.
    *
-   * @param heapBytes the host's heap, which comes with it; zero before release 0.3.1
+   * @param heapBytes the host's heap, which comes with it
    */
   record DiskReading(long freeBytes, long capacityBytes, long heapBytes) {}
 

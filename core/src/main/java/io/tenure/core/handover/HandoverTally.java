@@ -3,7 +3,6 @@ package io.tenure.core.handover;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Coalesced;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Messenger;
@@ -87,12 +86,8 @@ public final class HandoverTally {
     }
     var report = ShardsDrained.newBuilder().setAdvancing(advancing);
     shards.stream().forEach(report::addShards);
-    if (controller.clusterRuns(Release.V0_3)) {
-      report.setFact(facts.getFirst()).addAllMoreFacts(facts.subList(1, facts.size()));
-      messenger.send(leader, report.build());
-    } else {
-      facts.forEach(fact -> messenger.send(leader, report.setFact(fact).build()));
-    }
+    report.setFact(facts.getFirst()).addAllMoreFacts(facts.subList(1, facts.size()));
+    messenger.send(leader, report.build());
   }
 
   private void count(ShardsDrained report) {

@@ -3,7 +3,6 @@ package io.tenure.core.handover;
 import io.tenure.core.directory.Keeping;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.Places;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Pace;
@@ -21,8 +20,8 @@ import java.util.Set;
 
 /**
  * Sweeps one shard at a time for records of finished lists, and for loose ends that an earlier
- * primary left: a while after the shard came here, when a list of this cluster finishes, when its
- * last host is upgraded, and hourly.
+ * primary left: a while after the shard came here, when a list of this cluster finishes, and
+ * hourly.
  */
 public final class Housekeeper {
   private static final long TICK_NANOS = Duration.ofSeconds(30).toNanos();
@@ -41,7 +40,6 @@ public final class Housekeeper {
 
   private long watchedVersion;
   private boolean sweeping;
-  private boolean upgraded = true;
 
   public Housekeeper(
       Scheduler scheduler,
@@ -70,7 +68,6 @@ public final class Housekeeper {
         TICK_NANOS,
         () -> {
           noticeFinishedLists();
-          noticeUpgrade();
           sweepNext();
         });
   }
@@ -103,14 +100,6 @@ public final class Housekeeper {
       shards.primaries().stream()
           .filter(primary -> tables.get(primary.shard().table()))
           .forEach(due::add);
-    }
-  }
-
-  private void noticeUpgrade() {
-    boolean before = upgraded;
-    upgraded = configView.clusterRuns(Release.V0_3_1);
-    if (upgraded && !before) {
-      due.addAll(shards.primaries());
     }
   }
 

@@ -3,7 +3,6 @@ package io.tenure.core.handover;
 import com.google.protobuf.ByteString;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
@@ -70,7 +69,7 @@ public final class LooseEnds {
 
   /** For a sweep. A reservation may be from when its standbys had to take it for an object. */
   void noteStored(ServedShard served, int seat, String id, Head head) {
-    if (head.getReserved() && configView.clusterRuns(Release.V0_3_1)) {
+    if (head.getReserved()) {
       enqueue(served, seat, id, 0);
     } else {
       note(served, seat, id, head);

@@ -69,7 +69,7 @@ public final class Layout {
     this.map = map;
     cluster = ports.self().cluster();
     orders = new Orders(controller);
-    tables = new Tables(group, roster, controller);
+    tables = new Tables(group, roster);
     roster.domains().define(tables::domainsOf);
     roster.domains().defineDrained(this::shedsVote);
     surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);

@@ -1,7 +1,6 @@
 package io.tenure.core.layout;
 
 import java.util.List;
-import java.util.Objects;
 
 /**
  * How far one cluster's shards are from where they should be.
@@ -24,11 +23,6 @@ public record LayoutStatus(
     RepairPace pace,
     List<DrainProgress> drains,
     List<SickHost> sick) {
-
-  /** A cluster whose leader runs 0.2.0 says nothing of sick hosts. */
-  public LayoutStatus {
-    sick = Objects.requireNonNullElse(sick, List.of());
-  }
 
   /**
    * A host that is up, but is kept out of every shard that can do without it.

@@ -1,9 +1,7 @@
 package io.tenure.core.layout;
 
 import io.tenure.core.config.Group;
-import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
-import io.tenure.core.port.Release;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
@@ -50,16 +48,13 @@ final class Tables {
 
   private final Group group;
   private final Roster roster;
-  private final Controller controller;
   private final Map<Roster.Host, List<String>> domainsOfHosts = new HashMap<>();
   private @Nullable List<Table> tables;
   private long version;
   private List<ObjectClass> classes = List.of();
   private long edition;
-  private Release readAs = Release.V0_2;
 
-  Tables(Group group, Roster roster, Controller controller) {
-    this.controller = controller;
+  Tables(Group group, Roster roster) {
     this.group = group;
     this.roster = roster;
     roster.onChange(() -> tables = null);
@@ -76,8 +71,7 @@ final class Tables {
       version = configuration.getVersion();
       classes = configuration.getClassesList();
     }
-    if (tables == null || !readAs.equals(controller.leastRelease())) {
-      readAs = controller.leastRelease();
+    if (tables == null) {
       edition++;
       domainsOfHosts.clear();
       tables = new ArrayList<>();
@@ -90,18 +84,10 @@ final class Tables {
     return tables;
   }
 
-  /**
-   * The planner and the primaries must agree on what a rule forbids, or saves would be refused for
-   * a move that never comes. So all read it as the oldest release that any may run.
-   */
+  /** A stored rule may count disks, which no host can check. See {@link Policy#forEachHost}. */
   Table read(ObjectClass objects) {
     Table table = Table.of(objects);
-    Policy policy = table.policy();
-    if (controller.clusterRuns(Release.V0_3_1)) {
-      policy = policy.forEachHost();
-    } else if (!controller.clusterRuns(Release.V0_3)) {
-      policy = policy.asText();
-    }
+    Policy policy = table.policy().forEachHost();
     return new Table(table.number(), table.name(), policy, table.domains());
   }
 

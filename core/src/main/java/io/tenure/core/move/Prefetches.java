@@ -1,7 +1,5 @@
 package io.tenure.core.move;
 
-import io.tenure.core.port.Release;
-import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
@@ -32,10 +30,6 @@ public final class Prefetches {
 
   /** Returns at once, or refuses. */
   public void start(ServedShard served, Prefetch call) {
-    // An older holder would take it for a claim, and ask the owner to let go.
-    if (!parts.configView().group().groupRuns(Release.V0_3)) {
-      throw Refusals.unavailable("a prefetch needs release 0.3.0 on every host of the group");
-    }
     int seat = parts.grants().admit(call.getSession());
     if (underWay.size() >= MAX_UNDER_WAY) {
       throw new Refusal(ErrorCode.OVERLOADED, "this host has too many prefetches under way", 1_000);

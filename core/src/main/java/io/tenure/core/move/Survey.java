@@ -2,7 +2,6 @@ package io.tenure.core.move;
 
 import io.tenure.core.directory.Directory;
 import io.tenure.core.ownership.Owners;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
@@ -147,14 +146,13 @@ public final class Survey {
    * inherited.
    */
   Async<Sightings> ask(int table, String id, Peek peek, IntPredicate wanted) {
-    boolean together = configView.group().groupRuns(Release.V0_3);
     var batches = new LinkedHashMap<Batch, List<Integer>>();
     for (ListChain chain : configView.chains(table)) {
       int seat = chain.getSubject();
       if (wanted.test(seat)) {
         var batch =
             new Batch(
-                together ? ConfigView.holder(ConfigView.current(chain)) : seat,
+                ConfigView.holder(ConfigView.current(chain)),
                 configView.unfinished(chain).isEmpty());
         batches.computeIfAbsent(batch, _ -> new ArrayList<>()).add(seat);
       }

@@ -1,7 +1,6 @@
 package io.tenure.core.move;
 
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
@@ -132,8 +131,7 @@ public final class Travellers {
             .map(list -> configView.seat(ConfigView.holder(list)).getClusterId())
             .distinct()
             .count();
-    return configView.group().groupRuns(Release.V0_3)
-        && clusters == 1
+    return clusters == 1
         && (open.size() == 1 || arrivals.holds(table, open.getFirst().getSubject()));
   }
 

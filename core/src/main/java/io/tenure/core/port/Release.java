@@ -13,6 +13,21 @@ public record Release(int number) implements Comparable<Release> {
   public static final Release V0_4 = new Release(400);
   public static final Release CURRENT = V0_4;
 
+  /** The oldest release that this one runs beside. Data of every release opens. */
+  public static final Release OLDEST_PEER = V0_3_1;
+
+  /** Whether a host of this release does no work beside a host of that one. */
+  public boolean refuses(Release other) {
+    return atLeast(V0_4) && !other.atLeast(OLDEST_PEER);
+  }
+
+  /** Tells an operator what to do about hosts or clusters that this release {@link #refuses}. */
+  public String refusalOf(String older) {
+    return ("%1$s last ran a release before %2$s, and %3$s does not run beside those. Upgrade"
+            + " every host to %2$s first, or stop all of them and start them with %3$s")
+        .formatted(older, OLDEST_PEER, this);
+  }
+
   public boolean atLeast(Release other) {
     return number >= other.number;
   }

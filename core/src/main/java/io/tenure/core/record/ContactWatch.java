@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tenure.core.config.Group;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
@@ -56,17 +55,15 @@ final class ContactWatch {
 
   /** Ends the call as {@code UNKNOWN} if its contact turns out silent, and there is another. */
   <T> void watch(Async<T> call, Seat seat, Address contact) {
-    if (group.groupRuns(Release.V0_3)) {
-      long patience = group.roundTripNanos(seat) + PATIENCE_NANOS;
-      long overdueNanos = scheduler.nowNanos() + patience;
-      Watch.over(
-          scheduler,
-          call,
-          () ->
-              scheduler.nowNanos() - overdueNanos >= 0
-                  && isSilent(seat, contact, patience)
-                  && !contact.equals(group.contact(seat)));
-    }
+    long patience = group.roundTripNanos(seat) + PATIENCE_NANOS;
+    long overdueNanos = scheduler.nowNanos() + patience;
+    Watch.over(
+        scheduler,
+        call,
+        () ->
+            scheduler.nowNanos() - overdueNanos >= 0
+                && isSilent(seat, contact, patience)
+                && !contact.equals(group.contact(seat)));
   }
 
   private boolean isSilent(Seat seat, Address contact, long patienceNanos) {

@@ -6,7 +6,6 @@ import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
@@ -117,10 +116,6 @@ public final class ClusterSessions implements Sessions {
     if (foreign(session)) {
       return Async.refused(expired(session));
     }
-    if (!controller.clusterRuns(Release.V0_3)) {
-      return Async.refused(
-          new Refusal(ErrorCode.CHANGE_PENDING, "every host of the cluster must first run 0.3"));
-    }
     var dismissal = SessionDismissal.newBuilder().setSession(session).build();
     return askLeader(dismissal, SessionResult.class, this::dismissHere)
         .map(result -> result.getSession() == 0);
@@ -139,15 +134,15 @@ public final class ClusterSessions implements Sessions {
             });
   }
 
-  /** Where voters renew too, they must know of it. */
+  /** Voters renew too, so they must know of it. */
   private Async<Done> stopRenewing(Leases term, long session) {
     if (live(session) == null || table.isDismissed(session)) {
       return Async.DONE;
     }
     term.stopRenewing(session);
-    return witnesses.inForce()
-        ? commit.apply(SessionCommand.newBuilder().setDismiss(session).build()).map(_ -> Done.DONE)
-        : Async.DONE;
+    return commit
+        .apply(SessionCommand.newBuilder().setDismiss(session).build())
+        .map(_ -> Done.DONE);
   }
 
   @Override
@@ -176,10 +171,8 @@ public final class ClusterSessions implements Sessions {
             .setSeat(seat.getId())
             .setLabel(label)
             .setPrincipal(principal);
-    if (controller.clusterRuns(Release.V0_3_1)) {
-      long standing = group.standingClasses().stream().mapToLong(Session::bit).sum();
-      open.setStandingTables(standing).setUnmetTables(~standing);
-    }
+    long standing = group.standingClasses().stream().mapToLong(Session::bit).sum();
+    open.setStandingTables(standing).setUnmetTables(~standing);
     return commit
         .apply(SessionCommand.newBuilder().setOpen(open).build())
         .map(
@@ -198,11 +191,9 @@ public final class ClusterSessions implements Sessions {
     }
     var renewal = SessionRenewal.newBuilder().setSession(session).setPrincipal(principal).build();
     Supplier<Async<Lease>> byLeader = () -> askLeader(renewal, Lease.class, this::renewHere);
-    return witnesses.inForce()
-        ? new Renewal(
-                ports.scheduler(), controller, byLeader, urgent -> witnesses.renew(renewal, urgent))
-            .run()
-        : byLeader.get();
+    return new Renewal(
+            ports.scheduler(), controller, byLeader, urgent -> witnesses.renew(renewal, urgent))
+        .run();
   }
 
   @Override

@@ -19,10 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * What a leader waits for during one term. Without {@link Witnesses} a wait starts again: no
- * earlier leader can have confirmed a lease that was asked for after this one was elected.
- */
+/** What a leader waits for during one term. */
 final class Leases {
   private static final Logger LOG = LoggerFactory.getLogger(Leases.class);
   private static final int SWEEPS_PER_LEASE = 100;
@@ -37,7 +34,6 @@ final class Leases {
   private final long outwaitNanos;
   private final LastHeard lastHeard;
   private final Witnesses witnesses;
-  private final long electedNanos;
   private final LongSet expired = new LongOpenHashSet();
   private final WantedNotices wanted;
   private @Nullable Mark revocations;
@@ -58,7 +54,6 @@ final class Leases {
     this.lastHeard = lastHeard;
     this.witnesses = witnesses;
     this.commit = commit;
-    electedNanos = ports.scheduler().nowNanos();
     outwaitNanos = Settings.outwaitNanos(settings.sessionTtl());
     wanted = new WantedNotices(table, settings.sessionTtl().toNanos());
     timer = ports.scheduler().after(0, this::sweep);
@@ -117,19 +112,14 @@ final class Leases {
         overdue.add(session);
       }
     }
-    if (!witnesses.inForce()) {
-      end(overdue);
-    } else if (!overdue.isEmpty()) {
+    if (!overdue.isEmpty()) {
       witnesses.findLapsed(overdue, this::end);
     }
     return untilNext;
   }
 
   private long leftNanos(long session) {
-    return outwaitNanos
-        - (witnesses.inForce()
-            ? lastHeard.silentNanos(session)
-            : lastHeard.silentNanos(session, electedNanos));
+    return outwaitNanos - lastHeard.silentNanos(session);
   }
 
   private void end(List<Long> lapsed) {

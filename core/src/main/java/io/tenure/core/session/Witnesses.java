@@ -81,8 +81,8 @@ final class Witnesses {
         (from, poll) -> Async.of(poll.hasView() ? takeNotes(poll) : testify(poll)));
   }
 
-  /** Until every host runs 0.3.1, only the leader hears of a renewal. */
-  boolean inForce() {
+  /** Voters hear of no renewal while the release floor is lower, so that silence proves nothing. */
+  private boolean inForce() {
     if (!inForce && controller.clusterRuns(Release.V0_3_1)) {
       inForce = true;
       inForceSinceNanos = ports.scheduler().nowNanos();
@@ -93,9 +93,6 @@ final class Witnesses {
   /** Completes once no leader can let the session expire within a lease of this call. */
   Async<Done> note(long session) {
     lastHeard.renewed(session);
-    if (!inForce()) {
-      return Async.DONE;
-    }
     toNote.addRenewed(session);
     notes.request();
     return noted;

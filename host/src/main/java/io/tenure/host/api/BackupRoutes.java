@@ -70,13 +70,11 @@ public final class BackupRoutes implements RouteSet {
    *
    * @param backup the one that is being restored, if any
    * @param homes for each cluster that has ever joined, the one that has its objects now
-   * @param era null from a host of release 0.3.0, as in all that follow
    */
-  public record Standing(
-      @Nullable String backup, Map<String, String> homes, @Nullable Integer era) {}
+  public record Standing(@Nullable String backup, Map<String, String> homes, int era) {}
 
   /** The era that a restore has begun. */
-  public record Begun(@Nullable Integer era) {}
+  public record Begun(int era) {}
 
   /** Objects that were saved in one cluster. */
   public record Put(long restore, String className, String home, List<Line> objects) {}
@@ -102,9 +100,15 @@ public final class BackupRoutes implements RouteSet {
     router.post(
         "/v1/backup",
         Role.OPERATOR,
-        call ->
-            (call.query("losses") == null ? backups.cutForOlderCommand() : backups.cut())
-                .map(BackupRoutes::taken));
+        call -> {
+          if (call.query("losses") == null) {
+            throw new Refusal(
+                ErrorCode.INVALID,
+                "a tenure command before 0.3.1 cannot record what is lost; use that of "
+                    + node.ports().release());
+          }
+          return backups.cut().map(BackupRoutes::taken);
+        });
     router.post(
         "/v1/backup/page",
         Role.OPERATOR_STEP,

@@ -3,14 +3,10 @@ package io.tenure.host.status;
 import com.google.protobuf.ByteString;
 import io.tenure.core.Node;
 import io.tenure.core.controller.ClusterController;
-import io.tenure.core.controller.ClusterController.Member;
-import io.tenure.core.controller.Roster;
 import io.tenure.core.handover.HandoverTally.Progress;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.port.Address;
-import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterDescription;
@@ -18,17 +14,13 @@ import io.tenure.core.wire.DescribeCluster;
 import io.tenure.core.wire.Seat;
 import io.tenure.host.json.Json;
 import io.tenure.protocol.wire.ErrorCode;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** Describes this cluster to whoever asks, and asks other clusters to describe themselves. */
 final class Describer {
-  private static final long HOST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long LEADER_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CLUSTER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -46,7 +38,6 @@ final class Describer {
   }
 
   private final Node node;
-  private final Map<Peer, String> releases = new HashMap<>();
 
   Describer(Node node) {
     this.node = node;
@@ -67,62 +58,7 @@ final class Describer {
     Address leader = node.controller().leader();
     return leader == null || node.controller().leading()
         ? asKnownHere()
-        : ask(leader, true, LEADER_NANOS).then(this::withReleases).recover(_ -> asKnownHere());
-  }
-
-  /** A leader of 0.2 names no releases, and has noted none. So each process is asked, once. */
-  private Async<Inside> withReleases(Inside leaders) {
-    if (leaders.controller().hosts().stream().allMatch(host -> host.release() != null)) {
-      return Async.of(leaders);
-    }
-    List<Peer> up =
-        node.roster().hosts().stream().filter(Roster.Host::up).map(Roster.Host::peer).toList();
-    releases.keySet().retainAll(Set.copyOf(up));
-    return Async.all(up.stream().map(this::learnRelease).toList())
-        .map(
-            _ -> {
-              var byName = new HashMap<String, String>();
-              releases.forEach((process, release) -> byName.put(process.name(), release));
-              return withReleases(leaders, byName);
-            });
-  }
-
-  private Async<Done> learnRelease(Peer process) {
-    return releases.containsKey(process)
-        ? Async.DONE
-        : ask(process.address(), true, HOST_NANOS)
-            .handle(
-                inside -> {
-                  releases.put(process, inside.controller().releaseOfItsHost());
-                  return Async.DONE;
-                },
-                silent -> Async.DONE);
-  }
-
-  static Inside withReleases(Inside leaders, Map<String, String> byName) {
-    ClusterController.Status told = leaders.controller();
-    List<Member> hosts =
-        told.hosts().stream()
-            .map(
-                host ->
-                    new Member(
-                        host.name(),
-                        host.address(),
-                        host.up(),
-                        host.tags(),
-                        host.voter(),
-                        byName.get(host.name())))
-            .toList();
-    var controller =
-        new ClusterController.Status(
-            told.formed(),
-            told.leader(),
-            told.voters(),
-            told.votersWanted(),
-            hosts,
-            told.problem(),
-            told.release());
-    return new Inside(controller, leaders.layout(), leaders.handover(), leaders.notes());
+        : ask(leader, true, LEADER_NANOS).recover(_ -> asKnownHere());
   }
 
   /** Through a second contact if the first is silent. Never refused. */

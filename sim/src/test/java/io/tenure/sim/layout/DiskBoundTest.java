@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Settings;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -20,8 +19,6 @@ import java.util.LongSummaryStatistics;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three hosts, none of which can relieve another, are filled until they refuse. */
 class DiskBoundTest {
@@ -34,10 +31,9 @@ class DiskBoundTest {
   private Rig rig;
   private SimClient client;
 
-  private void start(Release ofOneHost) {
+  private void start() {
     var group = new SimGroup(new World(1), Settings.DEFAULTS);
     group.addCluster("use", 3, 3);
-    group.host("use/h3").install(ofOneHost);
     group.init(8);
     group.found(List.of("use"), Rig.classes(BY_RACK, RULE));
     rig = new Rig(group, "use").settle();
@@ -49,11 +45,9 @@ class DiskBoundTest {
     client = rig.group.client("use");
   }
 
-  /** No room is lent while a host runs 0.3.0, so what each store holds back must be enough. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writesUnderWayDoNotPassTheBound(boolean upgrading) {
-    start(upgrading ? Release.V0_3 : Release.CURRENT);
+  @Test
+  void writesUnderWayDoNotPassTheBound() {
+    start();
     int saved = fill(40, 100_000);
 
     assertThat(free.getMin()).isGreaterThan(BOUND);
@@ -62,7 +56,7 @@ class DiskBoundTest {
 
   @Test
   void norDoGrantsAndReleasesOfEveryObject() {
-    start(Release.CURRENT);
+    start();
     int saved = fill(200, 1_000);
     long compactions = rig.world.probe("store_swept");
     refusals.clear();

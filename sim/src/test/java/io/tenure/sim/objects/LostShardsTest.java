@@ -11,10 +11,8 @@ import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.layout.LayoutStatus;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardState;
@@ -82,20 +80,6 @@ class LostShardsTest {
     assertThat(world.await(node().layout().status()).lostShards()).isZero();
     assertThat(get("a", "inventory", id)).isEqualTo("sword");
     assertThatThrownBy(this::giveUp).hasMessageContaining("no lost shard");
-  }
-
-  @Test
-  void noShardIsMarkedLostUntilTheLastHostIsUpgraded() {
-    group.addCluster("a", 9, 3);
-    Machine<Node> old = group.hosts("a").getLast();
-    old.install(Release.V0_2);
-    foundAdded(INVENTORY, "a");
-    wipe();
-    assertThat(node().shards().unavailable()).isNotEmpty().noneMatch(Outage::lost);
-
-    old.install(Release.V0_3);
-    restartWith(old, old.disk().snapshot());
-    assertThat(node().shards().unavailable()).isNotEmpty().allMatch(Outage::lost);
   }
 
   @Test

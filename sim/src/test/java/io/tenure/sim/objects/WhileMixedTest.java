@@ -74,9 +74,6 @@ class WhileMixedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "old-backup-forgets-losses: what was lost, and started again since, is deleted",
-      withExceptions = AssertionError.class)
   void aBackupRecordsWhatIsLost() {
     found("b");
     SimClient doomed = group.client("c");

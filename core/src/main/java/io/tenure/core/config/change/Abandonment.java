@@ -4,7 +4,6 @@ import static io.tenure.core.config.change.NextConfiguration.invalid;
 
 import io.tenure.core.Settings;
 import io.tenure.core.gossip.ChainId;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
@@ -122,12 +121,6 @@ final class Abandonment {
           "%s may be handing over to its heir %s, which does not answer; bring that back, or retire it"
               .formatted(seat.getCluster(), heir.getCluster()),
           2_000);
-    }
-    if (!world.release(heir.getClusterId()).atLeast(Release.V0_3_1)) {
-      throw new Refusal(
-          ErrorCode.CHANGE_PENDING,
-          "%s may be handing over to its heir %s, which can say so only from release %s; upgrade that first"
-              .formatted(seat.getCluster(), heir.getCluster(), Release.V0_3_1));
     }
   }
 

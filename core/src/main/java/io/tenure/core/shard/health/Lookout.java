@@ -1,13 +1,11 @@
 package io.tenure.core.shard.health;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.Terms;
@@ -32,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class Lookout {
   /** After this long a peer is complained of whatever the others do. */
   private static final long STUCK_NANOS = SECONDS.toNanos(2);
-
-  /** A leader of 0.2.0 takes any complaint to mean this much. */
-  private static final long QUIET_IN_0_2_NANOS = MILLISECONDS.toNanos(500);
 
   private static final int TICKS_BETWEEN_REPEATS = 3;
 
@@ -169,7 +164,7 @@ public final class Lookout {
       into.addStuck(timer.peer);
       return true;
     }
-    if (!standsOut(timer, quiet, Math.max(leastQuietNanos(), quietLimitNanos(timer, usual)))) {
+    if (!standsOut(timer, quiet, quietLimitNanos(timer, usual))) {
       return false;
     }
     into.addLate(timer.peer).setUsualNanos(usual.ofAny());
@@ -192,10 +187,6 @@ public final class Lookout {
       return false;
     }
     return health.verdict(timer.peer.getHost()) == null;
-  }
-
-  private long leastQuietNanos() {
-    return controller.clusterRuns(Release.V0_3) ? 0 : QUIET_IN_0_2_NANOS;
   }
 
   private void disconnected(Address address) {

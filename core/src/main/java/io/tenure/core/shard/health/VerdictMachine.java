@@ -38,7 +38,6 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
     Verdicts none = Verdicts.getDefaultInstance();
     commit = controller.register("verdicts", this, none, Empty.getDefaultInstance(), none);
     controller.onLeadership(this::adoptCommitted);
-    controller.onUpgrade(this::commitChanges);
   }
 
   /** Null unless there is one against the process that the roster has. */
@@ -65,7 +64,7 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
 
   /** Whether a successor would know every verdict that can be handed on. */
   boolean saved() {
-    return controller.clusterRuns(Release.V0_3) && standing().equals(committed);
+    return standing().equals(committed);
   }
 
   void onChange(Runnable listener) {
@@ -123,7 +122,7 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
   }
 
   private void commitChanges() {
-    if (!committing && controller.leading() && controller.clusterRuns(Release.V0_3) && !saved()) {
+    if (!committing && controller.leading() && !saved()) {
       committing = true;
       commit
           .apply(standing())

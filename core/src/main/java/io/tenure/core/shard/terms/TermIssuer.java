@@ -4,7 +4,6 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -196,10 +195,6 @@ public final class TermIssuer implements Succession.Hosts {
    * primary, that is a disk of the open term. With one that is still filling, it is its gaps.
    */
   private boolean isLost(ShardId shard, ShardState state, @Nullable String primary) {
-    // A host of 0.2 would copy the mark from an image, and keep it when the shard opens again.
-    if (!controller.clusterRuns(Release.V0_3)) {
-      return false;
-    }
     if (primary == null
         ? !state.hasOpen() && !state.getMayBeOlder()
         : !Terms.lacksCompleteMember(state)) {

@@ -10,7 +10,6 @@ import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
-import io.tenure.host.status.OlderReaders;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -73,8 +72,7 @@ public final class ClassRoutes implements RouteSet {
         .then(
             planned -> {
               Configuration present = node.group().configuration();
-              return OlderReaders.requireReadAlike(node, present, planned.configuration())
-                  .then(_ -> ClassReviewer.review(node.layout(), present, planned.configuration()))
+              return ClassReviewer.review(node.layout(), present, planned.configuration())
                   .then(
                       found -> {
                         Async<ChangeOutcome> outcome = Async.of(planned);
