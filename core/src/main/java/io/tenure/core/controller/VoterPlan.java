@@ -63,14 +63,18 @@ final class VoterPlan {
     hosts.forEach(host -> living.computeIfPresent(host.peer().name(), (_, _) -> domains.of(host)));
   }
 
+  /**
+   * Two voters stop twice as often as one. But a sole voter whose disk is put back would put the
+   * controller back with it, and no other disk could show that.
+   */
   static int wanted(int hosts) {
-    return hosts >= 5 ? 5 : hosts >= 3 ? 3 : 1;
+    return hosts >= 5 ? 5 : Math.clamp(hosts, 1, 3);
   }
 
-  /** Drained hosts do not count, unless that would leave one voter where there can be three. */
+  /** Drained hosts do not count, unless that would leave fewer voters where there can be three. */
   static int wanted(List<Roster.Host> hosts, FailureDomains domains) {
     int staying = (int) hosts.stream().filter(host -> !domains.isDrained(host)).count();
-    return Math.max(wanted(staying), Math.min(3, wanted(hosts.size())));
+    return Math.max(wanted(staying), hosts.size() >= 3 ? 3 : 1);
   }
 
   static Step next(List<Roster.Host> hosts, Map<Voter, Health> voters, FailureDomains domains) {
@@ -105,11 +109,11 @@ final class VoterPlan {
           ? new Remove(with(Health.ANSWERING).stream().min(leftBehind).orElseThrow())
           : new Stay();
     }
-    // Two voters fail twice as often as one, so they are only a step on the way to three.
+    // Two voters outlive no loss, so even a drained host is worth having as the third.
     if (voters.size() == 2 && spares.isEmpty() && !idle.isEmpty()) {
       return add(idle);
     }
-    if (spares.size() < (voters.size() == 1 ? 2 : 1)) {
+    if (spares.isEmpty()) {
       return new Stay();
     }
     if (voters.size() < wanted) {

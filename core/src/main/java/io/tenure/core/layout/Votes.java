@@ -53,8 +53,8 @@ record Votes(Terrain terrain, List<String> voters, List<String> able, boolean mo
       return "without drained hosts, %s. Votes move once every host runs release 0.3.1"
           .formatted(shortfall);
     }
-    // The voters come down to three at most, so two hosts make a majority.
-    return staying().count() < Math.min(2, voters.size())
+    // Three or more voters come down to three, of which two are a majority. Two come down to one.
+    return staying().count() < (voters.size() >= 3 ? 2 : 1)
         ? "without drained hosts, %s. Add a host, or undrain it".formatted(shortfall)
         : null;
   }

@@ -29,11 +29,20 @@ class VoterPlanTest {
   }
 
   @Test
-  void aSoleVoterGrowsToThreeButNeverRestsAtTwo() {
+  void aSoleVoterGrowsToTwoOrThree() {
     cluster("a1 b1", LEADING);
-    assertThat(steps()).isEmpty();
+    assertThat(steps()).containsExactly("+b1");
     cluster("a1 b1 c1", LEADING);
     assertThat(steps()).containsExactly("+b1", "+c1");
+  }
+
+  @Test
+  void aDrainedHostGivesUpOneVoteOfTwoButTakesAThird() {
+    domains.defineDrained(host -> host.peer().name().equals("c1"));
+    cluster("a1 c1", LEADING, ANSWERING);
+    assertThat(steps()).containsExactly("-c1");
+    cluster("a1 b1 c1", LEADING, ANSWERING);
+    assertThat(steps()).containsExactly("+c1");
   }
 
   @Test

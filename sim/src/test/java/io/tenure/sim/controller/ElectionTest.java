@@ -209,7 +209,7 @@ class ElectionTest {
   @Test
   void votersGrowAndSpreadAsHostsJoin() {
     Rig rig = Rig.formed(8, 2, 1);
-    assertThat(rig.voterNames()).hasSize(1);
+    assertThat(rig.voterNames()).hasSize(2);
 
     for (int i = 3; i <= 5; i++) {
       rig.add("h" + i, "r1").start();

@@ -77,12 +77,14 @@ class MovedHostsTest {
 
   @Test
   void aLeaderGoesOnFollowingItselfAfterAResetAtItsAddress() {
-    Rig rig = Rig.formed(1, 2, 2);
+    Rig rig = Rig.formed(1, 4, 2);
     Machine<Host> leader = rig.leader();
     Machine<Host> displaced = rig.spares().getFirst();
     leader.moveTo(displaced.address());
     leader.start();
     rig.world.runUntil(() -> leader.get().controller().problem() == null);
+    rig.leader().get().controller().handOver(leader.name());
+    rig.world.runUntil(() -> leader.get().controller().leading());
 
     displaced.kill();
     rig.settle();

@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartTest {
   @ParameterizedTest
@@ -269,12 +268,10 @@ class RestartTest {
     rig.settle();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "sole-voter-put-back: no other disk has the controller's log",
-      withExceptions = AssertionError.class)
-  void aSoleVoterThatIsPutBackDoesNotLeadWithoutWhatItForgot() {
-    Rig rig = Rig.formed(6, 2, 2);
+  @ParameterizedTest
+  @ValueSource(longs = {6, 7, 8, 9, 10})
+  void oneOfTwoHostsThatIsPutBackDoesNotLeadWithoutWhatItForgot(long seed) {
+    Rig rig = Rig.formed(seed, 2, 2);
     Machine<Host> voter = rig.leader();
     SimDisk.Snapshot backup = voter.disk().snapshot();
     rig.write(voter, "committed");
@@ -284,7 +281,29 @@ class RestartTest {
     rig.hosts.forEach(Machine::start);
     rig.world.runFor(Duration.ofSeconds(10));
 
-    assertThat(rig.leaders()).allMatch(host -> host.get().diary().lines.containsValue("committed"));
+    assertThat(rig.leader().get().diary().lines).containsValue("committed");
+  }
+
+  @Test
+  void norIfItsDiskIsFromBeforeTheOtherBecameAVoter() {
+    Rig rig = Rig.unformed(8, 2, 2);
+    Machine<Host> founder = rig.hosts.getFirst();
+    founder.get().controller().init(8);
+    rig.world.runUntil(() -> founder.get().controller().leading());
+    SimDisk.Snapshot backup = founder.disk().snapshot();
+    rig.settle();
+    rig.write(founder, "between two");
+
+    rig.hosts.forEach(Machine::powerOff);
+    founder.disk().restore(backup);
+    for (Machine<Host> host : rig.hosts) {
+      host.start();
+      assertThat(rig.world.runWithin(Duration.ofSeconds(30), () -> !rig.leaders().isEmpty()))
+          .isFalse();
+    }
+
+    rig.world.await(founder.get().controller().recover(List.of(), true));
+    assertThat(rig.leader().get().diary().lines).containsValue("between two");
   }
 
   @Test

@@ -41,6 +41,13 @@ class RosterTest {
   void theLeadersOwnPauseMarksNobodyDown() {
     Rig pair = Rig.formed(2, 2, 2);
     Machine<Host> leader = pair.leader();
+    // Only a sole voter is still in the same term after such a pause.
+    leader
+        .get()
+        .roster()
+        .domains()
+        .defineDrained(host -> !host.peer().name().equals(leader.name()));
+    pair.world.runUntil(() -> pair.voterNames().size() == 1);
 
     leader.pause();
     pair.world.runFor(Duration.ofSeconds(5));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.Node;
+import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.layout.DrainProgress;
@@ -16,7 +17,9 @@ import io.tenure.core.layout.StopCheck;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.VoterAppointment;
 import io.tenure.core.work.Memory;
+import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -163,6 +166,26 @@ class SafeToStopTest {
           .hasSize(3)
           .doesNotContainAnyElementsOf(rig.rack(rack).stream().map(Machine::name).toList());
       rig.rack(rack).forEach(Machine::kill);
+      rig.assertNothingLost();
+    }
+  }
+
+  @Test
+  void eitherOfTwoHostsIsNeededUntilItsVoteIsDrained() {
+    for (String name : List.of("h1", "h2")) {
+      var group = new SimGroup(new World(1), Settings.DEFAULTS);
+      group.addCluster("use", 2, 2);
+      group.init(4);
+      group.found(List.of("use"), List.of(new ClassSpec(Rig.CLASS, 1, false, List.of())));
+      Rig rig = new Rig(group, "use").settle().populate(8, 100);
+      assertThat(check(rig, name).reasons()).anyMatch(why -> why.contains("1 of its 2 voters"));
+
+      rig.ask(layout -> layout.drain(name));
+      rig.world.runFor(ofSeconds(30));
+
+      assertThat(check(rig, name).reasons()).noneMatch(why -> why.contains("voters"));
+      rig.host(name).kill();
+      rig.world.await(group.node("use").controller().recover(List.of(name), false));
       rig.assertNothingLost();
     }
   }

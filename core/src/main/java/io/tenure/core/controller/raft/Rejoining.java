@@ -26,7 +26,7 @@ final class Rejoining {
   private final boolean aloneOnDisk;
   private final boolean truncated;
 
-  /** Hosts that a sole voter was about to make voters, and may have since this disk was copied. */
+  /** Hosts that a sole voter may have made voters since this disk was copied. */
   private final List<Peer> successors;
 
   private final ControlMark ownLast;
@@ -50,8 +50,7 @@ final class Rejoining {
     aloneOnDisk = voters.equals(List.of(self));
     // Every voter may have lost the same entries, so their answers alone could set it too low.
     floor = aloneOnDisk ? ownLast : log.furthest();
-    List<Peer> others = aloneOnDisk ? otherHosts.get() : List.of();
-    successors = others.size() >= 2 ? others : List.of();
+    successors = aloneOnDisk ? otherHosts.get() : List.of();
     truncated = log.truncated();
     term = log.ballot().getTerm();
   }
