@@ -55,7 +55,7 @@ final class RecoverCommand implements Runnable {
 
   @Option(
       names = "--current",
-      description = "No disk of this cluster was put back from an earlier day.")
+      description = "After every host has restarted: no disk was put back from a snapshot or copy.")
   boolean current;
 
   @Option(
@@ -71,10 +71,14 @@ final class RecoverCommand implements Runnable {
 
   @Override
   public void run() {
-    boolean confirms = rebuild || !lose.isEmpty() || gather || current || unchanged || switchedOff;
-    if (Stream.of(keepOlder, ignoreSilent, confirms).filter(on -> on).count() > 1) {
+    boolean confirms = rebuild || !lose.isEmpty() || gather || unchanged || switchedOff;
+    if (Stream.of(keepOlder, ignoreSilent, current, confirms).filter(on -> on).count() > 1) {
       throw CommandFailure.refused(
-          "nothing was changed; give --keep-older or --ignore-silent by itself, after a rebuild, when `tenure status` names it");
+          "nothing was changed; give --keep-older, --ignore-silent or --current by itself, when `tenure status` or this command names it");
+    }
+    if (current) {
+      declareCurrent();
+      return;
     }
     if (keepOlder) {
       keepOlder();
@@ -85,12 +89,16 @@ final class RecoverCommand implements Runnable {
       return;
     }
     if (confirms) {
-      var body = new ClusterRoutes.Recover(lose, rebuild, gather, current, unchanged, switchedOff);
+      var body = new ClusterRoutes.Recover(lose, rebuild, gather, unchanged, switchedOff);
       RecoveryPlan done = host.client().post(PATH, body, RecoveryPlan.class);
       out.print(done, () -> outcome(done));
       return;
     }
     RecoveryPlan plan = host.client().get(PATH, RecoveryPlan.class);
+    if (plan.coldStart() != null && !plan.rebuild()) {
+      out.print(plan, () -> hosts(plan) + "\n" + plan.coldStart());
+      throw CommandFailure.refused("nothing was changed");
+    }
     out.print(plan, () -> risks(plan));
     if (plan.rebuild() || !plan.lost().isEmpty()) {
       throw CommandFailure.refused(
@@ -98,6 +106,13 @@ final class RecoverCommand implements Runnable {
               + (plan.rebuild() ? " --rebuild" : "")
               + (plan.lost().isEmpty() ? "" : " --lose " + String.join(",", plan.lost())));
     }
+  }
+
+  private void declareCurrent() {
+    ClusterRoutes.Current taken =
+        host.client()
+            .post("/v1/cluster/current", new ClusterRoutes.Consent(), ClusterRoutes.Current.class);
+    out.print(taken, () -> "The cluster grants again, at version %d.".formatted(taken.version()));
   }
 
   private void keepOlder() {
@@ -125,14 +140,16 @@ final class RecoverCommand implements Runnable {
                 .formatted(list(ignored.clusters())));
   }
 
+  private static String hosts(RecoveryPlan plan) {
+    return "Running: %s\nMissing: %s\n".formatted(list(plan.survivors()), list(plan.lost()));
+  }
+
   private static String risks(RecoveryPlan plan) {
     if (!plan.rebuild() && plan.lost().isEmpty()) {
       return "Cluster %s needs no recovery: its controller works and every host answers."
           .formatted(plan.cluster());
     }
-    var text = new StringBuilder();
-    text.append("Running: ").append(list(plan.survivors())).append('\n');
-    text.append("Missing: ").append(list(plan.lost())).append('\n');
+    var text = new StringBuilder(hosts(plan));
     if (!plan.lost().isEmpty()) {
       text.append(
           """

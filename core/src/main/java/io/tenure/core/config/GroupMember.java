@@ -1,5 +1,6 @@
 package io.tenure.core.config;
 
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.tenure.core.Settings;
@@ -44,6 +45,8 @@ public final class GroupMember implements Group {
   private final Acceptor acceptor;
   private final Relearning relearning;
   private final Witnesses witnesses;
+  private final Rollbacks rollbacks;
+  private final ColdStart coldStart;
   private final Standing standing;
   private final Protections protections;
   private final LeaseGrantor grantor;
@@ -82,14 +85,16 @@ public final class GroupMember implements Group {
     relearning = new Relearning(parts, acceptor, otherEras);
     witnesses = new Witnesses(parts);
     var proposer = new Proposer(parts, acceptor);
-    standing =
-        new Standing(
-            parts, acceptor, new Finisher(parts, acceptor, proposer), otherEras, witnesses);
-    lease = new HostLease(parts, roster, acceptor, contacts);
+    rollbacks = new Rollbacks(parts, acceptor);
+    lease = new HostLease(parts, roster, acceptor, contacts, rollbacks);
+    coldStart = new ColdStart(parts, lease, rollbacks);
+    var finisher = new Finisher(parts, acceptor, proposer);
+    standing = new Standing(parts, acceptor, finisher, otherEras, witnesses, rollbacks, coldStart);
     partings = new PartingLeases(parts, acceptor, lease);
     grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), partings, envoy);
     settlement = new Settlement(parts, acceptor, grantor);
-    surveyor = new Surveyor(parts, roster, contacts, acceptor, grantor, standing.lease());
+    surveyor =
+        new Surveyor(parts, roster, contacts, acceptor, grantor, standing.lease(), coldStart);
     denials = new Denials(parts, contacts, lease, surveyor);
     var poll = new SeedPoll(messenger, controller, roster, knowledge, gossip, seedAddresses);
     operator =
@@ -122,6 +127,15 @@ public final class GroupMember implements Group {
   /** Has a rebuilt controller vote again without the clusters that do not answer. Names them. */
   public Async<List<String>> ignoreSilentClusters() {
     return Async.attempt(relearning::ignoreSilent);
+  }
+
+  public ColdStart coldStart() {
+    return coldStart;
+  }
+
+  /** On a voter: some shard of this cluster has committed. */
+  public void noteShardCommit() {
+    rollbacks.noteShardCommit();
   }
 
   public Witnesses witnesses() {
@@ -191,7 +205,7 @@ public final class GroupMember implements Group {
 
   /** Why this host is not {@link #active}, as a clause about it. */
   public String whyInactive() {
-    return lease.whyInactive();
+    return requireNonNullElseGet(coldStart.reason(), lease::whyInactive);
   }
 
   @Override
@@ -277,6 +291,7 @@ public final class GroupMember implements Group {
       acceptor.keepUp();
       relearning.review();
       standing.renew();
+      rollbacks.tick(lease.knowsOfStanding());
       partings.tick();
       witnesses.tick();
       settlement.review();

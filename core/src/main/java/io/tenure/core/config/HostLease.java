@@ -53,11 +53,12 @@ final class HostLease {
   private boolean wasActive;
   private long endNanos;
 
-  HostLease(Parts parts, Roster roster, Acceptor acceptor, Contacts contacts) {
+  HostLease(Parts parts, Roster roster, Acceptor acceptor, Contacts contacts, Rollbacks rollbacks) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.contacts = contacts;
-    pastStanding = new PastStanding(parts, roster, ownersStanding, parting, partedSeats::contains);
+    pastStanding =
+        new PastStanding(parts, roster, rollbacks, ownersStanding, parting, partedSeats::contains);
     leaseNanos = parts.settings().hostLease().toNanos();
     endNanos = parts.nowNanos();
     parts.held().onChange(this::start);
@@ -80,8 +81,16 @@ final class HostLease {
 
   boolean active() {
     Seat own = seat();
-    long now = parts.nowNanos();
-    return own != null && endNanos - now > 0 && standing.leftNanos(own.getId(), now) > 0;
+    return own != null && isHeld() && standingLeftNanos(own.getId()) > 0;
+  }
+
+  boolean isHeld() {
+    return endNanos - parts.nowNanos() > 0;
+  }
+
+  /** Whether this process has had standing, or has heard from one of its cluster that has. */
+  boolean knowsOfStanding() {
+    return ownersStanding.latest().seat() != 0;
   }
 
   long standingLeftNanos(int seat) {
@@ -173,8 +182,6 @@ final class HostLease {
       return;
     }
     if (reply.getStandingLeftNanos() > 0) {
-      // No leader with a copied folder has standing on its own word.
-      parts.knowledge().origin().confirm();
       long end = sentNanos + reply.getStandingLeftNanos();
       standing.extend(reply.getSeat(), end);
       ownersStanding.extend(reply.getSeat(), end);
@@ -223,7 +230,7 @@ final class HostLease {
       return "its cluster is not joined";
     }
 
-    return endNanos - parts.nowNanos() > 0
+    return isHeld()
         ? "its cluster has no standing, for want of an answer from half of the joined clusters"
         : "it has no lease from its cluster's controller";
   }

@@ -45,14 +45,6 @@ record Parts(
     return controller.clusterId();
   }
 
-  /**
-   * Half of two clusters is one alone. That does not do for a folder that may have been put back,
-   * as it would vouch for itself.
-   */
-  boolean needsBoth(int joined) {
-    return joined == 2 && knowledge.origin().isUnconfirmedCopy();
-  }
-
   /** The other joined clusters whose release keeps what they hear of this one. */
   List<Seat> witnesses(Configuration configuration) {
     return Seats.joined(configuration).stream()

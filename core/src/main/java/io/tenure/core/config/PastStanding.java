@@ -25,15 +25,22 @@ final class PastStanding {
 
   private final Parts parts;
   private final Roster roster;
+  private final Rollbacks rollbacks;
   private final SeatLeases standing;
   private final SeatLeases parting;
   private final IntPredicate hasParted;
   private long asked;
 
   PastStanding(
-      Parts parts, Roster roster, SeatLeases standing, SeatLeases parting, IntPredicate hasParted) {
+      Parts parts,
+      Roster roster,
+      Rollbacks rollbacks,
+      SeatLeases standing,
+      SeatLeases parting,
+      IntPredicate hasParted) {
     this.parts = parts;
     this.roster = roster;
+    this.rollbacks = rollbacks;
     this.standing = standing;
     this.parting = parting;
     this.hasParted = hasParted;
@@ -80,7 +87,8 @@ final class PastStanding {
   }
 
   private void adopt(PastStandingReply reply, long sentNanos) {
-    if (reply.getSeat() != 0) {
+    // The answer ends a cold start, which it must not if its sender has seen a later log.
+    if (reply.getSeat() != 0 && !rollbacks.isBehind(reply.getEra(), reply.getPosition())) {
       standing.extend(reply.getSeat(), sentNanos - reply.getOverForNanos());
       parting.extend(reply.getSeat(), sentNanos + reply.getPartingLeftNanos());
     }
@@ -96,6 +104,8 @@ final class PastStanding {
     long now = parts.nowNanos();
     return PastStandingReply.newBuilder()
         .setSeat(known.seat())
+        .setEra(parts.controller().era())
+        .setPosition(rollbacks.position())
         .setOverForNanos(known.overForNanos(now))
         .setPartingLeftNanos(parting.leftNanos(known.seat(), now))
         .build();

@@ -1,39 +1,107 @@
 package io.tenure.core.config;
 
+import com.google.protobuf.Empty;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.Milestone;
+import io.tenure.core.wire.MilestoneCommand;
+import io.tenure.core.wire.MilestoneState;
 import io.tenure.core.wire.StandingRequest;
 import io.tenure.core.wire.VoteCommand;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.function.Function;
 
 /**
- * Finds a cluster whose every disk was put back. Each request for standing says how far its
- * controller's log has come, and the others' leaders remember that.
+ * Finds a cluster whose every disk was put back. Before a renewal of standing, a cluster that has
+ * done any work logs a <em>milestone</em>. The request reports that entry's position, and the other
+ * clusters keep it in their own logs. A leader that lacks a reported milestone stops its cluster.
+ *
+ * <p>The end of the log would not do in its place: saves do not move it, and a restart does, so a
+ * cluster that was put back would soon pass what it had reported.
  */
 final class Rollbacks {
-  private record Progress(long era, long position) {}
-
   private final Parts parts;
   private final Acceptor acceptor;
-  private final Map<String, Progress> byCluster = new HashMap<>();
+  private final MilestoneMachine logged = new MilestoneMachine();
+  private final Milestones heard = new Milestones();
+  private final Function<MilestoneCommand, Async<Empty>> commit;
+  private Async<?> committing = Async.DONE;
+  private boolean shardsCommitted;
 
   Rollbacks(Parts parts, Acceptor acceptor) {
     this.parts = parts;
     this.acceptor = acceptor;
+    commit =
+        parts
+            .controller()
+            .register(
+                "milestones",
+                logged,
+                MilestoneCommand.getDefaultInstance(),
+                Empty.getDefaultInstance(),
+                MilestoneState.getDefaultInstance());
+  }
+
+  /** The position to report. A cluster has no milestone until all its hosts can log one. */
+  long position() {
+    return logged.position() == 0 ? parts.controller().position() : logged.position();
+  }
+
+  /** By the wall clock; zero if there has been none. */
+  long lastMilestoneMs() {
+    return logged.timestampMs();
+  }
+
+  /** Some shard has committed, which the controller's log does not show. */
+  void noteShardCommit() {
+    shardsCommitted = true;
   }
 
   /** Gives the furthest position that the asker's controller has reported in its era. */
   long note(StandingRequest request) {
-    return byCluster
-        .merge(
-            request.getCluster(),
-            new Progress(request.getEra(), request.getPosition()),
-            (was, is) -> was.era() == is.era() && was.position() > is.position() ? was : is)
-        .position();
+    var reported =
+        Milestone.newBuilder()
+            .setCluster(request.getCluster())
+            .setEra(request.getEra())
+            .setPosition(request.getPosition())
+            .build();
+    if (!request.getCluster().equals(parts.ports().self().cluster())) {
+      heard.add(reported);
+    }
+    return Math.max(heard.furthestOf(reported), logged.others().furthestOf(reported));
   }
 
   /**
-   * Whether this host lacks a position that another cluster has heard of. A deposed leader may; one
+   * On the leader, at a renewal: logs all that is new in one entry, just in time for the next.
+   *
+   * @param checked whether the cluster is known to have had standing. Until then it may have been
+   *     put back, and a milestone would hide that
+   */
+  void tick(boolean checked) {
+    parts.scheduler().after(parts.renewalNanos() * 7 / 8, () -> log(checked));
+  }
+
+  private void log(boolean checked) {
+    if (!committing.isDone()
+        || !parts.controller().leading()
+        || !parts.controller().clusterRuns(Release.V0_4)) {
+      return;
+    }
+    var command = MilestoneCommand.newBuilder();
+    heard.all().stream().filter(logged.others()::lacks).forEach(command::addOthers);
+    boolean worked = shardsCommitted || !logged.isIdleAt(parts.controller().position());
+    if (worked && checked && Seats.joined(acceptor.configuration()).size() > 1) {
+      shardsCommitted = false;
+      command.setTimestampMs(parts.scheduler().wallMillis());
+    }
+    if (command.hasTimestampMs() || command.getOthersCount() > 0) {
+      committing = commit.apply(command.build());
+      committing.whenDone(_ -> {}, _ -> shardsCommitted |= command.hasTimestampMs());
+    }
+  }
+
+  /**
+   * Whether this host lacks a position that another host has heard of. A deposed leader may; one
    * that still leads has forgotten commits, and so stops its cluster.
    */
   boolean isBehind(long era, long reported) {
@@ -48,13 +116,11 @@ final class Rollbacks {
   }
 
   private boolean lacks(long era, long position) {
-    return parts.controller().era() == era && parts.controller().position() < position;
+    return parts.controller().era() == era && position() < position;
   }
 
   private void stopIfStillBehind(long era, long reported) {
-    if (lacks(era, reported)
-        && parts.controller().leading()
-        && parts.controller().clusterRuns(Release.V0_3_1)) {
+    if (lacks(era, reported) && parts.controller().leading()) {
       parts.count("controller_behind_its_report");
       var _ = acceptor.commit(VoteCommand.newBuilder().setRolledBack(true));
     }

@@ -25,16 +25,24 @@ final class Standing {
   private final Finisher finisher;
   private final Witnesses witnesses;
   private final Rollbacks rollbacks;
+  private final ColdStart coldStart;
   private final SeatLease lease = new SeatLease();
   private long askedVersion;
 
   Standing(
-      Parts parts, Acceptor acceptor, Finisher finisher, OtherEras otherEras, Witnesses witnesses) {
+      Parts parts,
+      Acceptor acceptor,
+      Finisher finisher,
+      OtherEras otherEras,
+      Witnesses witnesses,
+      Rollbacks rollbacks,
+      ColdStart coldStart) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.finisher = finisher;
     this.witnesses = witnesses;
-    rollbacks = new Rollbacks(parts, acceptor);
+    this.rollbacks = rollbacks;
+    this.coldStart = coldStart;
     parts
         .calls()
         .serveAtLeader(
@@ -84,7 +92,7 @@ final class Standing {
     long end = parts.nowNanos() + LeaseSettings.standing(configuration).toNanos();
     List<Async<StandingReply>> grants =
         Seats.joined(configuration).stream().map(seat -> ask(seat, askedVersion)).toList();
-    Async.first(parts.needsBoth(grants.size()) ? 2 : (grants.size() + 1) / 2, grants)
+    Async.first(coldStart.needsBoth(configuration) ? 2 : (grants.size() + 1) / 2, grants)
         .whenDone(
             enough -> lease.extend(own.getId(), end),
             tooFew -> {
@@ -101,7 +109,7 @@ final class Standing {
             .setTo(seat.getClusterId())
             .setVersion(version)
             .setEra(parts.controller().era())
-            .setPosition(parts.controller().position());
+            .setPosition(rollbacks.position());
     return parts
         .calls()
         .call(seat.getClusterId(), request.build(), StandingReply.class)

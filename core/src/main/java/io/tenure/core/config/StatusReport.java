@@ -131,6 +131,9 @@ final class StatusReport {
     if (answers && Seats.of(configuration, id) != null && !reply.getHasStanding()) {
       notes.add("has no standing, so it grants nothing");
     }
+    if (reply.getColdStart()) {
+      notes.add("waits, as " + ColdStart.reason(configuration, name));
+    }
     if (answers
         && configuration.hasLeases()
         && !reply.getLeases().equals(configuration.getLeases())) {

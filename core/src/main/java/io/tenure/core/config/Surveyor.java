@@ -8,7 +8,6 @@ import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.gossip.Contacts;
 import io.tenure.core.gossip.DrainedFacts;
-import io.tenure.core.gossip.FolderOrigin;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -25,15 +24,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Asks the clusters how they stand, for an operator, and answers the same for this one. */
 final class Surveyor {
-  private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
-  private static final String COPIED =
-      "In a group of two it waits for the other cluster's word that no later version was made. If the folder was only moved and that cluster is dark, stop the host and delete files/"
-          + FolderOrigin.FILE;
   private static final int NAMED_HOSTS = 20;
 
   /** In an outage the operator should not wait long for a cluster that is known to be silent. */
@@ -45,6 +38,7 @@ final class Surveyor {
   private final Acceptor acceptor;
   private final LeaseGrantor grantor;
   private final SeatLease standing;
+  private final ColdStart coldStart;
 
   /** A disk may have been rolled back or wiped, so a process starts out unsure of its version. */
   private boolean caughtUp;
@@ -57,26 +51,18 @@ final class Surveyor {
       Contacts contacts,
       Acceptor acceptor,
       LeaseGrantor grantor,
-      SeatLease standing) {
+      SeatLease standing,
+      ColdStart coldStart) {
     this.parts = parts;
     this.roster = roster;
     this.contacts = contacts;
     this.acceptor = acceptor;
     this.grantor = grantor;
     this.standing = standing;
+    this.coldStart = coldStart;
     parts
         .calls()
         .serveAtLeader(SurveyRequest.class, SurveyReply.class, SurveyRequest::getTo, this::answer);
-    if (parts.knowledge().origin().isUnconfirmedCopy()) {
-      LOG.warn("{} runs from a copy of its data folder. {}", parts.ports().self(), COPIED);
-      confirmCopy();
-    }
-  }
-
-  private void confirmCopy() {
-    parts
-        .scheduler()
-        .after(parts.renewalNanos(), () -> current().whenDone(_ -> {}, _ -> confirmCopy()));
   }
 
   /**
@@ -110,13 +96,8 @@ final class Surveyor {
                 throw new Refusal(
                     ErrorCode.UNAVAILABLE,
                     ("%s has version %d on its disk, and too few clusters have answered since it"
-                            + " started to tell whether that is the latest; %s")
-                        .formatted(
-                            parts.ports().self(),
-                            parts.held().version(),
-                            parts.knowledge().origin().isUnconfirmedCopy()
-                                ? "its data folder is a copy. " + COPIED
-                                : "see 'tenure status'"),
+                            + " started to tell whether that is the latest; see 'tenure status'")
+                        .formatted(parts.ports().self(), parts.held().version()),
                     1_000);
               }
               return parts.held().get();
@@ -164,9 +145,6 @@ final class Surveyor {
         .map(
             done -> {
               caughtUp |= showNothingLater(replies);
-              if (caughtUp && parts.knowledge().origin().isUnconfirmedCopy()) {
-                parts.knowledge().origin().confirm();
-              }
               return new Survey(parts.knowledge(), new TreeMap<>(replies), caughtUp);
             });
   }
@@ -178,13 +156,14 @@ final class Surveyor {
         version == 0
             ? List.of(parts.clusterId())
             : Seats.joined(parts.held().get()).stream().map(Seat::getClusterId).toList();
-    long sure =
+    List<SurveyReply> agreeing =
         voters.stream()
             .map(replies::get)
             .filter(reply -> reply != null && !reply.getAbstains())
             .filter(reply -> reply.getVersion() + (reply.getHoldsVote() ? 1 : 0) <= version)
-            .count();
-    return (parts.needsBoth(voters.size()) ? sure == 2 : 2 * sure >= voters.size())
+            .toList();
+    long sure = agreeing.stream().filter(reply -> !reply.getColdStart()).count();
+    return (agreeing.size() == voters.size() || 2 * sure >= voters.size())
         && (version == 0 || replies.values().stream().allMatch(r -> r.getVersion() <= version));
   }
 
@@ -247,6 +226,7 @@ final class Surveyor {
                     : evidence(configuration))
             .setHoldsVote(acceptor.state().hasVote())
             .setAbstains(acceptor.abstains())
+            .setColdStart(coldStart.needsBoth(configuration))
             .setHasStanding(seat != null && standing.leftNanos(seat.getId(), parts.nowNanos()) > 0)
             .build());
   }

@@ -48,9 +48,19 @@ public final class ClusterController implements Controller {
    * @param lost hosts on the roster that do not answer
    * @param rebuild whether the controller has no leader, and so is rebuilt
    * @param source the host whose knowledge the cluster goes on from
+   * @param coldStart what an operator must decide, if the cluster waits for word of its disks
    */
   public record RecoveryPlan(
-      String cluster, List<String> survivors, List<String> lost, boolean rebuild, String source) {}
+      String cluster,
+      List<String> survivors,
+      List<String> lost,
+      boolean rebuild,
+      String source,
+      @Nullable String coldStart) {
+    public RecoveryPlan withColdStart(@Nullable String question) {
+      return new RecoveryPlan(cluster, survivors, lost, rebuild, source, question);
+    }
+  }
 
   /**
    * The cluster as this host sees it. See {@link #problem}.
@@ -339,7 +349,6 @@ public final class ClusterController implements Controller {
             .addAllLost(lost)
             .setRebuild(rebuild)
             .setGather(given.contains(RecoveryOption.GATHER))
-            .setCurrent(given.contains(RecoveryOption.CURRENT))
             .setUnchanged(given.contains(RecoveryOption.UNCHANGED))
             .setSwitchedOff(given.contains(RecoveryOption.SWITCHED_OFF));
     return recovery.recover(request.build()).map(this::describe);
@@ -351,7 +360,8 @@ public final class ClusterController implements Controller {
         List.copyOf(reply.getSurvivorsList()),
         List.copyOf(reply.getLostList()),
         reply.getRebuild(),
-        reply.getSource());
+        reply.getSource(),
+        null);
   }
 
   @Override

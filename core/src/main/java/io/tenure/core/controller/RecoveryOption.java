@@ -5,9 +5,6 @@ public enum RecoveryOption {
   /** Rebuild a controller that works, so that the shards gather all copies that are left. */
   GATHER,
 
-  /** No disk of this cluster was put back from an earlier day. */
-  CURRENT,
-
   /** No host was added, and no tag or configuration changed, since the survivors last heard. */
   UNCHANGED,
 

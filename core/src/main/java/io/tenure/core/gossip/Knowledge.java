@@ -29,7 +29,6 @@ public final class Knowledge {
   private final Disk disk;
   private final Release release;
   private final HeldConfiguration held;
-  private final FolderOrigin origin;
   private final DrainedFacts facts = new DrainedFacts();
   private final DrainedFacts syncedFacts = new DrainedFacts();
   private final Cards cards = new Cards();
@@ -43,7 +42,6 @@ public final class Knowledge {
   public Knowledge(Ports ports, Messenger messenger, Supplier<Release> oldestReader) {
     disk = ports.disk();
     release = ports.release();
-    origin = new FolderOrigin(disk);
     held = new HeldConfiguration(ports, messenger, oldestReader);
     save = new Coalesced(ports.scheduler(), SAVE_DELAY_NANOS, this::save);
     held.onChange(this::follow);
@@ -53,10 +51,6 @@ public final class Knowledge {
 
   public HeldConfiguration held() {
     return held;
-  }
-
-  public FolderOrigin origin() {
-    return origin;
   }
 
   public DrainedFacts facts() {
@@ -153,9 +147,6 @@ public final class Knowledge {
   }
 
   private void follow() {
-    if (held.version() > 0) {
-      origin.note();
-    }
     facts.follow(held.get());
     syncedFacts.follow(held.get());
     cards.follow(held.get());

@@ -5,6 +5,7 @@ import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.core.Node;
 import io.tenure.core.config.ChangeRequest;
+import io.tenure.core.config.ColdStart;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.controller.RecoveryOption;
@@ -31,7 +32,6 @@ public final class ClusterRoutes implements RouteSet {
       List<String> lost,
       boolean rebuild,
       @JsonInclude(NON_DEFAULT) boolean gather,
-      @JsonInclude(NON_DEFAULT) boolean current,
       @JsonInclude(NON_DEFAULT) boolean unchanged,
       @JsonInclude(NON_DEFAULT) boolean switchedOff) {
     private RecoveryOption[] options() {
@@ -40,7 +40,6 @@ public final class ClusterRoutes implements RouteSet {
               option ->
                   switch (option) {
                     case GATHER -> gather;
-                    case CURRENT -> current;
                     case UNCHANGED -> unchanged;
                     case SWITCHED_OFF -> switchedOff;
                   })
@@ -57,9 +56,13 @@ public final class ClusterRoutes implements RouteSet {
   /** The answer to {@code POST /v1/cluster/ignore-silent}: those that did not answer. */
   public record Ignored(List<String> clusters) {}
 
+  /** The answer to {@code POST /v1/cluster/current}: the configuration that it goes on with. */
+  public record Current(long version) {}
+
   @Override
   public void addTo(Router router, Node node) {
     ClusterController controller = node.controller();
+    ColdStart coldStart = node.group().coldStart();
     router.get("/v1/cluster", Role.OPERATOR, call -> Async.of(controller.status()));
     router.post(
         "/v1/cluster/init",
@@ -68,7 +71,10 @@ public final class ClusterRoutes implements RouteSet {
         (call, body) ->
             controller.init(
                 Objects.requireNonNullElse(body.shards(), ClusterController.DEFAULT_SHARDS)));
-    router.get("/v1/cluster/recover", Role.OPERATOR, call -> controller.planRecovery());
+    router.get(
+        "/v1/cluster/recover",
+        Role.OPERATOR,
+        call -> controller.planRecovery().map(plan -> plan.withColdStart(coldStart.question())));
     router.post(
         "/v1/cluster/recover",
         Role.OPERATOR,
@@ -84,6 +90,14 @@ public final class ClusterRoutes implements RouteSet {
         Role.OPERATOR,
         Consent.class,
         (call, body) -> node.group().ignoreSilentClusters().map(Ignored::new));
+    router.post(
+        "/v1/cluster/current",
+        Role.OPERATOR,
+        Consent.class,
+        (call, body) ->
+            coldStart
+                .declareCurrent()
+                .map(_ -> new Current(node.group().configuration().getVersion())));
   }
 
   private static Async<Kept> keepOlder(Node node, String author) {

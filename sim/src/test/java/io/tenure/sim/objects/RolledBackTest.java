@@ -18,7 +18,6 @@ import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -84,9 +83,6 @@ class RolledBackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "restored-disk-reverts: put back as an image and cut off, it forgets its retirement",
-      withExceptions = AssertionError.class)
   void norIsAnOlderConfigurationActedOn() {
     group.change("a", new Change.Retire(List.of("b"), false, null));
     save("a", "new");
@@ -94,50 +90,8 @@ class RolledBackTest {
     putBack();
 
     assertThat(granted("b")).isEqualTo(REFUSED);
-  }
-
-  @Test
-  void aFolderThatWasCopiedBackWaitsForTheOtherCluster() {
-    group.change("a", new Change.Retire(List.of("b"), false, null));
-    save("a", "new");
-    world.network().cut(group.site("a"), group.site("b"));
-    restartFrom(copy);
-
-    assertThat(granted("b")).isEqualTo(REFUSED);
     assertThatThrownBy(() -> world.await(host.get().group().operator().current()))
-        .hasMessageContainingAll("is a copy", "files/origin");
-  }
-
-  @Test
-  void oneThatWasOnlyMovedWaitsOnce() {
-    restartFrom(null);
-    world.network().cut(group.site("a"), group.site("b"));
-    host.kill();
-    host.start();
-    world.runFor(Duration.ofSeconds(30));
-
-    assertThat(granted("b")).isEqualTo("old");
-  }
-
-  @Test
-  void orNotAtAllIfAnOperatorSaysSo() {
-    world.network().cut(group.site("a"), group.site("b"));
-    restartFrom(null);
-    assertThat(host.get().group().active()).isFalse();
-    host.kill();
-    host.disk().wipe("origin"::equals);
-    host.start();
-    world.runFor(Duration.ofSeconds(15));
-
-    assertThat(granted("b")).isEqualTo("old");
-  }
-
-  /** From a copy of that moment, or of the present one. */
-  private void restartFrom(SimDisk.@Nullable Snapshot moment) {
-    host.kill();
-    host.disk().copyBack(moment == null ? host.disk().snapshot() : moment);
-    host.start();
-    world.runFor(Duration.ofSeconds(15));
+        .hasMessageContaining("has version 1 on its disk");
   }
 
   private void putBack() {

@@ -1,0 +1,140 @@
+package io.tenure.core.config;
+
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.DisksAreCurrent;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a cluster in which no process has run on from vouching for itself. In a group of two, half
+ * of the clusters is one alone. But disks that were put back look just like a restart, and may be
+ * from before the cluster was retired. So it needs the other cluster's answer, a running host that
+ * remembers its standing, or an operator's word.
+ */
+public final class ColdStart {
+  private static final Logger LOG = LoggerFactory.getLogger(ColdStart.class);
+
+  private final Parts parts;
+  private final HostLease lease;
+  private final Rollbacks rollbacks;
+
+  /** In memory only: on a disk, the operator's word could be put back too. */
+  private boolean declaredCurrent;
+
+  ColdStart(Parts parts, HostLease lease, Rollbacks rollbacks) {
+    this.parts = parts;
+    this.lease = lease;
+    this.rollbacks = rollbacks;
+    parts
+        .calls()
+        .serveAtLeader(
+            DisksAreCurrent.class, DisksAreCurrent.class, DisksAreCurrent::getTo, this::accept);
+  }
+
+  /** Whether this cluster's own word does not do for half of that configuration's clusters. */
+  boolean needsBoth(Configuration configuration) {
+    return !declaredCurrent
+        && !lease.knowsOfStanding()
+        && Seats.joined(configuration).size() == 2
+        && Seats.of(configuration, parts.clusterId()) != null;
+  }
+
+  /** Why this host's cluster waits, as a clause; null if it does not. */
+  @Nullable String reason() {
+    return waits() ? reason(parts.held().get(), parts.ports().self().cluster()) : null;
+  }
+
+  /** The same of any cluster that says that it waits. */
+  static String reason(Configuration configuration, String cluster) {
+    return ("every host of %1$s has restarted, and it cannot tell whether its disks were put back"
+            + " until %2$s answers. If %2$s stays dark, run `tenure cluster recover` in %1$s")
+        .formatted(cluster, others(configuration, cluster));
+  }
+
+  /** What is known, and what an operator must decide; null unless the cluster waits. */
+  public @Nullable String question() {
+    if (!waits()) {
+      return null;
+    }
+    Configuration held = parts.held().get();
+    String cluster = parts.ports().self().cluster();
+    long workedMs = rollbacks.lastMilestoneMs();
+    return """
+        Every host of %1$s has restarted, and %2$s has not confirmed its disks since. Disks that
+        were put back look just like a restart, so %1$s grants nothing. It goes on by itself once
+        %2$s answers.
+
+        Configuration on its disks: version %3$d, of %4$s
+        Last work on its disks:     %5$s
+
+        Did the hosts of %1$s start on the very disks that they last ran on?
+          Yes, as after a power cut, a reboot or a move: repeat this with --current.
+          No, a snapshot or a copy was put back, or you are not sure: wait for %2$s. Objects may
+          have moved there since, and would have two owners.
+        """
+        .formatted(
+            cluster,
+            others(held, cluster),
+            held.getVersion(),
+            time(held.getHistoryList().getLast().getTimestampMs()),
+            workedMs == 0 ? "not recorded" : time(workedMs));
+  }
+
+  /** An operator's word that no disk was put back. Completes once the cluster has standing. */
+  public Async<Done> declareCurrent() {
+    if (!waits()) {
+      return Async.refused(
+          new Refusal(
+              ErrorCode.CONFLICT,
+              "nothing was changed, as %s does not wait for word of its disks; see `tenure status`"
+                  .formatted(parts.ports().self())));
+    }
+    var word = DisksAreCurrent.newBuilder().setTo(parts.clusterId()).build();
+    long patience = parts.renewalNanos() + parts.settings().hostLease().toNanos();
+    return parts
+        .calls()
+        .call(parts.clusterId(), word, DisksAreCurrent.class)
+        .then(_ -> Delays.until(parts.scheduler(), patience, lease::active))
+        .map(
+            active -> {
+              if (!active) {
+                throw new Refusal(
+                    ErrorCode.UNKNOWN,
+                    "the leader has your word, but this host is not active; see `tenure status`");
+              }
+              return Done.DONE;
+            });
+  }
+
+  /** A host with no lease has yet to hear whether the others have standing. */
+  private boolean waits() {
+    return needsBoth(parts.held().get()) && lease.isHeld();
+  }
+
+  private Async<DisksAreCurrent> accept(DisksAreCurrent word) {
+    LOG.warn("{} takes its cluster's disks to be current, for an operator", parts.ports().self());
+    parts.count("disks_declared_current");
+    declaredCurrent = true;
+    return Async.of(word);
+  }
+
+  private static String others(Configuration configuration, String cluster) {
+    return Seats.listed(
+        Seats.joined(configuration).stream()
+            .filter(seat -> !seat.getCluster().equals(cluster))
+            .toList());
+  }
+
+  private static String time(long wallMillis) {
+    return Instant.ofEpochMilli(wallMillis).truncatedTo(ChronoUnit.SECONDS).toString();
+  }
+}

@@ -1,0 +1,148 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.core.Node;
+import io.tenure.core.config.GroupMember;
+import io.tenure.core.wire.PastStandingRequest;
+import io.tenure.core.wire.RaftEnvelope;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.SimNetwork;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Hosts of cluster a restart, in a group of two. Cluster c is a spare. */
+class ColdStartTest {
+  private final Stage stage = new Stage(List.of("a", "b"), "c");
+  private final List<Machine<Node>> hosts = stage.group.hosts("a");
+
+  ColdStartTest() {
+    stage.put("a", "inventory", "p", "sword");
+    stage.run(5);
+  }
+
+  @Test
+  void itWaitsForTheOtherClusterOnceAndThenNeedsItNoMore() {
+    SimNetwork.Fault cut = stage.darken("b");
+    restart(hosts);
+    assertThat(hosts).noneMatch(host -> group(host).active());
+
+    cut.heal();
+    stage.run(5);
+    stage.darken("b");
+    stage.run(60);
+
+    assertServes();
+  }
+
+  @Test
+  void aPowerCutOfBothClustersNeedsNoOperator() {
+    restart(stage.group.hosts());
+
+    assertServes();
+  }
+
+  @Test
+  void anOperatorsWordAtAnyHostEndsTheWaitUntilTheNextColdStart() {
+    stage.darken("b");
+    for (Machine<Node> asked : hosts) {
+      restart(hosts);
+      assertThat(hosts).noneMatch(host -> group(host).active());
+
+      stage.world.await(group(asked).coldStart().declareCurrent());
+      stage.run(2);
+
+      assertServes();
+      assertThat(stage.world.await(group(asked).operator().current()).getVersion()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void theWordIsRefusedWhileNothingWaits() {
+    GroupMember asked = group(hosts.getFirst());
+
+    assertThat(asked.coldStart().question()).isNull();
+    assertThat(stage.refusal(asked.coldStart().declareCurrent())).isEqualTo(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void everyHostSaysWhatItWaitsFor() {
+    stage.darken("b");
+    restart(hosts);
+
+    for (Machine<Node> host : hosts) {
+      assertThat(group(host).whyInactive()).contains("until b answers", "cluster recover");
+      assertThat(stage.world.await(group(host).operator().status()).clusters().getFirst().notes())
+          .anyMatch(note -> note.contains("until b answers"));
+      assertThat(group(host).coldStart().question())
+          .contains("version 1, of 20", "--current", "wait for b")
+          .containsPattern("Last work on its disks: +20");
+    }
+  }
+
+  @Test
+  void aHostThatRanOnVouchesForALeaderThatRestarted() {
+    stage.darken("b");
+    Machine<Node> ranOn = hosts.getLast();
+    // It may neither lead nor be asked, until the others have shown that they wait.
+    stage
+        .world
+        .network()
+        .drop(flight -> flight.from().equals(ranOn) && asksForVotes(flight.body()));
+    SimNetwork.Fault unasked =
+        stage.world.network().drop(flight -> flight.body() instanceof PastStandingRequest);
+    restart(hosts.subList(0, hosts.size() - 1));
+    assertThat(ranOn.get().controller().leading()).isFalse();
+    assertThat(hosts).noneMatch(host -> group(host).active());
+
+    unasked.heal();
+    stage.run(5);
+
+    assertServes();
+  }
+
+  @Test
+  void aSpareClusterDoesNotTakeItsWordForTheVersion() {
+    List<Machine<Node>> putBack =
+        Stream.concat(hosts.stream(), stage.group.hosts("c").stream()).toList();
+    List<SimDisk.Snapshot> images = putBack.stream().map(host -> host.disk().snapshot()).toList();
+    stage.retire("b", "a", "b");
+    stage.run(5);
+    stage.darken("b");
+    putBack.forEach(Machine::powerOff);
+    putBack.forEach(host -> host.disk().restore(images.get(putBack.indexOf(host))));
+    putBack.forEach(Machine::start);
+    stage.run(30);
+
+    for (Machine<Node> host : putBack) {
+      assertThatThrownBy(() -> stage.world.await(group(host).operator().current()))
+          .hasMessageContaining("has version 1 on its disk");
+    }
+  }
+
+  private static boolean asksForVotes(Object message) {
+    return message instanceof RaftEnvelope raft
+        && (raft.hasVoteRequest() || raft.hasPreVoteRequest());
+  }
+
+  /** They stay off for longer than any lease. */
+  private void restart(List<Machine<Node>> some) {
+    some.forEach(Machine::powerOff);
+    stage.run(30);
+    some.forEach(Machine::start);
+    stage.run(30);
+  }
+
+  private void assertServes() {
+    assertThat(hosts).allMatch(host -> group(host).active());
+    assertThat(stage.get("a", "inventory", "p")).isEqualTo("sword");
+  }
+
+  private static GroupMember group(Machine<Node> host) {
+    return host.get().group();
+  }
+}
