@@ -11,6 +11,6 @@ taken in the order of the names, so one racer gets them all, and the other hears
 Consenting does not make an unlisted cluster follow the group, or a stranger could capture it by naming it as a seed.
 
 **Cost.** A few round trips, once. New clusters among the seeds must have a leader, and run 0.3.1. With seeds that lead one way only, a host
-that stalls past the lapse between its last check and the vote can still found a second group.
+that stalled between its last check and the vote could still [found a second group](bug-stalled-founder.md).
 
 **Test.** `FoundingTest.ofFoundingsWithNoClusterInCommonOneWins`.

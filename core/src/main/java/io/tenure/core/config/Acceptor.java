@@ -6,6 +6,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ConfigBallot;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
@@ -32,6 +33,8 @@ final class Acceptor {
   private final List<Runnable> listeners = new ArrayList<>();
   private @Nullable Async<Done> learning;
   private long consentedNanos;
+  private @Nullable ConfigBallot promisedHere;
+  private long promisedNanos;
 
   Acceptor(Parts parts) {
     this.parts = parts;
@@ -131,7 +134,41 @@ final class Acceptor {
         .admits(command.hasPrepare() ? command.getPrepare().getBase() : command.getLearn())) {
       throw new Refusal(ErrorCode.CONFLICT, "its configuration has another history");
     }
-    return commit.apply(command);
+    return configuration().getVersion() == 0 ? answerFounder(command) : commit.apply(command);
+  }
+
+  /**
+   * A founder takes its consents after the promise, and each holds for {@code standing}. So only a
+   * process that has made that promise so recently knows that none has lapsed. Any other has the
+   * founder begin a new round.
+   */
+  private Async<VoteAnswer> answerFounder(VoteCommand command) {
+    long now = parts.nowNanos();
+    if (command.hasAccept() && command.getAccept().getValue().getVersion() == 1) {
+      ConfigBallot ballot = command.getAccept().getBallot();
+      if (!ballot.equals(promisedHere)
+          || now - promisedNanos >= parts.settings().standing().toNanos()) {
+        parts.count("founding_vote_too_late");
+        return Async.of(
+            VoteAnswer.newBuilder()
+                .setOutcome(VoteAnswer.Outcome.OUTBID)
+                .setPromised(ballot)
+                .build());
+      }
+    }
+    // A late copy of a request must not make its promise look new.
+    ConfigBallot asked = command.getPrepare().getBallot();
+    boolean isNew = command.hasPrepare() && !asked.equals(state().getPromised());
+    return commit
+        .apply(command)
+        .map(
+            answer -> {
+              if (isNew && answer.getOutcome() == VoteAnswer.Outcome.AGREED) {
+                promisedHere = asked;
+                promisedNanos = now;
+              }
+              return answer;
+            });
   }
 
   /** Commits a decided version, unless such a commit is under way. */

@@ -51,34 +51,37 @@ final class Founding {
             });
   }
 
+  /** The clusters that the founding leads to. It binds none, and is refused if it has no chance. */
+  Async<Set<Long>> reach(Configuration first) {
+    var named = new TreeSet<>(Set.of(parts.clusterId()));
+    first.getSeatsList().stream().map(Seat::getClusterId).forEach(named::add);
+    return explore(named, new TreeSet<>());
+  }
+
   /**
-   * Completes if the vote on the first version may begin now.
+   * Takes their consents in one order, so that of two foundings that meet, one gets them all.
    *
    * @param blank version 0 of the group to be
    */
-  Async<Done> clearTheWay(Configuration blank, Configuration first, boolean dryRun) {
-    var named = new TreeSet<>(Set.of(parts.clusterId()));
-    first.getSeatsList().stream().map(Seat::getClusterId).forEach(named::add);
-    // Once beforehand too, so that a founding which has no chance binds nobody.
-    return explore(named, new TreeSet<>()).then(all -> dryRun ? Async.DONE : bind(blank, all));
-  }
-
-  private Async<Done> bind(Configuration blank, Set<Long> clusters) {
-    long beganNanos = parts.nowNanos();
-    // In one order, so that of two foundings that meet, one gets every consent.
+  Async<Done> bind(Configuration blank, Set<Long> clusters) {
     Async<Done> consents = Async.DONE;
     for (long cluster : clusters.stream().sorted(Comparator.comparing(this::name)).toList()) {
       consents = consents.then(_ -> consent(cluster, blank, WAITS_FOR_A_RIVAL));
     }
-    return consents
+    return consents;
+  }
+
+  /**
+   * Completes if the vote may be asked for. This must come after the ballot's promise, by whose age
+   * the cluster that decides can tell that no consent has lapsed, however long this host stalls.
+   */
+  Async<Done> confirm(Configuration blank, Set<Long> clusters) {
+    return bind(blank, clusters)
         .then(_ -> explore(clusters, new TreeSet<>()))
         .map(
             found -> {
               if (!clusters.containsAll(found)) {
                 throw tryAgain("a cluster has turned up meanwhile");
-              }
-              if (parts.nowNanos() - beganNanos > parts.settings().standing().toNanos() / 2) {
-                throw tryAgain("the clusters took so long that their consent may lapse");
               }
               return Done.DONE;
             });

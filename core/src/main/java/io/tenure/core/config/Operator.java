@@ -23,6 +23,7 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.SurveyReply;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -176,10 +177,21 @@ public final class Operator {
     GroupRelease.requireNoneOlder(base, next, survey);
     GroupRelease.requireAbleToProtect(base, next, survey);
     Configuration grouped = base.toBuilder().setGroup(next.getGroup()).build();
-    return (base.getVersion() == 0
-            ? founding.clearTheWay(grouped, next, request.dryRun())
-            : settled(base, survey).then(_ -> review.get()))
-        .then(settled -> request.dryRun() ? Async.DONE : decide(grouped, next));
+    if (base.getVersion() == 0) {
+      return founding
+          .reach(next)
+          .then(clusters -> request.dryRun() ? Async.DONE : decideFirst(grouped, next, clusters));
+    }
+    return settled(base, survey)
+        .then(_ -> review.get())
+        .then(_ -> request.dryRun() ? Async.DONE : decide(grouped, next, () -> Async.DONE));
+  }
+
+  /** The promise binds the cluster that decides, so it must not come before that cluster's turn. */
+  private Async<Done> decideFirst(Configuration blank, Configuration first, Set<Long> clusters) {
+    return founding
+        .bind(blank, clusters)
+        .then(_ -> decide(blank, first, () -> founding.confirm(blank, clusters)));
   }
 
   private static void requireLatest(@Nullable Long after, Configuration current, Survey survey) {
@@ -258,10 +270,11 @@ public final class Operator {
             });
   }
 
-  private Async<Done> decide(Configuration base, Configuration next) {
+  private Async<Done> decide(
+      Configuration base, Configuration next, Supplier<Async<Done>> lastCheck) {
     PastChange ours = next.getHistoryList().getLast();
     return proposer
-        .propose(base, next)
+        .propose(base, next, lastCheck)
         .then(
             decided -> {
               Async<Done> secured = proposer.secure(decided);

@@ -12,6 +12,7 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.function.Supplier;
 
 /** Runs rounds of Paxos until a version is decided, and hands the decision to gossip. */
 final class Proposer {
@@ -29,14 +30,17 @@ final class Proposer {
   /**
    * Completes with the value's version, or a later one, which may well not be that value. Refused
    * as {@code UNKNOWN} if the value may yet be chosen.
+   *
+   * @param lastCheck must pass in each round, between its promises and its votes for the value
    */
-  Async<Configuration> propose(Configuration base, Configuration value) {
-    return new Attempt(base, value, true).start();
+  Async<Configuration> propose(
+      Configuration base, Configuration value, Supplier<Async<Done>> lastCheck) {
+    return new Attempt(base, value, true, lastCheck).start();
   }
 
   /** The same for a value that some cluster has voted for, and so was vetted when proposed. */
   Async<Configuration> finish(Configuration base, Configuration voted) {
-    return new Attempt(base, voted, false).start();
+    return new Attempt(base, voted, false, () -> Async.DONE).start();
   }
 
   /** Completes once a majority of the configuration's clusters have committed it. */
@@ -64,12 +68,15 @@ final class Proposer {
     private final Configuration base;
     private final Configuration value;
     private final boolean fresh;
+    private final Supplier<Async<Done>> lastCheck;
     private boolean mayBeChosen;
 
-    Attempt(Configuration base, Configuration value, boolean fresh) {
+    Attempt(
+        Configuration base, Configuration value, boolean fresh, Supplier<Async<Done>> lastCheck) {
       this.base = base;
       this.value = value;
       this.fresh = fresh;
+      this.lastCheck = lastCheck;
     }
 
     Async<Configuration> start() {
@@ -80,7 +87,7 @@ final class Proposer {
       if (overtaken()) {
         return Async.of(parts.held().get());
       }
-      var round = new Round(parts, base, number);
+      var round = new Round(parts, base, number, lastCheck);
       return round.run(value, fresh).handle(this::announce, why -> failed(round, rounds, why));
     }
 

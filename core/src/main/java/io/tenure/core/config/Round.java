@@ -17,19 +17,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One ballot of Paxos for the version after a base. */
 final class Round {
   private final Parts parts;
   private final Configuration base;
   private final ConfigBallot ballot;
+  private final Supplier<Async<Done>> lastCheck;
   private final Async<Configuration> chosen = new Async<>();
   private long outbidBy;
   private boolean askedForVotes;
 
-  Round(Parts parts, Configuration base, long number) {
+  Round(Parts parts, Configuration base, long number, Supplier<Async<Done>> lastCheck) {
     this.parts = parts;
     this.base = base;
+    this.lastCheck = lastCheck;
     long attempt = parts.ports().random().nextLong();
     ballot = ConfigBallot.newBuilder().setRound(number).setAttempt(attempt).build();
   }
@@ -102,7 +105,10 @@ final class Round {
             .filter(seat -> seat.getJoinedVersion() == value.getVersion())
             .map(answer)
             .toList();
-    return Async.all(consents).then(all -> majority(joined, answer)).map(enough -> value);
+    return Async.all(consents)
+        .then(all -> majority(joined, answer))
+        .then(enough -> lastCheck.get())
+        .map(passed -> value);
   }
 
   private Async<Configuration> accept(List<Seat> electors, Configuration value) {

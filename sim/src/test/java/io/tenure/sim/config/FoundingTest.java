@@ -5,17 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.config.change.Change;
 import io.tenure.core.port.Address;
+import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters that lead to one another through their seeds never come to be in two groups. */
 class FoundingTest {
+  private SimNetwork.Fault unsent = () -> {};
+
   /** Each cluster names the first as its seed. So b and c lead to each other only through a. */
   @ParameterizedTest
   @ValueSource(strings = {"ab", "ba", "bc", "abc"})
@@ -54,6 +59,79 @@ class FoundingTest {
     rig.world.runFor(ofSeconds(5));
 
     rig.assertRefused("m", found("m"), ErrorCode.UNAVAILABLE, "the hosts [h3] do not answer");
+  }
+
+  /**
+   * Only b leads to a. Its founder stalls just before one of its requests for a consent, a promise
+   * or a vote, and whatever it had last read off its clock was read before that.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void aFounderThatStallsUntilItsConsentsLapseFoundsNothing(long seed) {
+    Predicate<VoteCommand> consent = VoteCommand::hasLearn;
+    for (var step : List.of(consent, VoteCommand::hasPrepare, VoteCommand::hasAccept)) {
+      for (boolean cutFromTheStart : List.of(false, true)) {
+        var rig = new Rig(new World(seed));
+        Machine<Rig.Host> founder = stalledFounder(rig, step);
+        if (cutFromTheStart) {
+          rig.isolate("a");
+        }
+        rig.world.runFor(ofSeconds(30));
+        rig.isolate("a");
+        rig.change("a", found("a"));
+
+        founder.resumeUnaware(ofSeconds(30));
+        unsent.heal();
+        rig.world.runFor(ofSeconds(15));
+        assertThat(rig.hosts("b")).allMatch(b -> b.get().group().configuration().getVersion() == 0);
+
+        rig.world.network().heal();
+        rig.world.runFor(ofSeconds(30));
+        rig.change("a", Rig.add("b"));
+      }
+    }
+  }
+
+  /** A restart makes b keep its own consent for longer than a does. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void oneLapsedConsentIsEnoughToStopTheVote(long seed) {
+    var rig = new Rig(new World(seed));
+    Machine<Rig.Host> founder = stalledFounder(rig, VoteCommand::hasAccept);
+    rig.world.runFor(ofSeconds(12));
+    rig.hosts("b").stream().filter(host -> !host.equals(founder)).forEach(Machine::restart);
+    rig.world.runFor(ofSeconds(13));
+    rig.isolate("a");
+    rig.change("a", found("a"));
+
+    founder.resumeUnaware(ofSeconds(25));
+    unsent.heal();
+    rig.world.runFor(ofSeconds(15));
+
+    assertThat(rig.hosts("b")).allMatch(b -> b.get().group().configuration().getVersion() == 0);
+  }
+
+  private Machine<Rig.Host> stalledFounder(Rig rig, Predicate<VoteCommand> step) {
+    Rig.names("ab").forEach(name -> rig.build(name, 3));
+    rig.world.runFor(ofSeconds(5));
+    Machine<Rig.Host> founder = rig.follower("b");
+    unsent =
+        rig.world
+            .network()
+            .hold(
+                flight -> {
+                  boolean due =
+                      flight.from().equals(founder)
+                          && flight.body() instanceof VoteCommand command
+                          && step.test(command);
+                  if (due) {
+                    founder.pause();
+                  }
+                  return due;
+                });
+    founder.submit(() -> Rig.submit(founder.get().group(), found("b")));
+    rig.world.runUntil(founder::paused);
+    return founder;
   }
 
   private static Change found(String clusters) {
