@@ -1,6 +1,7 @@
 """Puts the client under the conformance suite, by the line protocol of docs/wire.md."""
 
 import asyncio
+import os
 import sys
 
 import client_pb2 as wire
@@ -46,7 +47,7 @@ async def obey(tenure: Tenure, held: dict[str, Owned], words: list[str]) -> str:
 
 async def main(timeout: float, hosts: list[str]) -> None:
     held: dict[str, Owned] = {}
-    async with Tenure(*hosts, timeout=timeout) as tenure:
+    async with Tenure(*hosts, group=os.getenv("ADAPTER_GROUP"), timeout=timeout) as tenure:
         while line := await asyncio.to_thread(sys.stdin.buffer.readline):
             try:
                 answer = "ok " + await obey(tenure, held, line.decode().split())

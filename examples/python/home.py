@@ -1,52 +1,80 @@
 """Which cluster of which group is this client's. Any address may pass to a host of another."""
 
 import asyncio
+import re
 from collections import Counter
 
 import client_pb2 as wire
 
 Origin = tuple[str, str]  # A host's group and cluster.
-NAMELESS = "", ""  # What a host from before release 0.3.1 says of itself.
 
 
 class Home:
     """The cluster that most seeds lead to, and from the first lease on, that one for good."""
 
-    def __init__(self, seeds: list[str]) -> None:
+    def __init__(self, seeds: list[str], group: str | None = None, tls: bool = False) -> None:
+        if group is not None and not re.fullmatch("[0-9a-z]{1,7}", group):
+            raise ValueError(f"{group!r} is not a group's id; `tenure status` shows it")
         self.known = asyncio.Event()
-        self._seeds = set(seeds)
+        self._seeds, self._group = set(seeds), group
+        # With nothing but addresses to go by, a seed that answers alone may be the stranger.
+        self._needs_majority = not group and not tls
         self._votes: dict[str, Origin | None] = {}
         self._pinned: Origin | None = None
-        self._all_named = False
 
     def heard(self, address: str, origin: Origin | None) -> None:
         """A connection has been greeted, or with None has ended before that."""
         if address in self._seeds and not self._pinned:
             self._votes[address] = origin
-            majority = any(2 * count > len(self._seeds) for count in self._tally().values())
-            if majority or len(self._votes) == len(self._seeds):
+            if self._has_majority() or len(self._votes) == len(self._seeds):
                 self.known.set()
 
-    def admits(self, host: Origin) -> bool:
-        if not self._pinned:
-            tally = self._tally()
-            leading = {origin for origin in tally if tally[origin] == max(tally.values())}
-            # Hosts that name no group lose a tie: they may be blank, or yet to be upgraded.
-            named = {origin for origin in leading if origin[0]}
-            return {host} == named if named else not leading or host in leading
-        if host == NAMELESS:
-            return not self._all_named
-        return host[0] == self._pinned[0] and self._pinned[1] in ("", host[1])
+    def objection_to(self, host: Origin) -> str | None:
+        """Why such a host is not to be used."""
+        if not host[1]:
+            return "it runs a release before 0.3.1; upgrade the hosts before their game servers"
+        if not self._is_eligible(host):
+            why = f"this client names group {self._group}, which `tenure status` must show"
+        elif self._pinned:
+            if host == self._pinned:
+                return None
+            why = "this client belongs to another. If that is gone for good, make a new client"
+        elif self._needs_majority and not self._has_majority():
+            why = (
+                "most of the seeds are silent or lead elsewhere."
+                " Start them, or name the group that `tenure status` shows (group=...)"
+            )
+        elif self._leads(host):
+            return None
+        else:
+            why = "at least as many seeds lead elsewhere; name hosts of one cluster"
+        return f"its group and cluster are {host}, but {why}"
 
-    def admits_lease(self, host: Origin, lease: wire.Lease) -> bool:
-        """A lease names its group even if its host is nameless."""
-        group = lease.mint_prefix[1:].partition("-")[0]
-        if self._pinned and group != self._pinned[0]:
-            return False
-        if not self._pinned or not self._pinned[1]:
-            self._pinned = group, host[1]
-        self._all_named |= lease.api_level >= 2 and host != NAMELESS
-        return True
+    def objection_to_lease(self, host: Origin, lease: wire.Lease) -> str | None:
+        """Its host may have been in no group when it was greeted."""
+        giver = lease.mint_prefix[1:].partition("-")[0], host[1]
+        self._pinned = self._pinned or giver
+        return self.objection_to(giver)
+
+    def doubt(self) -> str | None:
+        """Why none of the seeds that answer is used, if that is so."""
+        objections = {seed: self.objection_to(vote) for seed, vote in self._votes.items() if vote}
+        if self._pinned or not objections or not all(objections.values()):
+            return None
+        return "{}: {}".format(*objections.popitem())
+
+    def _is_eligible(self, host: Origin) -> bool:
+        return bool(host[1]) and self._group in (None, host[0])
+
+    def _has_majority(self) -> bool:
+        return any(2 * count > len(self._seeds) for count in self._tally().values())
+
+    def _leads(self, host: Origin) -> bool:
+        tally = self._tally()
+        leading = {origin for origin in tally if tally[origin] == max(tally.values())}
+        # Hosts that name no group lose a tie, as they may be blank hosts of the same cluster.
+        named = {origin for origin in leading if origin[0]}
+        return {host} == named if named else not leading or host in leading
 
     def _tally(self) -> Counter[Origin]:
-        return Counter(vote for vote in self._votes.values() if vote)
+        return Counter(vote for vote in self._votes.values() if vote and self._is_eligible(vote))

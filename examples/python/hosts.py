@@ -20,11 +20,15 @@ class Hosts:
     """Sends a call to its object's primary if that is known. Any other host passes it on."""
 
     def __init__(
-        self, seeds: list[str], tls: ssl.SSLContext | None, notice: Callable[[wire.Tenancy], None]
+        self,
+        seeds: list[str],
+        group: str | None,
+        tls: ssl.SSLContext | None,
+        notice: Callable[[wire.Tenancy], None],
     ) -> None:
         self._seeds, self._tls, self._notice = seeds, tls, notice
-        self._home = Home(seeds)
-        self.trouble = "no answer yet"  # What the last attempt that failed was told.
+        self._home = Home(seeds, group, tls is not None)
+        self._trouble = "no answer yet"  # What the last attempt that failed was told.
         self._links: dict[str, Link] = {}
         # The session's own calls must not queue behind states, so they have their own connections.
         self._session_links: dict[str, Link] = {}
@@ -41,7 +45,7 @@ class Hosts:
         else:
             response = await self._call_for_session(request, seconds, errand)
         failed = response.HasField("failure")
-        self.trouble = response.failure.message if failed else self.trouble
+        self._trouble = response.failure.message if failed else self._trouble
         astray = failed and response.failure.code in (wire.UNKNOWN, wire.UNAVAILABLE)
         if response.failure.code == wire.UNAVAILABLE and not self._routes.hosts:
             # Until there are routes, a name's other addresses are the only other hosts.
@@ -51,6 +55,10 @@ class Hosts:
         if wants_routes and (self._refreshing is None or self._refreshing.done()):
             self._refreshing = asyncio.create_task(self._refresh())
         return response
+
+    def trouble(self) -> str:
+        """Why calls fail. The last may have gone to a silent seed, which says little."""
+        return self._home.doubt() or self._trouble
 
     def close(self) -> None:
         if self._refreshing:

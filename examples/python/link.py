@@ -191,7 +191,7 @@ class Link:
             origin = greeting.origin.group, greeting.origin.cluster
             self._home.heard(self._address, origin)
             await self._home.known.wait()
-            self._require(self._home.admits(origin), origin)
+            self._hang_up_if(self._home.objection_to(origin))
             self._writer = writer
             self._dialled.set()
             while True:
@@ -239,9 +239,9 @@ class Link:
         return wire.Response.FromString(await reader.readexactly(length))
 
     def _deliver(self, response: wire.Response, origin: Origin) -> None:
-        self._require(self._home.admits(origin), origin)
+        self._hang_up_if(self._home.objection_to(origin))
         if response.HasField("lease"):
-            self._require(self._home.admits_lease(origin, response.lease), origin)
+            self._hang_up_if(self._home.objection_to_lease(origin, response.lease))
         answer = self._waiting.get(response.id)
         if answer and not answer.done():
             answer.set_result(response)
@@ -251,9 +251,6 @@ class Link:
             raise ConnectionError(response.failure.message)
 
     @staticmethod
-    def _require(admitted: bool, origin: Origin) -> None:
-        if not admitted:
-            raise ConnectionError(
-                f"its group and cluster are {origin}, which is not known to be this client's."
-                " Name hosts of one cluster, and if that is gone for good, make a new client"
-            )
+    def _hang_up_if(objection: str | None) -> None:
+        if objection:
+            raise ConnectionError(objection)

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import random
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from dataclasses import dataclass, field
 
 import client_pb2 as wire
@@ -43,9 +43,9 @@ async def repeat(
     request: wire.Request,
     name: Name | None,
     seconds: float,
-    needed: Callable[[], bool] = lambda: True,
+    session: "Session | None" = None,
 ) -> wire.Response:
-    """Sends the same request until it has a verdict."""
+    """Sends the same request until it has a verdict, or the session that is given has ended."""
     errand = Errand(time.monotonic() + seconds)
     wait_end = time.monotonic() + request.activate.wait_ms / 1000
     unsure = request.unsure
@@ -54,6 +54,8 @@ async def repeat(
         while not errand.late_success.done():
             sent_at = time.monotonic()
             allowed = min(ATTEMPT_SECONDS, errand.deadline - sent_at)
+            if session and request.WhichOneof("call") in ("activate", "mint"):
+                request.position = session.position
             response = await hosts.call(request, name, allowed, errand)
             if not response.HasField("failure"):
                 return response
@@ -66,10 +68,13 @@ async def repeat(
             unsure |= last.code == wire.UNKNOWN and not request.HasField("read")
             request.unsure = unsure and request.HasField("write")
             delay = last.retry_after_ms / 1000 + random.uniform(backoff / 2, backoff)
+            if session and last.position > request.position:  # The host only wants a later date.
+                session.position, delay = max(session.position, last.position), 0
             # Sent to a busy host at the last moment, a write would end unknown.
             busy = not unsure and last.code == wire.OVERLOADED and request.HasField("write")
             latest = errand.deadline - (min(ATTEMPT_SECONDS, seconds / 3) if busy else 0)
-            if not may_pass(last, unsure) or time.monotonic() + delay > latest or not needed():
+            ended = session and not session.valid()
+            if not may_pass(last, unsure) or time.monotonic() + delay > latest or ended:
                 # A refusal says nothing about an earlier attempt that went unanswered.
                 code = wire.UNKNOWN if unsure else last.code
                 raise TenureError(code, last.message, last, errand.deadline - time.monotonic())
@@ -107,7 +112,7 @@ class Session:
         self._ended = False
         self._standing_end = sent_at
         self._renewal_gap = 0.0
-        self.api_level = 0
+        self.position = 0  # The latest of the cluster's log that it has heard of. It dates claims.
         self._extend(lease, sent_at)
 
     def valid(self) -> bool:
@@ -126,7 +131,7 @@ class Session:
     async def call(self, request: wire.Request, name: Name, spent: float = 0) -> wire.Response:
         """`spent` is how much of the timeout has gone before the request could be made."""
         try:
-            return await repeat(self.hosts, request, name, self.timeout - spent, self.valid)
+            return await repeat(self.hosts, request, name, self.timeout - spent, self)
         except TenureError as error:
             self._heed(error.last)
             raise
@@ -233,6 +238,6 @@ class Session:
         self._extended_from: float = sent_at
         self._lease_end = sent_at + self._ttl
         self._standing_end = max(self._standing_end, sent_at + standing)
-        self.api_level = max(self.api_level, lease.api_level)
+        self.position = max(self.position, lease.position)
         self._standing_classes = set(lease.standing_classes)
         self._renewal_gap = max(self._ttl / 5, min(self._ttl, standing)) / 4

@@ -40,7 +40,7 @@ class Owned:
     async def write_and_release(self, state: bytes) -> None:
         """Saves and lets go in one commit. Ownership ends even if the write fails."""
         async with self._turn:
-            if self._session.api_level >= 1 and not self._unsettled:
+            if not self._unsettled:
                 write = wire.Write(hold=self._hold, version=self.version + 1, state=state)
                 write.release = True
                 await self._part(wire.Request(write=write))
@@ -127,16 +127,20 @@ class Owned:
 
 
 class Tenure:
-    """Use it with `async with`. Name a few hosts of one cluster, by their listen addresses."""
+    """Use it with `async with`. Name a few hosts of one cluster, by their listen addresses.
+
+    Most of them must answer at first, unless there is `tls`, or the id of the `group`.
+    """
 
     def __init__(
         self,
         *hosts: str,
+        group: str | None = None,
         label: str = "game server",
         timeout: float = 15,
         tls: ssl.SSLContext | None = None,
     ) -> None:
-        self._hosts = Hosts(list(hosts), tls, self._notice)
+        self._hosts = Hosts(list(hosts), group, tls, self._notice)
         self._label, self._timeout = label, timeout
         self._opening: asyncio.Task[TenureError | None] | None = None
         self._session: Session | None = None
@@ -224,21 +228,9 @@ class Tenure:
         began = time.monotonic()
         session = await self._live_session()
         number = next(session.requests)
-        mint = wire.Mint(class_name=class_name, session=session.id, request=number)
-        if state is not None and session.api_level >= 1:
-            mint.state = state
+        mint = wire.Mint(class_name=class_name, session=session.id, request=number, state=state)
         name = class_name, f"{session.mint_prefix}{number}"
-        owned = await self._claim(session, name, number, wire.Request(mint=mint), began)
-        if state is not None and owned.version == 0:  # The cluster still has older hosts.
-            try:
-                await owned.write(state)
-            except TenureError as error:
-                with contextlib.suppress(TenureError):
-                    await owned.delete()
-                raise TenureError(
-                    wire.UNKNOWN, f"the first state was not saved ({error})"
-                ) from error
-        return owned
+        return await self._claim(session, name, number, wire.Request(mint=mint), began)
 
     async def prefetch(self, class_name: str, id: str, *, create: bool = False) -> bool:
         """Has the object brought here for a later activation. False if that cannot be done now."""
@@ -246,8 +238,6 @@ class Tenure:
         if session is None or not session.valid():
             if not self._closed:
                 self._reopen()
-            return False
-        if session.api_level < 1:
             return False
         call = wire.Prefetch(class_name=class_name, id=id, session=session.id, create=create)
         response = await session.hint(wire.Request(prefetch=call), (class_name, id))
@@ -294,7 +284,7 @@ class Tenure:
             async with asyncio.timeout(began + self._timeout - time.monotonic()):
                 yield
         except TimeoutError:
-            raise TenureError(wire.UNAVAILABLE, f"{trouble} ({self._hosts.trouble})") from None
+            raise TenureError(wire.UNAVAILABLE, f"{trouble} ({self._hosts.trouble()})") from None
 
     def _reopen(self) -> asyncio.Task[TenureError | None]:
         if self._opening is None or self._opening.done():
@@ -318,7 +308,8 @@ class Tenure:
             lease = (await repeat(self._hosts, request, None, self._timeout)).lease
         except TenureError as error:
             code = wire.UNAVAILABLE if error.code in PASSING else error.code
-            raise TenureError(code, f"no session could be opened ({error})") from error
+            why = self._hosts.trouble()
+            raise TenureError(code, f"no session could be opened ({why})") from error
         return Session(self._hosts, lease, sent_at, self._timeout)
 
     async def _end_session(self) -> None:

@@ -23,7 +23,6 @@ class FakeHost:
         self.routes = wire.Routes()
         self.silent = False
         self.blank = False  # It has yet to join its cluster.
-        self.api_level = 2
         self.slow: dict[str, float] = {}  # Seconds that the answer to each kind of call takes.
         self.expired: set[int] = set()
         self.calls: list[wire.Request] = []  # All but pings.
@@ -67,7 +66,6 @@ class FakeHost:
                 return wire.Response(id=request.id, failure=wire.Failure(code=wire.UNAVAILABLE))
             case "open_session" | "renew":
                 lease = wire.Lease(session=1, ttl_ms=60_000, mint_prefix="~prod-1-")
-                lease.api_level = self.api_level
                 return wire.Response(id=request.id, lease=lease)
             case "write" if request.write.hold.session in self.expired:
                 return wire.Response(id=request.id, failure=wire.Failure(code=wire.SESSION_EXPIRED))
@@ -113,6 +111,31 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             async with Tenure(*self.seeds):
                 pass
         self.assertEqual(self.hosts[0].calls, [])
+
+    async def test_a_stranger_is_not_believed_while_the_other_seeds_are_silent(self) -> None:
+        stranger, *ours = self.hosts
+        stranger.origin.group = "test"
+        for host in ours:
+            host.silent = True
+        tenure = Tenure(*self.seeds, timeout=5)
+        with self.assertRaisesRegex(TenureError, "name the group"):
+            await tenure.activate("c", "p")
+        for host in ours:
+            host.silent = False
+            host.hang_up()
+        async with tenure:
+            self.assertEqual(stranger.calls, [])
+
+    async def test_strangers_do_not_outvote_the_group_that_is_named(self) -> None:
+        for stranger in self.hosts[1:]:
+            stranger.origin.group = "test"
+        async with Tenure(*self.seeds, group="prod"):
+            self.assertEqual(self.hosts[1].calls + self.hosts[2].calls, [])
+
+    async def test_a_host_that_gives_no_origin_is_too_old(self) -> None:
+        self.hosts[0].origin.Clear()
+        with self.assertRaisesRegex(TenureError, "upgrade the hosts"):
+            await Tenure(self.seeds[0], timeout=2).__aenter__()
 
     async def test_no_renewal_goes_to_a_host_that_owes_an_answer(self) -> None:
         async with Tenure(*self.seeds) as tenure:
@@ -299,8 +322,8 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_no_release_overtakes_the_last_save(self) -> None:
         host = self.hosts[0]
-        for host.api_level, unknown in (2, False), (0, False), (2, True):
-            with self.subTest(api_level=host.api_level, unknown=unknown):
+        for unknown in False, True:
+            with self.subTest(unknown=unknown):
                 async with Tenure(host.address) as tenure:
                     owned = await tenure.activate("c", "p")
                     if unknown:

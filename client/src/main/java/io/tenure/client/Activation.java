@@ -25,6 +25,10 @@ final class Activation extends Call {
 
   private long wantedEpoch;
   private long revokedEpoch;
+
+  /** Inquiries of which an attempt may yet reach a host, and be granted there. */
+  private int unsettledInquiries;
+
   private boolean revoked;
   private boolean yielding;
 
@@ -54,8 +58,13 @@ final class Activation extends Call {
       long timeoutNanos = session.context().options().timeout().toNanos();
       asker.waitedUntil(
           session.context().now() - Math.max(0, timeoutNanos - ATTEMPT_TIMEOUT_NANOS));
+      unsettledInquiries++;
       new Inquiry(slot, this, asker).startUnobserved();
     }
+  }
+
+  void noteInquirySettled() {
+    unsettledInquiries--;
   }
 
   void noteWanted(long epoch) {
@@ -75,8 +84,7 @@ final class Activation extends Call {
               .setSession(session.id())
               .setRequest(number);
       ByteString state = claimant.firstState();
-      return Request.newBuilder()
-          .setMint(state != null && session.clusterIsUpgraded() ? mint.setState(state) : mint);
+      return Request.newBuilder().setMint(state != null ? mint.setState(state) : mint);
     }
     Claim claim = claimant.claim();
     return Request.newBuilder()
@@ -150,7 +158,7 @@ final class Activation extends Call {
       return;
     }
     share(verdict.getFailure());
-    if (unknown) {
+    if (unknown || unsettledInquiries > 0) {
       withdraw();
     } else if (wantedEpoch != 0) {
       slot.release(wantedEpoch);

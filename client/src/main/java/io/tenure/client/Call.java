@@ -108,6 +108,9 @@ abstract class Call {
     kind = request.getCallCase();
     request.setUnsure(urgency() == Urgency.UNSURE_WRITE);
     request.setRoutesPosition(context.router().position());
+    if (urgency() == Urgency.CLAIM) {
+      request.setPosition(session.position());
+    }
     // Every third try goes round by another host, in case only the path to the primary is broken.
     Link link = ++attempts % 3 == 0 ? context.router().another() : context.router().primary(name);
     var attempt = new Attempt(link);
@@ -160,7 +163,10 @@ abstract class Call {
     if (last.getCode() == ErrorCode.SESSION_EXPIRED) {
       session.end();
     }
-    if (primaryFailed() && attempt.overtaken()) {
+    if (last.getPosition() > attempt.position) {
+      session.notePosition(last.getPosition());
+      context.ports().after(0, this::repeatWithNewPosition);
+    } else if (primaryFailed() && attempt.overtaken()) {
       context.ports().after(0, this::repeatAtNewPrimary);
     } else if (Failures.passing(last) || rulesMayMend()) {
       backOff(attempt);
@@ -185,6 +191,16 @@ abstract class Call {
   private void repeatAtNewPrimary() {
     attempts = 0;
     repeat();
+  }
+
+  /** The host has asked for this repeat, so it costs none of the budget. */
+  private void repeatWithNewPosition() {
+    if (worthRepeating(0)) {
+      attempts--;
+      attempt();
+    } else {
+      giveUp();
+    }
   }
 
   private void backOff(Attempt failed) {
@@ -228,6 +244,7 @@ abstract class Call {
 
   private final class Attempt implements Link.Routed {
     final long sentAt = context.now();
+    final long position = session.position();
     final @Nullable Link primary = context.router().routed(name);
     private final Link link;
 

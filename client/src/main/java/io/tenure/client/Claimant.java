@@ -194,19 +194,7 @@ final class Claimant implements Callback<Session> {
               "the session ended during the call, which may have created the object; it is still empty"));
       return;
     }
-    if (firstState == null || holding.contents().getVersion() > 0) {
-      callback.done(holding);
-      return;
-    }
-    // The cluster still has older hosts, so the mint was sent without its state.
-    holding.write(
-        firstState,
-        Callback.of(
-            written -> callback.done(holding),
-            failure -> {
-              holding.delete(Callback.of(deleted -> {}, leftBehind -> {}));
-              callback.failed(Failures.afterUnknown(failure));
-            }));
+    callback.done(holding);
   }
 
   @Override

@@ -25,7 +25,7 @@ public final class ClientCore {
 
   /** Starts to open a session, and keeps one open until {@link #close}. */
   public ClientCore(ClientPorts ports, Options options) {
-    var router = new Router(ports, options.hosts(), this::notice);
+    var router = new Router(ports, options, this::notice);
     context =
         new Context(
             ports,
@@ -78,7 +78,7 @@ public final class ClientCore {
     Session session = keeper.current();
     if (!Ids.isUnicode(id)) {
       callback.failed(Failures.of(ErrorCode.INVALID, Ids.NOT_UNICODE));
-    } else if (session == null || !session.clusterIsUpgraded()) {
+    } else if (session == null) {
       callback.done(false);
     } else {
       var call = Prefetch.newBuilder().setClassName(className).setId(id).setCreate(create);

@@ -118,7 +118,7 @@ public final class Holding {
         state,
         releasingOnFailure(callback),
         () -> {
-          if (unsettled == null && session.clusterIsUpgraded()) {
+          if (unsettled == null) {
             var request = Request.newBuilder().setWrite(nextWrite(state).setRelease(true));
             new Parting(request, callback.from(Response::getWritten)).start();
           } else {

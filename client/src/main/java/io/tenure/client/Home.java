@@ -18,26 +18,22 @@ import org.jspecify.annotations.Nullable;
  * <p>The cluster is known by its name, which a rebuilt one keeps.
  */
 final class Home {
-  /** What a host from before release 0.3.1 says of itself. */
-  private static final Origin NAMELESS = Origin.getDefaultInstance();
-
-  /** From this level on, no host of the cluster is nameless. */
-  private static final int NAMED_LEVEL = 2;
-
   private final Set<String> seeds;
+  private final @Nullable String group;
+
+  /** With nothing but addresses to go by, a seed that answers alone may be the stranger. */
+  private final boolean needsMajority;
 
   /** The last word from each seed that has been tried; null if it gave none. */
   private final Map<String, @Nullable Origin> votes = new LinkedHashMap<>();
 
   private final List<Runnable> waiting = new ArrayList<>();
-
-  /** Its cluster is empty for as long as only nameless hosts have given leases. */
   private @Nullable Origin pinned;
 
-  private boolean allNamed;
-
-  Home(List<String> seeds) {
-    this.seeds = Set.copyOf(seeds);
+  Home(Options options, boolean tls) {
+    seeds = Set.copyOf(options.hosts());
+    group = options.group();
+    needsMajority = group == null && !tls;
   }
 
   /** A connection has been greeted, or with null has ended before that. */
@@ -63,47 +59,68 @@ final class Home {
 
   /** Why such a host is not to be used, or null if it may be. */
   @Nullable String objectionTo(Origin host) {
-    Origin ours = pinned;
-    if (ours == null) {
-      List<Origin> leading = leading();
-      if (leading.size() > 1 && !leading.get(0).getGroup().isEmpty()) {
-        return "as many seeds lead to %s as to %s; name hosts of one cluster"
-            .formatted(describe(leading.get(0)), describe(leading.get(1)));
-      }
-      return leading.isEmpty() || leading.contains(host) ? null : stranger(host, leading.get(0));
+    if (!isEligible(host)) {
+      return host.getCluster().isEmpty()
+          ? "it runs a release before 0.3.1; upgrade the hosts before their game servers"
+          : "it is a host of %s, and this client names group %s, which `tenure status` must show"
+              .formatted(describe(host), group);
     }
-    boolean fits =
-        host.equals(NAMELESS)
-            ? !allNamed
-            : host.getGroup().equals(ours.getGroup())
-                && (ours.getCluster().isEmpty() || host.getCluster().equals(ours.getCluster()));
-    return fits ? null : stranger(host, ours);
+    if (pinned != null) {
+      return host.equals(pinned) ? null : stranger(host, pinned);
+    }
+    List<Origin> leading = leading();
+    if (leading.size() > 1 && !leading.get(0).getGroup().isEmpty()) {
+      return "as many seeds lead to %s as to %s; name hosts of one cluster"
+          .formatted(describe(leading.get(0)), describe(leading.get(1)));
+    }
+    if (needsMajority && !hasMajority()) {
+      return ("it is a host of %s, but most of the %d seeds are silent or lead elsewhere. Start"
+              + " them, or name the group that `tenure status` shows (Options.withGroup)")
+          .formatted(describe(host), seeds.size());
+    }
+    return leading.isEmpty() || leading.contains(host) ? null : stranger(host, leading.get(0));
   }
 
-  /** The same for a lease, which names its group even if its host is nameless. */
+  /** The same for a lease, since its host may have been in no group when it was greeted. */
   @Nullable String objectionTo(Origin host, Lease lease) {
     Origin giver = host.toBuilder().setGroup(Ids.groupTagOf(lease.getMintPrefix())).build();
-    Origin ours = pinned;
-    if (ours != null && !giver.getGroup().equals(ours.getGroup())) {
-      return stranger(giver, ours);
-    }
-    if (ours == null || ours.getCluster().isEmpty()) {
+    if (pinned == null) {
       pinned = giver;
     }
-    allNamed |= lease.getApiLevel() >= NAMED_LEVEL && !host.equals(NAMELESS);
-    return null;
+    return giver.equals(pinned) ? null : stranger(giver, pinned);
+  }
+
+  /** Why none of the seeds that answer is used; null if one is, or none answers. */
+  @Nullable String doubt() {
+    String doubt = null;
+    for (var vote : votes.entrySet()) {
+      if (pinned == null && vote.getValue() != null) {
+        String objection = objectionTo(vote.getValue());
+        if (objection == null) {
+          return null;
+        }
+        doubt = vote.getKey() + ": " + objection;
+      }
+    }
+    return doubt;
+  }
+
+  private boolean isEligible(Origin host) {
+    return !host.getCluster().isEmpty() && (group == null || group.equals(host.getGroup()));
   }
 
   private boolean isKnown() {
-    return pinned != null
-        || votes.size() == seeds.size()
-        || tally().values().stream().anyMatch(count -> 2 * count > seeds.size());
+    return pinned != null || votes.size() == seeds.size() || hasMajority();
+  }
+
+  private boolean hasMajority() {
+    return tally().values().stream().anyMatch(count -> 2 * count > seeds.size());
   }
 
   private Map<Origin, Integer> tally() {
     var tally = new LinkedHashMap<Origin, Integer>();
     for (Origin vote : votes.values()) {
-      if (vote != null) {
+      if (vote != null && isEligible(vote)) {
         tally.merge(vote, 1, Integer::sum);
       }
     }
@@ -111,8 +128,8 @@ final class Home {
   }
 
   /**
-   * Those with the most votes. Hosts that name no group lose a tie, as they may be the same
-   * cluster's: still blank, or yet to be upgraded.
+   * Those with the most votes. Hosts that name no group lose a tie, as they may be blank hosts of
+   * the same cluster.
    */
   private List<Origin> leading() {
     Map<Origin, Integer> tally = tally();
@@ -129,12 +146,7 @@ final class Home {
   }
 
   private static String describe(Origin origin) {
-    if (origin.equals(NAMELESS)) {
-      return "a cluster of a release before 0.3.1";
-    }
     String group = origin.getGroup().isEmpty() ? "no group" : "group " + origin.getGroup();
-    return origin.getCluster().isEmpty()
-        ? group
-        : "cluster " + origin.getCluster() + " in " + group;
+    return "cluster " + origin.getCluster() + " in " + group;
   }
 }

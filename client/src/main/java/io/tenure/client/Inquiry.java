@@ -33,6 +33,9 @@ final class Inquiry extends Call {
   /** With no owner the wait ends too, and the asker has its turn. */
   @Override
   void finish(Response verdict) {
+    if (verdict.hasFailure() && !Failures.is(verdict, ErrorCode.UNKNOWN)) {
+      underWay.noteInquirySettled();
+    }
     if (lastFailure().getCode() == ErrorCode.OWNED) {
       slot.turnAway(asker, lastFailure());
     }

@@ -1,24 +1,33 @@
 package io.tenure.client;
 
 import com.google.protobuf.ByteString;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a client reaches its cluster.
  *
  * @param hosts a few hosts of one cluster, as {@code host:port}; the rest are found through them
+ * @param group the id of the group that is meant, as {@code tenure status} shows it. With neither
+ *     this nor TLS, the first session needs an answer from most of the hosts
  * @param label shown to claimants that find this client's objects owned
  * @param timeout how long a call is retried, besides any wait for an owner
  */
-public record Options(List<String> hosts, String label, Duration timeout, Observer observer) {
+public record Options(
+    List<String> hosts, @Nullable String group, String label, Duration timeout, Observer observer) {
   public Options {
     hosts = List.copyOf(hosts);
     if (hosts.isEmpty()) {
       throw new IllegalArgumentException("name at least one host, as host:port");
     }
     hosts.forEach(Options::requireAddress);
+    if (group != null) {
+      Ids.checkGroupTag(group);
+    }
     if (ByteString.copyFromUtf8(label).size() > Limits.LABEL_BYTES) {
       throw new IllegalArgumentException("a label has at most " + Limits.LABEL_BYTES + " bytes");
     }
@@ -28,19 +37,23 @@ public record Options(List<String> hosts, String label, Duration timeout, Observ
   }
 
   public static Options of(List<String> hosts) {
-    return new Options(hosts, "game server", Duration.ofSeconds(15), Observer.NONE);
+    return new Options(hosts, null, "game server", Duration.ofSeconds(15), Observer.NONE);
+  }
+
+  public Options withGroup(String group) {
+    return new Options(hosts, Objects.requireNonNull(group, "group"), label, timeout, observer);
   }
 
   public Options withLabel(String label) {
-    return new Options(hosts, label, timeout, observer);
+    return new Options(hosts, group, label, timeout, observer);
   }
 
   public Options withTimeout(Duration timeout) {
-    return new Options(hosts, label, timeout, observer);
+    return new Options(hosts, group, label, timeout, observer);
   }
 
   public Options withObserver(Observer observer) {
-    return new Options(hosts, label, timeout, observer);
+    return new Options(hosts, group, label, timeout, observer);
   }
 
   private static void requireAddress(String address) {

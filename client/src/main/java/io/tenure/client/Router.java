@@ -53,11 +53,11 @@ final class Router {
   private boolean scouting;
   private long scoutedAt;
 
-  Router(ClientPorts ports, List<String> seeds, Consumer<Response> notices) {
+  Router(ClientPorts ports, Options options, Consumer<Response> notices) {
     this.ports = ports;
-    this.seeds = seeds;
+    seeds = options.hosts();
     this.notices = notices;
-    home = new Home(seeds);
+    home = new Home(options, ports.usesTls());
     known = seeds.stream().map(this::link).toList();
     current = known.get(ports.random().nextInt(known.size()));
     // Their answers decide which cluster is meant.
@@ -127,6 +127,10 @@ final class Router {
     }
   }
 
+  Home home() {
+    return home;
+  }
+
   long position() {
     return position;
   }
@@ -190,9 +194,8 @@ final class Router {
     }
   }
 
-  /** Hosts of an earlier release give no position, and their tables are taken as they come. */
   private void offer(Routes routes) {
-    boolean older = routes.getPosition() != 0 && routes.getPosition() < position;
+    boolean older = routes.getPosition() < position;
     if (routes.getHostsCount() == 0
         || closed
         || (older && ports.nowNanos() - adoptedAt < STALE_ROUTES_NANOS)) {

@@ -22,7 +22,7 @@ final class Session {
   private final Map<ObjectName, Slot> slots = new LinkedHashMap<>();
 
   private long lastRequest;
-  private int apiLevel;
+  private long position;
   private long extendedFrom;
   private volatile long leaseEnd;
   private volatile long standingEnd;
@@ -55,9 +55,13 @@ final class Session {
     return new ObjectName(className, Ids.mint(mintPrefix, request));
   }
 
-  /** Whether every host knows the calls of level 1. Until then the older ones do their work. */
-  boolean clusterIsUpgraded() {
-    return apiLevel >= 1;
+  /** The latest position of the cluster's log that the session has heard of. It dates claims. */
+  long position() {
+    return position;
+  }
+
+  void notePosition(long heard) {
+    position = Math.max(position, heard);
   }
 
   long nextRequest() {
@@ -146,7 +150,7 @@ final class Session {
       standingEnd = newStandingEnd;
     }
     standingClasses = List.copyOf(lease.getStandingClassesList());
-    apiLevel = Math.max(apiLevel, lease.getApiLevel());
+    notePosition(lease.getPosition());
     leaseEnd = newLeaseEnd;
     extendedFrom = sentAt;
     long now = context.leaseNow();

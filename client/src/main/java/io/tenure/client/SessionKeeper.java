@@ -9,6 +9,7 @@ import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.SessionRef;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -193,11 +194,10 @@ final class SessionKeeper {
   /** Fails the waiters that are out of time, or all of them if waiting will not help. */
   private void disappoint(Failure cause) {
     boolean passing = Failures.passing(cause);
+    // The last attempt may have gone to a silent seed, which says little.
+    String why = Objects.requireNonNullElse(context.router().home().doubt(), cause.getMessage());
     Failure failure =
-        passing
-            ? Failures.of(
-                ErrorCode.UNAVAILABLE, "no session could be opened: " + cause.getMessage())
-            : cause;
+        passing ? Failures.of(ErrorCode.UNAVAILABLE, "no session could be opened: " + why) : cause;
     for (Waiter waiter : takeWaiters()) {
       if (passing && waiter.deadline() - context.now() > 0) {
         waiters.add(waiter);

@@ -13,7 +13,7 @@ import javax.net.ssl.SSLContext;
  * A game server's link to its cluster. One is enough for a process, and any thread may use it.
  *
  * <pre>{@code
- * try (var tenure = Tenure.connect("eu-1:7400", "eu-2:7400");
+ * try (var tenure = Tenure.connect("eu-1:7400", "eu-2:7400", "eu-3:7400");
  *     var inventory = tenure.activate("inventory", playerId)) {
  *   inventory.write(addItem(inventory.state(), sword));
  * }
@@ -33,7 +33,10 @@ public final class Tenure implements AutoCloseable {
     loop.onCrash(this::crashed);
   }
 
-  /** Returns once a session is open. The hosts, as {@code host:port}, are any of one cluster. */
+  /**
+   * Returns once a session is open. The hosts, as {@code host:port}, are any of one cluster, and
+   * most of them must answer; see {@link Options#group}.
+   */
   public static Tenure connect(String... hosts) {
     return connect(Options.of(List.of(hosts)));
   }

@@ -16,7 +16,6 @@ class LettingGoTest {
 
   @Test
   void aReleaseEndsOnlyAfterTheLastSaveBeforeIt() {
-    rig.upgrade();
     Holding holding = rig.hold("p", 1);
     holding.writeAndRelease(ByteString.copyFromUtf8("last"), new Rig.Result<>());
     var released = new Rig.Result<Empty>();

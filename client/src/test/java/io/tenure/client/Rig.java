@@ -30,6 +30,8 @@ import java.util.random.RandomGenerator;
 
 /** A client on a hand-wound clock. Its hosts keep sessions by themselves; tests answer the rest. */
 final class Rig implements ClientPorts {
+  static final Origin OURS = Origin.newBuilder().setGroup("prod").setCluster("eu").build();
+
   /** A request that has reached a host. */
   record Sent(String host, Request request, Connection.Listener client) {
     void answer(Response.Builder response) {
@@ -84,13 +86,14 @@ final class Rig implements ClientPorts {
   final List<String> watched = new ArrayList<>();
   final Set<String> silent = new HashSet<>();
 
-  /** What each host says of itself. One that is not listed is of an earlier release. */
+  /** What each host says of itself. One that is not listed is {@link #OURS}. */
   final Map<String, Origin> origins = new HashMap<>();
 
   /** The hosts that have been sent anything but pings. */
   final Set<String> called = new HashSet<>();
 
-  final Lease.Builder lease = Lease.newBuilder().setTtlMs(10_000).setStandingMs(20_000);
+  final Lease.Builder lease =
+      Lease.newBuilder().setTtlMs(10_000).setStandingMs(20_000).setMintPrefix("~prod-1-");
   final Routes.Builder routes = Routes.newBuilder().addHosts("a:1").addHosts("b:1");
   final ClientCore client;
   boolean renewing = true;
@@ -106,6 +109,7 @@ final class Rig implements ClientPorts {
   int blankConnections;
 
   long sleptNanos;
+  boolean tls;
 
   /** How long it takes to open or close a session. */
   long sessionCommitMillis;
@@ -140,6 +144,11 @@ final class Rig implements ClientPorts {
   @Override
   public long sleptNanos() {
     return sleptNanos;
+  }
+
+  @Override
+  public boolean usesTls() {
+    return tls;
   }
 
   @Override
@@ -220,12 +229,6 @@ final class Rig implements ClientPorts {
   /** Part of a large answer comes on each connection that has a request to answer. */
   void trickle() {
     unanswered.forEach(sent -> sent.client().receiving());
-  }
-
-  /** The last host is upgraded, and a renewal tells of it. */
-  void upgrade() {
-    lease.setApiLevel(1);
-    pass(2_500);
   }
 
   /** The clock moves, and nothing runs. */
@@ -309,7 +312,7 @@ final class Rig implements ClientPorts {
           sent.answer(
               Response.newBuilder()
                   .setDone(Empty.getDefaultInstance())
-                  .setOrigin(origins.getOrDefault(sent.host(), Origin.getDefaultInstance())));
+                  .setOrigin(origins.getOrDefault(sent.host(), OURS)));
       default -> {
         if (sent.request().hasRenew() && renewing) {
           sent.answer(Response.newBuilder().setLease(lease));

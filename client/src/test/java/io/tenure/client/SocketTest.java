@@ -309,13 +309,14 @@ class SocketTest {
       }
       var response = Response.newBuilder().setId(request.getId());
       switch (request.getCallCase()) {
-        case OPEN_SESSION, RENEW -> response.setLease(Lease.newBuilder().setTtlMs(600_000));
+        case OPEN_SESSION, RENEW ->
+            response.setLease(Lease.newBuilder().setTtlMs(600_000).setMintPrefix("~prod-1-"));
         case ACTIVATE ->
             response.setGrant(
                 Grant.newBuilder().setEpoch(1).setState(request.getActivate().getIdBytes()));
         case READ -> response.setContents(Contents.newBuilder().setState(saved));
         case WRITE -> saved = request.getWrite().getState();
-        default -> response.setDone(Empty.getDefaultInstance());
+        default -> response.setDone(Empty.getDefaultInstance()).setOrigin(Rig.OURS);
       }
       byte[] bytes = response.build().toByteArray();
       out.writeInt(bytes.length);

@@ -1,19 +1,21 @@
 package io.tenure.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Origin;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Addresses that lead to a host of another group or cluster. */
 class StrangerTest {
-  private static final Origin OURS = origin("prod", "eu");
+  private static final Origin OURS = Rig.OURS;
   private static final Origin OTHER_GROUP = origin("test", "eu");
   private static final Origin OTHER_CLUSTER = origin("prod", "us");
+  private static final Options THREE_SEEDS = Options.of(List.of("a:1", "b:1", "c:1"));
 
   @Test
   void aStrangerThatTakesOverAnAddressIsSentNoCall() {
@@ -64,38 +66,75 @@ class StrangerTest {
   }
 
   @Test
-  void oneSeedWillDoIfTheOthersAreSilent() {
-    var rig =
-        new Rig(
-            Options.of(List.of("a:1", "b:1", "c:1")),
-            before -> before.silent.addAll(List.of("b:1", "c:1")));
+  void aStrangerIsNotBelievedWhileTheOtherSeedsAreSilent() {
+    var rig = new Rig(THREE_SEEDS, onlyAnswer(OTHER_GROUP));
+    assertThat(whyNoSession(rig)).contains("a:1", "group test", "withGroup");
+    assertThat(rig.called).isEmpty();
+
+    rig.silent.clear();
+    rig.pass(20_000);
+    assertThat(rig.client.hasSession()).isTrue();
+    assertThat(rig.called).doesNotContain("a:1");
+  }
+
+  @Test
+  void oneSeedWillDoForAClientThatNamesItsGroup() {
+    var rig = new Rig(THREE_SEEDS.withGroup("prod"), onlyAnswer(OURS));
     rig.pass(2_000);
     assertThat(rig.client.hasSession()).isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "stranger-believed-at-first: nothing that a new client knows tells the two apart",
-      withExceptions = AssertionError.class)
-  void butNotIfItIsAStranger() {
-    var rig =
-        new Rig(
-            Options.of(List.of("a:1", "b:1", "c:1")),
-            before -> {
-              before.lease.setMintPrefix("~test-1-").setApiLevel(2);
-              before.origins.putAll(Map.of("a:1", OTHER_GROUP, "b:1", OURS, "c:1", OURS));
-              before.silent.addAll(List.of("b:1", "c:1"));
-            });
+  void orThatHasTls() {
+    var rig = new Rig(THREE_SEEDS, onlyAnswer(OURS).andThen(before -> before.tls = true));
     rig.pass(2_000);
-    assertThat(rig.client.hasSession()).isFalse();
+    assertThat(rig.client.hasSession()).isTrue();
   }
 
   @Test
-  void amongHostsOfAnEarlierReleaseAnotherGroupsLeaseIsRefused() {
-    var rig = new Rig(Options.of(List.of("a:1")), before -> before.lease.setMintPrefix("~prod-1-"));
-    rig.lease.setMintPrefix("~test-1-");
-    rig.pass(30_000);
-    assertThat(rig.client.hasSession()).isFalse();
+  void strangersDoNotOutvoteTheGroupThatIsNamed() {
+    var rig =
+        new Rig(
+            THREE_SEEDS.withGroup("prod"),
+            before -> before.origins.putAll(Map.of("a:1", OTHER_GROUP, "c:1", OTHER_GROUP)));
+    rig.pass(2_000);
+    assertThat(rig.client.hasSession()).isTrue();
+    assertThat(rig.called).containsExactly("b:1");
+  }
+
+  @Test
+  void norIsOneBelievedAsTheOnlySeed() {
+    var rig = new Rig(Options.of(List.of("a:1")).withGroup("prod"), onlyAnswer(OTHER_GROUP));
+    assertThat(whyNoSession(rig)).contains("group test", "names group prod");
+    assertThat(rig.called).isEmpty();
+  }
+
+  @Test
+  void aHostThatGivesNoOriginIsTooOld() {
+    Rig rig = start(Origin.getDefaultInstance());
+    assertThat(whyNoSession(rig)).contains("upgrade the hosts");
+    assertThat(rig.called).isEmpty();
+  }
+
+  @Test
+  void whatCannotBeAGroupsIdIsRefused() {
+    for (String id : List.of("", "Prod", "~prod", "production")) {
+      assertThatIllegalArgumentException().isThrownBy(() -> THREE_SEEDS.withGroup(id));
+    }
+  }
+
+  private static Consumer<Rig> onlyAnswer(Origin first) {
+    return rig -> {
+      rig.origins.put("a:1", first);
+      rig.silent.addAll(List.of("b:1", "c:1"));
+    };
+  }
+
+  private static String whyNoSession(Rig rig) {
+    var why = new StringBuilder();
+    rig.client.awaitSession(Callback.of(session -> {}, no -> why.append(no.getMessage())));
+    rig.pass(20_000);
+    return why.toString();
   }
 
   private static Rig start(Origin... hosts) {
@@ -103,7 +142,6 @@ class StrangerTest {
     return new Rig(
         Options.of(seeds),
         rig -> {
-          rig.lease.setMintPrefix("~prod-1-").setApiLevel(2);
           for (int at = 0; at < hosts.length; at++) {
             rig.origins.put(seeds.get(at), hosts[at]);
           }

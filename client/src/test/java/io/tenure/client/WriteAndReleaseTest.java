@@ -14,7 +14,6 @@ class WriteAndReleaseTest {
 
   @Test
   void ownershipEndsBeforeTheOneCallIsSent() {
-    rig.upgrade();
     Holding holding = rig.hold("p", 1);
     var result = writeAndRelease(holding);
     assertThat(holding.isOwned()).isFalse();
@@ -28,7 +27,6 @@ class WriteAndReleaseTest {
 
   @Test
   void aRepeatThatFindsALaterEpochIsUnknown() {
-    rig.upgrade();
     var result = writeAndRelease(rig.hold("p", 1));
     rig.next(WRITE).refuse(ErrorCode.UNKNOWN);
     rig.next(WRITE).refuse(ErrorCode.STALE_EPOCH);
@@ -37,7 +35,6 @@ class WriteAndReleaseTest {
 
   @Test
   void aRefusedWriteIsStillFollowedByARelease() {
-    rig.upgrade();
     var result = writeAndRelease(rig.hold("p", 1));
     rig.next(WRITE).refuse(ErrorCode.RULES_UNMET);
     assertThat(result.code).isEqualTo(ErrorCode.RULES_UNMET);
@@ -45,19 +42,7 @@ class WriteAndReleaseTest {
   }
 
   @Test
-  void aClusterWithOlderHostsIsSentTwoCalls() {
-    var result = writeAndRelease(rig.hold("p", 1));
-    Rig.Sent sent = rig.next(WRITE);
-    assertThat(sent.request().getWrite().getRelease()).isFalse();
-    sent.succeed();
-    assertThat(result.value).isNull();
-    rig.next(RELEASE).succeed();
-    assertThat(result.value.getVersion()).isEqualTo(1);
-  }
-
-  @Test
   void aReleaseQueuedBehindItSendsNothing() {
-    rig.upgrade();
     Holding holding = rig.hold("p", 1);
     rig.write(holding, "first");
     writeAndRelease(holding);

@@ -8,6 +8,7 @@ import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Lease;
+import io.tenure.protocol.wire.Origin;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
@@ -194,7 +195,8 @@ final class FakeCluster implements AutoCloseable {
         activate(call.getClassName(), call.getId(), call.getSession(), call.getCreate(), reply);
       }
       case WRITE, RELEASE, DELETE -> reply.accept(use(request));
-      default -> reply.accept(done());
+      default ->
+          reply.accept(done().setOrigin(Origin.newBuilder().setGroup("prod").setCluster("eu")));
     }
   }
 
@@ -266,12 +268,11 @@ final class FakeCluster implements AutoCloseable {
             Lease.newBuilder()
                 .setSession(session)
                 .setMintPrefix(mintPrefix(session))
-                .setApiLevel(1)
                 .setTtlMs(600_000));
   }
 
   private static String mintPrefix(long session) {
-    return "~" + session + "-";
+    return "~prod-" + session + "-";
   }
 
   private static Response.Builder done() {

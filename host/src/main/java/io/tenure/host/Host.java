@@ -213,7 +213,7 @@ public final class Host implements AutoCloseable {
 
     Gateway gateway = inLab.apply(Monitor.watch(node, guard, router, loop, counters::snapshot));
     new SessionRoutes().addTo(router, gateway, new Origins(node.group()));
-    new ObjectRoutes().addTo(router, gateway, node.controller());
+    new ObjectRoutes().addTo(router, gateway);
     ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));
     HttpAddresses.serve(node, router, advertisedHttpUrl());
     router.get("/v1/counters", Role.OPERATOR, _ -> Async.of(counters.snapshot()));

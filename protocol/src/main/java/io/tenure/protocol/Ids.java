@@ -13,8 +13,9 @@ public final class Ids {
       "an object's id must be whole Unicode text, and this one has half of a surrogate pair";
 
   private static final int POSITION_BITS = 40;
+  private static final String GROUP_TAG = "[0-9a-z]{1,7}";
   private static final Pattern MINTED =
-      Pattern.compile("~([0-9a-z]{1,7})-([1-9][0-9]{0,18})-(0|[1-9][0-9]{0,19})");
+      Pattern.compile("~(" + GROUP_TAG + ")-([1-9][0-9]{0,18})-(0|[1-9][0-9]{0,19})");
 
   /** The activation that a minted id derives from. */
   public record Minted(long session, long request) {}
@@ -100,7 +101,16 @@ public final class Ids {
     }
   }
 
-  /** How clients know a group. */
+  /** Throws, in words for whoever typed it, unless this has the form of a {@link #groupTag}. */
+  public static void checkGroupTag(String tag) {
+    if (!tag.matches(GROUP_TAG)) {
+      throw new IllegalArgumentException(
+          "'%s' is not a group's id, which is up to 7 digits and small letters; `tenure status` shows it"
+              .formatted(tag));
+    }
+  }
+
+  /** The group's id, as clients and operators know it. */
   public static String groupTag(long group) {
     return Integer.toUnsignedString((int) group, Character.MAX_RADIX);
   }

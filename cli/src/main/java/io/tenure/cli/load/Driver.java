@@ -184,7 +184,8 @@ final class Driver implements AutoCloseable {
         .filter(region -> !region.hosts().isEmpty())
         .map(
             region ->
-                Options.of(region.hosts())
+                region
+                    .options()
                     .withLabel("load " + stripe.number())
                     .withObserver(observers.apply(region.name())))
         .toList();

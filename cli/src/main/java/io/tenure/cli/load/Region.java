@@ -1,15 +1,19 @@
 package io.tenure.cli.load;
 
+import io.tenure.client.Options;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster and the objects that start there.
  *
  * @param share its part of the traffic and of the objects
  * @param hosts where its clients connect; empty if unknown
+ * @param group the id of their group, if known
  * @param driven whether this process offers its traffic
  */
-record Region(String name, double share, List<String> hosts, boolean driven) {
+record Region(
+    String name, double share, List<String> hosts, @Nullable String group, boolean driven) {
   /** Only travellers roam, so that the rest stay local however long the run. */
   private static final double TRAVELLER_SHARE = 0.1;
 
@@ -25,6 +29,11 @@ record Region(String name, double share, List<String> hosts, boolean driven) {
     Pool(String letter) {
       this.letter = letter;
     }
+  }
+
+  Options options() {
+    Options options = Options.of(hosts);
+    return group == null ? options : options.withGroup(group);
   }
 
   String id(Pool pool, int index) {

@@ -15,11 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Works out the clusters of a run, their shares, and where their hosts are. */
 final class Regions {
   /** A group as found from a lab or a host. */
-  record Found(List<String> joined, Map<String, List<String>> hosts) {}
+  record Found(@Nullable String group, List<String> joined, Map<String, List<String>> hosts) {}
 
   private Regions() {}
 
@@ -35,15 +36,20 @@ final class Regions {
             .orElseThrow(
                 () ->
                     CommandFailure.refused("no host runs in " + folder + "; use `tenure lab up`"));
-    return new Found(joined(running.client()), hosts);
+    return new Found(status(running.client()).group(), joined(running.client()), hosts);
   }
 
   static Found through(HostClient host) {
     var hosts = new LinkedHashMap<String, List<String>>();
-    for (Status.Cluster cluster : host.get("/v1/status", Status.class).clusters()) {
+    Status status = status(host);
+    for (Status.Cluster cluster : status.clusters()) {
       hosts.put(cluster.name(), cluster.hosts().stream().map(Member::address).toList());
     }
-    return new Found(joined(host), hosts);
+    return new Found(status.group(), joined(host), hosts);
+  }
+
+  private static Status status(HostClient host) {
+    return host.get("/v1/status", Status.class);
   }
 
   private static List<String> joined(HostClient host) {
@@ -58,7 +64,7 @@ final class Regions {
             && listed.entrySet().stream()
                 .allMatch(
                     entry -> entry.getValue().hosts() != null || !drives(driven, entry.getKey()));
-    Found found = complete ? new Found(List.of(), Map.of()) : finder.get();
+    Found found = complete ? new Found(null, List.of(), Map.of()) : finder.get();
     if (listed.isEmpty()) {
       found.joined().forEach(name -> listed.put(name, new Workload.Cluster(null, null)));
     }
@@ -84,6 +90,7 @@ final class Regions {
                     name,
                     weights.getOrDefault(name, 0.0) / total,
                     hosts(name, cluster, found, drives(driven, name)),
+                    found.group(),
                     drives(driven, name))));
     return regions;
   }

@@ -46,8 +46,10 @@ final class StatusText {
     if (status.version() == 0) {
       return status.host() + " has no configuration yet; see `tenure config inject --help`";
     }
-    return "Configuration %d, %s (asked at %s)"
-        .formatted(status.version(), status.settled() ? "settled" : "pending", status.host());
+    String ofGroup = status.group() == null ? "" : " of group " + status.group();
+    return "Configuration %d%s, %s (asked at %s)"
+        .formatted(
+            status.version(), ofGroup, status.settled() ? "settled" : "pending", status.host());
   }
 
   private static String overview(List<Status.Cluster> clusters) {

@@ -1,7 +1,6 @@
 package io.tenure.cli.conformance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The client under test, as a process that answers each line with a line. */
 final class Candidate implements AutoCloseable {
@@ -21,10 +21,17 @@ final class Candidate implements AutoCloseable {
   private final BufferedReader answers;
 
   Candidate(List<String> command, List<String> hosts) throws IOException {
+    this(command, hosts, Map.of());
+  }
+
+  Candidate(List<String> command, List<String> hosts, Map<String, String> environment)
+      throws IOException {
     var words = new ArrayList<>(command);
     words.add(Long.toString(TIMEOUT.toSeconds()));
     words.addAll(hosts);
-    process = new ProcessBuilder(words).redirectError(Redirect.INHERIT).start();
+    var builder = new ProcessBuilder(words).redirectError(Redirect.INHERIT);
+    builder.environment().putAll(environment);
+    process = builder.start();
     commands = new PrintWriter(process.outputWriter(UTF_8), true);
     answers = process.inputReader(UTF_8);
   }
@@ -38,10 +45,10 @@ final class Candidate implements AutoCloseable {
     }
   }
 
-  /** At the end of its input a client closes its session and exits. */
-  void quit() {
+  /** At the end of its input a client closes its session and exits. Gives its status. */
+  int quit() {
     commands.close();
-    assertThat(process.onExit().join().exitValue()).isZero();
+    return process.onExit().join().exitValue();
   }
 
   @Override

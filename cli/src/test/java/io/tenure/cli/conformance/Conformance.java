@@ -9,7 +9,7 @@ import io.tenure.cli.lab.LabHost;
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
-import io.tenure.protocol.Requests;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -20,7 +20,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -121,25 +123,41 @@ abstract class Conformance {
   }
 
   @Test
-  void sendsNothingNewToAClusterWithOlderHosts() throws IOException {
-    var levels = new CopyOnWriteArrayList<Integer>();
-    client.close();
+  void datesEachClaimWithTheHighestPositionThatItHasHad() {
+    long later = 1L << 50;
+    var dates = new CopyOnWriteArrayList<Long>();
     tap.filter(
         call -> {
-          levels.add(Requests.apiLevel(call.request()));
-          var answer = call.response().toBuilder();
-          if (answer.hasLease()) {
-            answer.getLeaseBuilder().clearApiLevel();
+          if (call.response().hasGrant()) {
+            dates.add(call.request().getPosition());
+            if (dates.size() == 1) {
+              var tooOld = Failure.newBuilder().setCode(ErrorCode.UNAVAILABLE).setPosition(later);
+              return call.response().toBuilder().setFailure(tooOld).build();
+            }
           }
-          return answer.build();
+          return call.response();
         });
-    client = new Candidate(command, tap.addresses());
     create();
-    assertThat(client.ask("write-and-release", id, "sword")).isEqualTo("ok 1");
-    assertThat(rival.activate("inventory", id).state()).asString(UTF_8).isEqualTo("sword");
-    assertThat(client.ask("prefetch inventory", id)).isEqualTo("ok false");
-    assertMintsWithAState();
-    assertThat(levels).containsOnly(0);
+    assertThat(client.ask("mint inventory")).startsWith("ok");
+    assertThat(dates.getFirst()).isStrictlyBetween(0L, later);
+    assertThat(dates.subList(1, dates.size())).containsOnly(later);
+  }
+
+  @Test
+  void believesASeedThatAnswersAloneOnlyIfItIsOfTheGroupNamed() throws IOException {
+    String group = Ids.groupTagOf(client.ask("mint inventory").substring("ok ".length()));
+    try (var dead = new Tap(hosts().subList(1, 3))) {
+      dead.filter(
+          _ -> {
+            throw new IOException("down");
+          });
+      var seeds = new ArrayList<>(dead.addresses());
+      seeds.add(tap.addresses().getFirst());
+      assertThat(new Candidate(command, seeds).quit()).isNotZero();
+      assertThat(new Candidate(command, seeds, Map.of("ADAPTER_GROUP", "other")).quit())
+          .isNotZero();
+      assertThat(new Candidate(command, seeds, Map.of("ADAPTER_GROUP", group)).quit()).isZero();
+    }
   }
 
   @Test
@@ -147,7 +165,9 @@ abstract class Conformance {
     assertThat(client.ask("prefetch inventory", id)).isEqualTo("ok true");
     assertThat(activate("fail")).isEqualTo("error NOT_FOUND");
     assertThat(client.ask("prefetch nonesuch", id)).isEqualTo("error INVALID");
-    assertMintsWithAState();
+    String minted = client.ask("mint inventory coins").substring("ok ".length());
+    assertThat(client.ask("read", minted)).isEqualTo("ok coins");
+    assertThat(client.ask("write", minted, "more")).isEqualTo("ok 2");
   }
 
   @Test
@@ -171,7 +191,7 @@ abstract class Conformance {
   @Test
   void closesItsSessionWhenItQuits() {
     create();
-    client.quit();
+    assertThat(client.quit()).isZero();
     assertThat(rival.activate("inventory", id).created()).isFalse();
   }
 
@@ -442,12 +462,6 @@ abstract class Conformance {
     }
   }
 
-  private void assertMintsWithAState() {
-    String minted = client.ask("mint inventory coins").substring("ok ".length());
-    assertThat(client.ask("read", minted)).isEqualTo("ok coins");
-    assertThat(client.ask("write", minted, "more")).isEqualTo("ok 2");
-  }
-
   private List<String> hosts() {
     return lab.hosts().stream().map(LabHost::address).toList();
   }
@@ -469,12 +483,13 @@ abstract class Conformance {
     tap.filter(
         call -> {
           if (answers.test(call.response())) {
-            // These three describe the attempt, and not the call.
+            // These describe the attempt, and not the call.
             attempts.add(
                 call.request().toBuilder()
                     .clearId()
                     .clearTimeoutMs()
                     .clearRoutesPosition()
+                    .clearPosition()
                     .build());
             if (attempts.size() == 1) {
               throw new IOException("lost");

@@ -33,8 +33,9 @@ public final class JavaAdapter {
   public static void main(String[] args) {
     var timeout = Duration.ofSeconds(Long.parseLong(args[0]));
     var options = Options.of(List.of(args).subList(1, args.length)).withTimeout(timeout);
+    String group = System.getenv("ADAPTER_GROUP");
     var out = new PrintStream(System.out, true, UTF_8);
-    try (var tenure = Tenure.connect(options)) {
+    try (var tenure = Tenure.connect(group == null ? options : options.withGroup(group))) {
       var adapter = new JavaAdapter(tenure);
       new BufferedReader(new InputStreamReader(System.in, UTF_8))
           .lines()

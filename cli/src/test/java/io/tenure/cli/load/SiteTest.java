@@ -59,7 +59,7 @@ class SiteTest {
     var site =
         new Site(
             loop,
-            new Region("use", 1, hosts, true),
+            new Region("use", 1, hosts, null, true),
             new Stripe(0, 1),
             new Draws(workload, loop.random()),
             new Servers(loop, List.of(Options.of(hosts).withTimeout(Duration.ofSeconds(1)))));

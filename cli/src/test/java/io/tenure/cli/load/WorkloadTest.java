@@ -52,7 +52,7 @@ class WorkloadTest {
     Map<String, List<String>> hosts =
         names.stream().collect(Collectors.toMap(Function.identity(), _ -> List.of("h:1")));
     List<Region> regions =
-        Regions.of(Workload.standard(), List.of("c1"), () -> new Regions.Found(names, hosts));
+        Regions.of(Workload.standard(), List.of("c1"), () -> new Regions.Found(null, names, hosts));
     assertThat(regions.getFirst().share()).isCloseTo(0.18, within(0.01));
     assertThat(regions.getLast().share()).isCloseTo(0.02, within(0.002));
     assertThat(regions).filteredOn(Region::driven).containsExactly(regions.get(1));

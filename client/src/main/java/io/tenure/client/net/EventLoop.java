@@ -130,6 +130,11 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
     return connection;
   }
 
+  @Override
+  public boolean usesTls() {
+    return tls != null;
+  }
+
   /**
    * A name is looked up on another thread, since that may block for seconds. The answer comes on
    * this one.

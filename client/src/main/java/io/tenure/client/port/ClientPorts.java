@@ -19,6 +19,11 @@ public interface ClientPorts {
 
   void after(long delayNanos, Runnable task);
 
+  /** Whether a connection reaches only hosts that the client's own authority has certified. */
+  default boolean usesTls() {
+    return false;
+  }
+
   /** Returns at once; requests sent before the host accepts are held until it does. */
   Connection connect(String address, Connection.Listener listener);
 }

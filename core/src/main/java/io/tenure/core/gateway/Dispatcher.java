@@ -1,6 +1,7 @@
 package io.tenure.core.gateway;
 
 import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
@@ -103,8 +104,11 @@ final class Dispatcher implements Gateway {
         origins.requireOwn(request.getRenew().getSession());
         yield sessions.renew(request.getRenew().getSession(), principal).map(this::leased);
       }
-      case CLOSE_SESSION ->
-          sessions.close(request.getCloseSession().getSession(), principal).map(ObjectCalls::done);
+      case CLOSE_SESSION -> {
+        long session = request.getCloseSession().getSession();
+        origins.requireOwn(session);
+        yield sessions.close(session, principal).map(ObjectCalls::done);
+      }
       case ROUTES ->
           Async.of(Response.newBuilder().setRoutes(routes.ask(caller, request.getWatchRoutes())));
       case CALL_NOT_SET -> Async.of(ObjectCalls.done(Done.DONE).setOrigin(origins.own()));
@@ -175,10 +179,13 @@ final class Dispatcher implements Gateway {
   }
 
   private Response.Builder leased(Lease lease) {
+    // The client sends it back, and over HTTP a host of 0.3.1 refuses a key that it does not know.
+    long position = controller.clusterRuns(Release.V0_4) ? controller.position() : 0;
     return Response.newBuilder()
         .setLease(
             lease.toBuilder()
                 .setApiLevel(apiLevel.current())
+                .setPosition(position)
                 .setMintPrefix(configView.mintPrefix(lease.getSession())));
   }
 }

@@ -3,6 +3,8 @@ package io.tenure.core.gateway;
 import io.tenure.core.controller.Countersigns;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Prefetches;
+import io.tenure.core.ownership.Claimant;
+import io.tenure.core.ownership.EndedActivations;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Mints;
 import io.tenure.core.ownership.OwnerCalls;
@@ -30,6 +32,7 @@ record ObjectCalls(
     OlderSessions olderSessions,
     Owners owners,
     Grants grants,
+    EndedActivations endedActivations,
     Mints mints,
     Activations activations,
     Prefetches prefetches,
@@ -52,8 +55,7 @@ record ObjectCalls(
       return olderSessions.refuseClaim(session.id());
     }
     return switch (request.getCallCase()) {
-      case ACTIVATE -> granted(activate(served, request.getActivate()), objectClass, session);
-      case MINT -> granted(mint(served, request.getMint(), target), objectClass, session);
+      case ACTIVATE, MINT -> granted(claim(served, request, target), objectClass, session);
       case RESERVE ->
           mints.reserve(served, target.id(), request.getReserve()).map(ObjectCalls::done);
       case PREFETCH -> {
@@ -88,10 +90,21 @@ record ObjectCalls(
         || request.hasPrefetch();
   }
 
-  private Async<Grant.Builder> activate(ServedShard served, Activate call) {
+  private Async<Grant.Builder> claim(ServedShard served, Request request, Target target) {
+    Activate call = request.getActivate();
     if (call.getWithdraw()) {
       return grants.withdraw(served, call);
     }
+    long number = request.hasMint() ? request.getMint().getRequest() : call.getRequest();
+    return endedActivations.ifRecent(
+        served,
+        target.id(),
+        new Claimant(target.session(), number),
+        request.getPosition(),
+        () -> request.hasMint() ? mint(served, request.getMint(), target) : activate(served, call));
+  }
+
+  private Async<Grant.Builder> activate(ServedShard served, Activate call) {
     grants.requireOpen(served, call);
     int waitMs = Target.waitMs(call);
     return activations.activate(

@@ -40,6 +40,7 @@ import io.tenure.core.move.Survey;
 import io.tenure.core.move.Travellers;
 import io.tenure.core.move.Verification;
 import io.tenure.core.ownership.Announcements;
+import io.tenure.core.ownership.EndedActivations;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Mints;
 import io.tenure.core.ownership.OwnerCalls;
@@ -100,7 +101,8 @@ public final class ObjectService {
     var announcements = new Announcements(ports.scheduler());
     var waiters = new Waiters(ports.scheduler());
     var callers = new ClosableSessions(sessions, group, controller);
-    var grants = new Grants(configView, callers, records, owners);
+    var endedActivations = new EndedActivations(ports.probe(), controller, shards, map);
+    var grants = new Grants(configView, callers, records, owners, endedActivations);
     var ownerCalls = new OwnerCalls(configView, callers, records, waiters);
 
     directory = new Directory(ports, configView, rpc);
@@ -188,6 +190,7 @@ public final class ObjectService {
                 new OlderSessions(configView, sessions),
                 owners,
                 grants,
+                endedActivations,
                 new Mints(records, grants),
                 activations,
                 new Prefetches(activations),

@@ -17,6 +17,16 @@ public record Origins(Group group) {
         .build();
   }
 
+  /** For a caller that names the group that it means. */
+  public void requireGroup(String named) {
+    String own = own().getGroup();
+    if (!own.equals(named)) {
+      throw Refusals.unavailable(
+          "this host is in %s, and the call is for group %s; ask another host, or correct the id"
+              .formatted(own.isEmpty() ? "no group yet" : "group " + own, named));
+    }
+  }
+
   /**
    * For clients that check nothing. Only its own cluster knows whether a session lives, so no other
    * may call it expired. One of an earlier cluster with this name has ended with that cluster.

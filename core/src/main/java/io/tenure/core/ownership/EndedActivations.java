@@ -1,43 +1,140 @@
 package io.tenure.core.ownership;
 
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Probe;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.ShardMap;
+import io.tenure.core.shard.Shards;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /**
  * The latest activations that this host knows to be over, so that a late copy of one is granted
  * nothing. A record names only its last activation; the ones before it are remembered here.
  *
- * <p>No promise rests on this, so it is kept in memory. A copy that outlasts it makes a stray
- * grant, which its session is asked to release (see {@link Owners}).
+ * <p>This memory lacks what ended under a shard's earlier primary, and what it has dropped to make
+ * room. So a claim is dated, with a position of the controller's log that its client had heard of
+ * when it sent it. All copies of a claim are sent before it ends. Hence one that is dated after
+ * both gaps cannot have ended in either, and any other is sent back for a new date.
  */
-final class EndedActivations {
+public final class EndedActivations {
   /** Two generations make at least four minutes of a host's planned load, in a megabyte. */
   private static final int GENERATION = 32_768;
+
+  private final Probe probe;
+  private final Controller controller;
+  private final ShardMap map;
+
+  /** The position at which this host began to serve each of its shards. */
+  private final Map<PrimaryHandle, Long> servedFrom = new HashMap<>();
+
+  /** How many copies of each claim have been let in and not yet answered. */
+  private final Long2IntOpenHashMap underWay = new Long2IntOpenHashMap();
 
   private LongSet newer = new LongOpenHashSet();
   private LongSet older = new LongOpenHashSet();
 
-  void add(ServedShard served, String id, long session, long request) {
-    if (newer.size() >= GENERATION) {
-      LongSet oldest = older;
-      oldest.clear();
-      older = newer;
-      newer = oldest;
-    }
-    newer.add(fingerprint(served, id, session, request));
+  /** Above the date of every claim in {@link #older}; empty until the log has got there. */
+  private OptionalLong olderBefore = OptionalLong.of(0);
+
+  private long forgottenBefore;
+  private Async<Done> dating = Async.DONE;
+
+  public EndedActivations(Probe probe, Controller controller, Shards shards, ShardMap map) {
+    this.probe = probe;
+    this.controller = controller;
+    this.map = map;
+    shards.onServe(this::servedFrom);
   }
 
-  boolean contains(ServedShard served, String id, long session, long request) {
-    long fingerprint = fingerprint(served, id, session, request);
+  /**
+   * Pursues a claim, unless it is so old that it might have ended without this host knowing.
+   *
+   * @param position the claim's date; zero if its client gives none
+   */
+  public <T> Async<T> ifRecent(
+      ServedShard served, String id, Claimant claimant, long position, Supplier<Async<T>> claim) {
+    if (position > 0 && position < Math.max(forgottenBefore, servedFrom(served.primary()))) {
+      probe.count("claim_too_old");
+      throw new Refusal(
+          Failure.newBuilder()
+              .setCode(ErrorCode.UNAVAILABLE)
+              .setMessage(
+                  "this could be a late copy of a claim that has ended; repeat it with the position"
+                      + " in this answer")
+              .setPosition(controller.position())
+              .build());
+    }
+    long fingerprint = fingerprint(served, id, claimant);
+    underWay.addTo(fingerprint, 1);
+    Async<T> outcome = Async.attempt(claim);
+    outcome.always(
+        () -> {
+          if (underWay.addTo(fingerprint, -1) == 1) {
+            underWay.remove(fingerprint);
+          }
+        });
+    return outcome;
+  }
+
+  void add(ServedShard served, String id, Claimant claimant) {
+    if (newer.size() >= GENERATION) {
+      olderBefore.ifPresent(this::forgetOlder);
+      dateOlder();
+    }
+    newer.add(fingerprint(served, id, claimant));
+  }
+
+  boolean contains(ServedShard served, String id, Claimant claimant) {
+    long fingerprint = fingerprint(served, id, claimant);
     return newer.contains(fingerprint) || older.contains(fingerprint);
   }
 
+  /** The log records a term as open only once the last primary can confirm nothing more. */
+  private long servedFrom(PrimaryHandle primary) {
+    return servedFrom.computeIfAbsent(
+        primary,
+        _ -> {
+          primary.onEnd(() -> servedFrom.remove(primary));
+          return controller.position();
+        });
+  }
+
+  private void forgetOlder(long before) {
+    probe.count("ended_activations_forgotten");
+    // A copy that is under way has passed the test of its date already.
+    LongSet kept = new LongOpenHashSet(underWay.keySet());
+    kept.retainAll(older);
+    older = newer;
+    newer = kept;
+    forgottenBefore = before;
+    olderBefore = OptionalLong.empty();
+  }
+
+  /** Catching up commits an entry, whose position no client can have heard of before. */
+  private void dateOlder() {
+    if (dating.isDone()) {
+      dating = map.catchUp();
+      dating.whenDone(_ -> olderBefore = OptionalLong.of(controller.position()), _ -> {});
+    }
+  }
+
   /** Matches by chance less than once in 10^14 claims, and the claimant then takes a new number. */
-  private static long fingerprint(ServedShard served, String id, long session, long request) {
+  private static long fingerprint(ServedShard served, String id, Claimant claimant) {
     long name = (long) served.table() << 32 ^ id.hashCode();
-    return HashCommon.murmurHash3(
-        HashCommon.murmurHash3(HashCommon.murmurHash3(session) + request) + name);
+    long session = HashCommon.murmurHash3(claimant.session());
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(session + claimant.request()) + name);
   }
 }

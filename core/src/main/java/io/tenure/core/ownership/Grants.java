@@ -27,13 +27,19 @@ public final class Grants {
   private final Sessions sessions;
   private final SeatRecords records;
   private final Owners owners;
-  private final EndedActivations endedActivations = new EndedActivations();
+  private final EndedActivations endedActivations;
 
-  public Grants(ConfigView configView, Sessions sessions, SeatRecords records, Owners owners) {
+  public Grants(
+      ConfigView configView,
+      Sessions sessions,
+      SeatRecords records,
+      Owners owners,
+      EndedActivations endedActivations) {
     this.configView = configView;
     this.sessions = sessions;
     this.records = records;
     this.owners = owners;
+    this.endedActivations = endedActivations;
   }
 
   /** Why a claim may not start an object afresh at this tombstone or blank, or null if it may. */
@@ -75,7 +81,7 @@ public final class Grants {
 
   /** Refuses a late copy of an activation that is known to be over. */
   public void requireOpen(ServedShard served, Activate claim) {
-    if (endedActivations.contains(served, claim.getId(), claim.getSession(), claim.getRequest())) {
+    if (endedActivations.contains(served, claim.getId(), Claimant.of(claim))) {
       throw ended();
     }
   }
@@ -84,21 +90,18 @@ public final class Grants {
   public void rememberLast(SeatRecord record) {
     Head head = record.head();
     if (head.getSession() != 0 && !head.getReserved()) {
-      endedActivations.add(record.served(), record.id(), head.getSession(), head.getRequest());
+      endedActivations.add(
+          record.served(), record.id(), new Claimant(head.getSession(), head.getRequest()));
     }
   }
 
   /** Ends an activation that its client has given up. Shows the grant, if it already has one. */
   public Async<Grant.Builder> withdraw(ServedShard served, Activate claim) {
+    int seat = admit(claim.getSession());
+    // First, so that it holds even if the record cannot be read.
+    endedActivations.add(served, claim.getId(), Claimant.of(claim));
     return records.current(
-        served,
-        admit(claim.getSession()),
-        claim.getId(),
-        IfOwned.FAIL,
-        record -> {
-          endedActivations.add(served, claim.getId(), claim.getSession(), claim.getRequest());
-          return repeat(record, claim);
-        });
+        served, seat, claim.getId(), IfOwned.FAIL, record -> repeat(record, claim));
   }
 
   /** Grants a held object, unless it has an owner. */

@@ -3,17 +3,13 @@ package io.tenure.host.api;
 import static io.tenure.host.api.GameCalls.unsigned;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.tenure.core.controller.Controller;
 import io.tenure.core.gateway.Gateway;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Bulky;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
 import io.tenure.protocol.wire.Activate;
-import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.IfOwned;
@@ -44,7 +40,8 @@ public final class ObjectRoutes {
       @Nullable Integer waitMs,
       boolean acceptLoss,
       boolean replaceOwn,
-      boolean withdraw) {
+      boolean withdraw,
+      @Nullable String position) {
     Claim {
       if (waitMs != null && waitMs < 0) {
         throw new IllegalArgumentException("waitMs must not be negative");
@@ -52,7 +49,8 @@ public final class ObjectRoutes {
     }
   }
 
-  record NewObject(String session, String request, byte @Nullable [] state) {}
+  record NewObject(
+      String session, String request, byte @Nullable [] state, @Nullable String position) {}
 
   record Reservation(String session, String request) {}
 
@@ -85,7 +83,7 @@ public final class ObjectRoutes {
     }
   }
 
-  public void addTo(Router router, Gateway gateway, Controller controller) {
+  public void addTo(Router router, Gateway gateway) {
     var calls = new GameCalls(gateway);
     router.post(
         OBJECT + "activate",
@@ -93,7 +91,7 @@ public final class ObjectRoutes {
         Claim.class,
         (call, body) ->
             calls
-                .send(call, activate(call, body, controller.leastRelease()))
+                .send(call, dated(activate(call, body), body.position()))
                 .map(ObjectRoutes::granted));
     router.post(
         "/v1/objects/{class}",
@@ -101,7 +99,7 @@ public final class ObjectRoutes {
         NewObject.class,
         (call, body) ->
             calls
-                .send(call, Request.newBuilder().setMint(mint(call, body)))
+                .send(call, dated(Request.newBuilder().setMint(mint(call, body)), body.position()))
                 .map(ObjectRoutes::granted));
     router.post(
         "/v1/objects/{class}/reserve",
@@ -113,7 +111,7 @@ public final class ObjectRoutes {
                     call,
                     Request.newBuilder()
                         .setReserve(
-                            mint(call, new NewObject(body.session(), body.request(), null))))
+                            mint(call, new NewObject(body.session(), body.request(), null, null))))
                 .map(_ -> Done.DONE));
     router.post(
         OBJECT + "prefetch",
@@ -154,14 +152,11 @@ public final class ObjectRoutes {
             calls.send(call, Request.newBuilder().setDelete(hold(call, body))).map(_ -> Done.DONE));
   }
 
-  static Request.Builder activate(Call call, Claim claim, Release clusterRuns) {
-    // A primary of 0.2 would ignore both, and grant what was withdrawn. The binary protocol lets
-    // them pass, as its clients send them by themselves and release such a grant.
-    if ((claim.withdraw() || claim.replaceOwn()) && !clusterRuns.atLeast(Release.V0_3)) {
-      throw new Refusal(
-          ErrorCode.UNAVAILABLE,
-          "withdraw and replaceOwn need release 0.3.0 on every host of the cluster; until then, repeat the activation without them and release its grant");
-    }
+  private static Request.Builder dated(Request.Builder claim, @Nullable String position) {
+    return position == null ? claim : claim.setPosition(unsigned("position", position));
+  }
+
+  private static Request.Builder activate(Call call, Claim claim) {
     Choice choice = Objects.requireNonNullElse(claim.ifOwned(), Choice.FAIL);
     return Request.newBuilder()
         .setActivate(

@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.OpenSession;
 import io.tenure.protocol.wire.Request;
@@ -19,7 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Opening, renewing and closing a game server's session. */
 public final class SessionRoutes {
-  record Open(@Nullable String label) {}
+  record Open(@Nullable String label, @Nullable String group) {
+    Open {
+      if (group != null) {
+        Ids.checkGroupTag(group);
+      }
+    }
+  }
 
   record Opened(
       String session,
@@ -27,7 +34,8 @@ public final class SessionRoutes {
       int standingMs,
       List<String> standingClasses,
       String mintPrefix,
-      int apiLevel) {}
+      int apiLevel,
+      @Nullable String position) {}
 
   record Renewed(
       int ttlMs,
@@ -35,6 +43,7 @@ public final class SessionRoutes {
       List<String> standingClasses,
       String mintPrefix,
       int apiLevel,
+      @Nullable String position,
       List<Notice> wanted,
       List<Notice> revoked,
       List<Notice> doubted) {}
@@ -48,6 +57,9 @@ public final class SessionRoutes {
         Role.GAME_SERVER,
         Open.class,
         (call, body) -> {
+          if (body.group() != null) {
+            origins.requireGroup(body.group());
+          }
           var open =
               OpenSession.newBuilder().setLabel(Objects.requireNonNullElse(body.label(), ""));
           return calls
@@ -64,14 +76,10 @@ public final class SessionRoutes {
     router.delete(
         "/v1/sessions/{session}",
         Role.GAME_SERVER,
-        call -> {
-          SessionRef.Builder session = session(call);
-          // Not in the gateway, as the libraries of earlier releases would repeat it for ever.
-          origins.requireOwn(session.getSession());
-          return calls
-              .send(call, Request.newBuilder().setCloseSession(session))
-              .map(_ -> Done.DONE);
-        });
+        call ->
+            calls
+                .send(call, Request.newBuilder().setCloseSession(session(call)))
+                .map(_ -> Done.DONE));
   }
 
   private static SessionRef.Builder session(Call call) {
@@ -85,7 +93,8 @@ public final class SessionRoutes {
         lease.getStandingMs(),
         lease.getStandingClassesList(),
         lease.getMintPrefix(),
-        lease.getApiLevel());
+        lease.getApiLevel(),
+        position(lease));
   }
 
   private static Renewed renewed(Lease lease) {
@@ -95,9 +104,14 @@ public final class SessionRoutes {
         lease.getStandingClassesList(),
         lease.getMintPrefix(),
         lease.getApiLevel(),
+        position(lease),
         notices(lease.getWantedList()),
         notices(lease.getRevokedList()),
         notices(lease.getDoubtedList()));
+  }
+
+  private static @Nullable String position(Lease lease) {
+    return lease.getPosition() == 0 ? null : Long.toString(lease.getPosition());
   }
 
   private static List<Notice> notices(List<Tenancy> tenancies) {

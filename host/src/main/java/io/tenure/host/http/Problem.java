@@ -10,7 +10,8 @@ public record Problem(
     String message,
     @Nullable Integer retryAfterMs,
     @Nullable String ownerLabel,
-    @Nullable String ownerCluster) {
+    @Nullable String ownerCluster,
+    @Nullable String position) {
 
   static Problem of(Failure failure) {
     boolean owned = failure.getCode() == ErrorCode.OWNED;
@@ -19,7 +20,8 @@ public record Problem(
         failure.getMessage(),
         failure.getRetryAfterMs() > 0 ? failure.getRetryAfterMs() : null,
         owned ? failure.getOwnerLabel() : null,
-        owned ? failure.getOwnerCluster() : null);
+        owned ? failure.getOwnerCluster() : null,
+        failure.getPosition() > 0 ? Long.toString(failure.getPosition()) : null);
   }
 
   int status() {

@@ -6,6 +6,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Seat;
 import io.tenure.host.status.Describer.Inside;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.stream.Stream;
@@ -73,10 +74,12 @@ public final class Reporter {
 
   private Status compose(GroupStatus group, List<Status.Cluster> clusters) {
     Refusal problem = problem();
+    long id = node.group().configuration().getGroup();
     return new Status(
         node.ports().self().toString(),
         node.ports().release().toString(),
         problem == null ? unfinishedRestore() : problem.reason(),
+        id == 0 ? null : Ids.groupTag(id),
         group.version(),
         group.settled(),
         clusters,

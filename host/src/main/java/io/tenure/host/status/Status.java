@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param host the host that was asked
  * @param release that host's; one before 0.3.1 gives none
  * @param problem why that host grants nothing; null if it does
+ * @param group the id of its group; null while it is in none
  */
 public record Status(
     String host,
     @Nullable String release,
     @Nullable String problem,
+    @Nullable String group,
     long version,
     boolean settled,
     List<Cluster> clusters,
@@ -41,6 +43,7 @@ public record Status(
         host,
         null,
         problem,
+        group,
         version,
         settled,
         clusters,

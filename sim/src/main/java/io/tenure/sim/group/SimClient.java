@@ -50,7 +50,6 @@ public final class SimClient {
             group.history()::add);
     var clientPorts = new SimClientPorts(group, machine, ports, () -> likeHttp);
     var core = new ClientCore(clientPorts, options.withObserver(recorder));
-    core.awaitSession(Callback.of(session -> clientPorts.meetStrangers(), none -> {}));
     return new Library(core, recorder);
   }
 

@@ -24,7 +24,6 @@ final class SimClientPorts implements ClientPorts, Network.Receiver {
   private final Ports ports;
   private final BooleanSupplier likeHttp;
   private final List<ClientSocket> sockets = new ArrayList<>();
-  private boolean meetsStrangers;
 
   SimClientPorts(SimGroup group, Machine<?> machine, Ports ports, BooleanSupplier likeHttp) {
     this.likeHttp = likeHttp;
@@ -32,11 +31,6 @@ final class SimClientPorts implements ClientPorts, Network.Receiver {
     this.machine = machine;
     this.ports = ports;
     ports.network().listen(this);
-  }
-
-  /** Not before its first session: until then a client must believe whichever seeds answer. */
-  void meetStrangers() {
-    meetsStrangers = true;
   }
 
   @Override
@@ -56,8 +50,7 @@ final class SimClientPorts implements ClientPorts, Network.Receiver {
 
   @Override
   public Connection connect(String address, Connection.Listener listener) {
-    var at = new Address(address);
-    Machine<Node> host = meetsStrangers ? group.answering(at) : group.at(at);
+    Machine<Node> host = group.answering(new Address(address));
     var socket = new ClientSocket(group.world(), machine, host, likeHttp, listener);
     sockets.removeIf(earlier -> !earlier.open());
     sockets.add(socket);

@@ -15,6 +15,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
@@ -159,13 +160,17 @@ public final class SimGroup {
     return world.await(persist(() -> inject(anyHost(cluster), change)));
   }
 
-  /** A new game server in the cluster. */
+  /** A new game server in the cluster. It names the group, if that has been founded. */
   public SimClient client(String cluster) {
     return client(cluster, Duration.ofSeconds(15));
   }
 
   public SimClient client(String cluster, Duration timeout) {
     var options = Options.of(seeds(cluster).stream().map(Address::text).toList());
+    long id = configurations.latest().getGroup();
+    if (id != 0) {
+      options = options.withGroup(Ids.groupTag(id));
+    }
     var client =
         new SimClient(this, cluster, "game" + (clients.size() + 1), options.withTimeout(timeout));
     clients.add(client);

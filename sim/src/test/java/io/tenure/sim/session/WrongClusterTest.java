@@ -36,7 +36,8 @@ class WrongClusterTest {
     var read =
         Request.newBuilder()
             .setRead(Hold.newBuilder().setClassName("inventory").setId("p").setSession(session));
-    for (Request.Builder call : List.of(renew, read)) {
+    var close = Request.newBuilder().setCloseSession(renew.getRenew());
+    for (Request.Builder call : List.of(renew, read, close)) {
       assertThat(ask(group, "deu", call).getFailure().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     }
   }
