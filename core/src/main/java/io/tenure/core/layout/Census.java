@@ -80,8 +80,12 @@ final class Census {
       boolean toSpread = exposure.count(shard.getCompleteList());
       repairing += missing > 0 || toSpread ? 1 : 0;
       reasons.addAll(terrain.complaints(table, placement));
+      String wait = terrain.waitForAllowedCopy(table, shard);
       if (!terrain.unmet(placement).isEmpty()) {
         unmet++;
+      } else if (!wait.isEmpty()) {
+        unmet++;
+        reasons.add(wait);
       } else if (placement.getRelaxed()) {
         relaxed++;
       } else if (missing == 0 && !toSpread && outage == null) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ final class Departure {
   private final Set<String> hosts = new LinkedHashSet<>();
   // Only tables with a replica on those hosts.
   private final Map<Table, List<ShardState>> affected = new LinkedHashMap<>();
+  // These have no state and take no writes, but a backup or a handover needs each to answer.
+  private final Map<Table, List<ShardState>> vacant = new LinkedHashMap<>();
   private int replicas;
 
   Departure(Terrain terrain, List<Table> tables, Target target, Votes votes) {
@@ -38,9 +41,10 @@ final class Departure {
                 ? hosts.size()
                 : (int) Progress.keepers(shard).stream().filter(hosts::contains).count();
         replicas += kept;
-        // A vacant shard has nothing to lose, and takes no writes either way.
-        if (kept > 0 && !Terms.isVacant(shard)) {
-          affected.computeIfAbsent(table, _ -> new ArrayList<>()).add(shard);
+        if (kept > 0) {
+          (Terms.isVacant(shard) ? vacant : affected)
+              .computeIfAbsent(table, _ -> new ArrayList<>())
+              .add(shard);
         }
       }
     }
@@ -57,18 +61,11 @@ final class Departure {
 
   StopCheck stopCheck() {
     var reasons = new ArrayList<String>();
+    vacant.forEach((table, shards) -> tooFewCopies(table, shards, 1).ifPresent(reasons::add));
     affected.forEach(
         (table, shards) -> {
           int needed = Math.clamp(table.policy().replicas() - 1, 1, 2);
-          long exposed = shards.stream().filter(shard -> completeElsewhere(shard) < needed).count();
-          if (exposed > 0) {
-            reasons.add(
-                "%s: %s shards would be left with %s; drain it first, or wait for repair"
-                    .formatted(
-                        table.name(),
-                        exposed,
-                        needed == 1 ? "no complete copy" : "fewer than two complete copies"));
-          }
+          tooFewCopies(table, shards, needed).ifPresent(reasons::add);
           String unmet = unmetWithout(this::takesNoWrites, table, shards);
           if (unmet == null && leavesOneRack(table)) {
             unmet = TwoRacks.REFUSAL;
@@ -84,6 +81,16 @@ final class Departure {
     }
     return new StopCheck(
         target.toString(), List.copyOf(hosts), reasons.isEmpty(), replicas, reasons);
+  }
+
+  private Optional<String> tooFewCopies(Table table, List<ShardState> shards, int needed) {
+    long exposed = shards.stream().filter(shard -> completeElsewhere(shard) < needed).count();
+    String left = needed == 1 ? "no complete copy" : "fewer than two complete copies";
+    return exposed == 0
+        ? Optional.empty()
+        : Optional.of(
+            "%s: %s shards would be left with %s; drain it first, or wait for repair"
+                .formatted(table.name(), exposed, left));
   }
 
   private boolean leavesOneRack(Table table) {

@@ -157,12 +157,15 @@ final class Gatekeeper implements HostPolicy {
       return null;
     }
     // No host may meet a vacant shard's rules. Like the directory, it has no state to keep off one.
-    int table = Terms.isVacant(shard) ? ShardId.DIRECTORY : shard.getPlacement().getTable();
-    if (Progress.waiting(shard)) {
+    boolean vacant = Terms.isVacant(shard);
+    int table = vacant ? ShardId.DIRECTORY : shard.getPlacement().getTable();
+    // Its copy is a few marks, and its class's first saves wait for it.
+    boolean paced = !vacant;
+    if (paced && Progress.waiting(shard)) {
       expect(ShardId.of(shard.getPlacement()), bytes);
       return null;
     }
-    if (orders.paused() || pacer.behind()) {
+    if (paced && (orders.paused() || pacer.behind())) {
       return null;
     }
     // A shard's last copy is worth half of the headroom.
@@ -171,7 +174,7 @@ final class Gatekeeper implements HostPolicy {
     if ((reservedBytes > 0 && !fits(table, bytes, headroom)) || !admit(table, bytes, headroom)) {
       return null;
     }
-    return new Room(table, bytes, headroom);
+    return new Room(table, bytes, headroom, paced);
   }
 
   void shardsChanged(List<ShardId> shards) {
@@ -277,9 +280,11 @@ final class Gatekeeper implements HostPolicy {
   private final class Room implements Reservation {
     private final int table;
     private final double headroom;
+    private final boolean paced;
     private long leftBytes;
 
-    Room(int table, long bytes, double headroom) {
+    Room(int table, long bytes, double headroom, boolean paced) {
+      this.paced = paced;
       this.table = table;
       this.headroom = headroom;
       leftBytes = bytes;
@@ -301,6 +306,9 @@ final class Gatekeeper implements HostPolicy {
         var later = new Async<Done>();
         ports.scheduler().after(RECALL_NANOS, () -> pace(0).forwardTo(later));
         return later;
+      }
+      if (!paced) {
+        return Async.DONE;
       }
       return pacer
           .spend(bytes)

@@ -69,7 +69,7 @@ final class Progress {
 
   /**
    * Whether copying waits for a lost host, which it never does for a shard's last copy, nor for one
-   * on a disk that is about to fill.
+   * on a host that is spared its writes.
    */
   static boolean waiting(ShardState shard) {
     return shard.getPlacement().getAwaitedCount() > 0

@@ -144,7 +144,7 @@ final class TablePlan {
       int leastLoad = placer.leastLoad();
       drafts.replaceAll(draft -> even(draft, leastLoad) ? draft : revise(draft));
     }
-    drafts.forEach(d -> record(d.shard(), primaries.order(d.shard(), d.hosts()), true));
+    drafts.forEach(d -> recordMet(d.shard(), primaries.order(d.shard(), d.hosts())));
     return at < shards.size() ? at : 0;
   }
 
@@ -231,7 +231,7 @@ final class TablePlan {
     boolean same = best.size() == placed.size() && best.containsAll(placed);
     if (same || !(pressing(shard, usable, best) || mayMove(shard, copies, best))) {
       putOff |= !same;
-      record(shard, primaries.order(shard, placed), true);
+      recordMet(shard, primaries.order(shard, placed));
       return null;
     }
     placer.move(placed, best);
@@ -261,7 +261,7 @@ final class TablePlan {
             && warmEnough(placed(shard), hosts)
             && affordable.take(Purpose.BALANCE, placed(shard), hosts);
     if (allowed) {
-      record(shard, hosts, true);
+      recordMet(shard, hosts);
     }
     return allowed;
   }
@@ -383,8 +383,10 @@ final class TablePlan {
     return copies;
   }
 
-  private void record(ShardState shard, List<String> hosts, boolean met) {
-    record(shard, hosts, met, false);
+  /** A vacant shard stays so until it has moved, so that no pause holds its copies up. */
+  private void recordMet(ShardState shard, List<String> hosts) {
+    boolean moving = !hosts.containsAll(Progress.hosts(shard.getOpen()));
+    record(shard, hosts, true, Terms.isVacant(shard) && moving);
   }
 
   private void record(ShardState shard, List<String> hosts, boolean met, boolean vacant) {
@@ -400,6 +402,9 @@ final class TablePlan {
       next.setUnmet(unmet(now));
     } else if (racks.refuses(hosts)) {
       next.setUnmet(table.name() + ": " + TwoRacks.REFUSAL);
+    } else if (vacant) {
+      next.setUnmet(
+          table.name() + ": its shards are moving to the first hosts that meet its rules");
     } else {
       next.setRelaxed(
           racks.judge(hosts) == TwoRacks.Verdict.RELAXED
@@ -424,7 +429,8 @@ final class TablePlan {
     List<String> hosts = next.getHostsList();
     next.clearAwaited().addAllAwaited(awaited(shard, hosts)).clearSpared();
     for (String host : shard.getCompleteList()) {
-      if (!hosts.contains(host) && terrain.brimming(host, table)) {
+      if (!hosts.contains(host)
+          && (terrain.brimming(host, table) || terrain.exclusion(host, table) != null)) {
         next.addSpared(host);
       }
     }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * On a primary, holds a term's members against the strict rules about fixed tags. When a rule is
  * tightened, or a host comes back in another rack, this refuses writes until the planner has acted.
+ *
+ * <p>A leaving member does not count toward a spread. But it is sent every write, so there are none
+ * while a rule excludes it.
  */
 final class TermJudge {
   private static final int MAX_VERDICTS = 1 << 14;
@@ -50,10 +53,11 @@ final class TermJudge {
 
   private String judge(Table table, ShardTerm term) {
     var sites = new ArrayList<Site>();
+    var leaving = new ArrayList<Site>();
     for (ShardMember member : term.getMembersList()) {
       Roster.Host host = roster.host(member.getHost());
-      if (host != null && !member.getLeaving()) {
-        sites.add(Terrain.site(host));
+      if (host != null) {
+        (member.getLeaving() ? leaving : sites).add(Terrain.site(host));
       }
     }
     List<String> names = sites.stream().map(Site::name).toList();
@@ -65,6 +69,12 @@ final class TermJudge {
       if (isStrictAndFixed(rule) && rule.breaches(sites, replicas) > 0) {
         return "%s: replicas on %s break '%s', and are about to move"
             .formatted(table.name(), names, rule);
+      }
+    }
+    for (Site member : leaving) {
+      Exclusion exclusion = Exclusion.of(table, member);
+      if (exclusion != null) {
+        return exclusion.refusal();
       }
     }
     return term.getUnmet().contains(TwoRacks.REFUSAL) ? term.getUnmet() : "";

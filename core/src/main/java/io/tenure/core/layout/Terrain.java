@@ -244,6 +244,24 @@ public final class Terrain {
             || table.shortOfDisk(host.site(), BRIM));
   }
 
+  @Nullable Exclusion exclusion(String name, Table table) {
+    Host host = hosts.get(name);
+    return host == null ? null : Exclusion.of(table, host.site());
+  }
+
+  /** Why saves wait for a copy, if only excluded hosts are complete; otherwise empty. */
+  String waitForAllowedCopy(Table table, ShardState shard) {
+    String why = "";
+    for (String name : completeInReach(shard)) {
+      Exclusion exclusion = exclusion(name, table);
+      if (exclusion == null) {
+        return "";
+      }
+      why = exclusion.refusal();
+    }
+    return why;
+  }
+
   boolean exhausted(String name) {
     Host host = hosts.get(name);
     return host != null && host.surveyed().getDisk().getExhausted();

@@ -119,9 +119,6 @@ class UnopenedShardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "vacant-hosts-get-first-writes: they stay members until the others have copied",
-      withExceptions = AssertionError.class)
   void noStateReachesAHostThatItsRulesExclude() {
     addClassThatOnlyACanPlace();
     assertThat(backup()).isEmpty();
@@ -140,7 +137,7 @@ class UnopenedShardTest {
     }
     stage.run(60);
 
-    var _ = catchThrowable(() -> stage.put("b", "mail", "p", "a secret"));
+    stage.put("b", "mail", "p", "a secret");
     stage.run(2);
 
     assertThat(reached).isEmpty();
@@ -172,9 +169,6 @@ class UnopenedShardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "vacant-replica-called-safe: a backup needs the only replica of a vacant shard",
-      withExceptions = AssertionError.class)
   void aHostThatIsCalledSafeToStopIsNotNeededForABackup() {
     stage.group.addHost("b", Map.of("rack", "spare")).start();
     giveSsds("a");
@@ -186,10 +180,16 @@ class UnopenedShardTest {
     Node inB = stage.group.node("b");
     String only = Terms.hosts(inB.shards().map().state(new ShardId(3, 0)).getOpen()).getFirst();
 
-    if (stage.await(inB.layout().safeToStop(only)).safe()) {
-      stage.group.host("b/" + only).kill();
-      stage.run(60);
-    }
+    assertThat(stage.await(inB.layout().safeToStop(only)).reasons())
+        .singleElement()
+        .asString()
+        .contains("mail", "no complete copy", "drain it first");
+
+    stage.await(inB.layout().drain(only));
+    stage.run(30);
+    assertThat(stage.await(inB.layout().safeToStop(only)).reasons()).isEmpty();
+    stage.group.host("b/" + only).kill();
+    stage.run(60);
 
     assertThat(catchThrowable(this::backup)).isNull();
   }

@@ -345,15 +345,16 @@ final class Succession {
   }
 
   /**
-   * Able to lead first; then complete; then the planner's choice; then no change, which fails no
-   * request.
+   * Able to lead first; then complete; then not spared; then the planner's choice; then no change,
+   * which fails no request.
    */
   private static int merit(ShardState state, String host) {
     int placedAt = state.getPlacement().getHostsList().indexOf(host);
     boolean complete = state.getCompleteList().contains(host);
     boolean leads = state.hasOpen() && state.getOpen().getMembers(0).getHost().equals(host);
-    return (state.getDeclinedList().contains(host) ? 0 : 16)
-        + (complete ? 8 : 0)
+    return (state.getDeclinedList().contains(host) ? 0 : 32)
+        + (complete ? 16 : 0)
+        + (state.getPlacement().getSparedList().contains(host) ? 0 : 8)
         + (complete && placedAt == 0 ? 4 : 0)
         + (leads ? 2 : 0)
         + (placedAt >= 0 ? 1 : 0);
