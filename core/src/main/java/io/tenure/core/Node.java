@@ -51,6 +51,7 @@ public final class Node {
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
     store = new LogStore(ports, work);
     shards = new ShardService(ports, messenger, work, controller, roster, store);
+    shards.receipts().onHeard(group::noteShardCommit);
     new Reopener(ports.scheduler(), controller, group, shards.map()).listen();
     giveUps = new GiveUps(ports.self().cluster(), controller, group, shards.map());
     layout =

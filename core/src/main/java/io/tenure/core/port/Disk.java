@@ -35,9 +35,6 @@ public interface Disk {
 
   long capacityBytes();
 
-  /** Differs in a copy that was made file by file, though not in an image of the device. */
-  long origin();
-
   /**
    * Names the lock that this process has on the disk. Whoever had the same one before has ended. It
    * differs in any copy, and after the machine has been started again. Never zero.

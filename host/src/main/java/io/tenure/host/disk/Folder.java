@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A data folder that this process alone uses, in a format that it knows. */
@@ -68,13 +67,6 @@ final class Folder implements AutoCloseable {
   /** For {@link BadPages}. */
   Path failedRead(String name) {
     return root.resolve("UNREADABLE-" + name);
-  }
-
-  /** When the marker was created. It is never written again, and a copy of it is a new file. */
-  long origin() throws IOException {
-    return Files.readAttributes(root.resolve("FORMAT"), BasicFileAttributes.class)
-        .creationTime()
-        .to(TimeUnit.MILLISECONDS);
   }
 
   /** Of the lock's file, in this boot of this machine. Only Linux names its boots. */

@@ -35,7 +35,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   private final Folder folder;
   private final FileStore fileSystem;
-  private final long origin;
   private final long lock;
   private final long quotaBytes;
   private final Lanes lanes;
@@ -48,7 +47,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   private FolderDisk(Folder folder, OptionalLong quotaBytes, Executor core) throws IOException {
     this.folder = folder;
-    this.origin = folder.origin();
     this.lock = folder.lockId();
     this.fileSystem = Files.getFileStore(folder.files());
     this.quotaBytes = quotaBytes.orElse(Long.MAX_VALUE);
@@ -128,11 +126,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
     }
     Path path = path(name);
     lanes.run(name, () -> Files.deleteIfExists(path));
-  }
-
-  @Override
-  public long origin() {
-    return origin;
   }
 
   @Override

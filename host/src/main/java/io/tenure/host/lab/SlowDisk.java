@@ -39,11 +39,6 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   }
 
   @Override
-  public long origin() {
-    return real.origin();
-  }
-
-  @Override
   public long freeBytes() {
     return real.freeBytes();
   }

@@ -69,7 +69,6 @@ public final class SimDisk {
   private long capacityBytes = 1L << 40;
   private long quotaBytes = Long.MAX_VALUE;
   private long foreignBytes;
-  private long origin;
   private long lock = 1;
   private final ArrayDeque<Runnable> writeListeners = new ArrayDeque<>();
   private boolean tampered;
@@ -166,10 +165,15 @@ public final class SimDisk {
     files = snapshot.copy();
   }
 
-  /** The same, file by file and not as an image of the device. */
-  public void copyBack(Snapshot snapshot) {
+  /** The same for the files with such names only. */
+  public void restore(Snapshot snapshot, Predicate<String> named) {
+    Snapshot present = files;
     restore(snapshot);
-    origin++;
+    wipe(named.negate());
+    present.small.keySet().removeIf(named);
+    present.large.keySet().removeIf(named);
+    files.small.putAll(present.small);
+    files.large.putAll(present.large);
   }
 
   /** The machine must be down. */
@@ -467,11 +471,6 @@ public final class SimDisk {
     @Override
     public long freeBytesPastQuota() {
       return SimDisk.this.freeBytes();
-    }
-
-    @Override
-    public long origin() {
-      return origin;
     }
 
     @Override

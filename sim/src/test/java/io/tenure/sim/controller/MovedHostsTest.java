@@ -77,14 +77,16 @@ class MovedHostsTest {
 
   @Test
   void aLeaderGoesOnFollowingItselfAfterAResetAtItsAddress() {
-    Rig rig = Rig.formed(1, 4, 2);
-    Machine<Host> leader = rig.leader();
-    Machine<Host> displaced = rig.spares().getFirst();
+    // With other voters the reset would start an election, after which it follows the winner.
+    Rig rig = Rig.unformed(1, 1, 1);
+    Machine<Host> leader = rig.hosts.getFirst();
+    Machine<Host> displaced = rig.world.machine("deu", "h1", rig::boot).start();
+    rig.seeds.add(displaced.address());
+    leader.restart();
+    rig.world.await(leader.get().controller().init(8));
     leader.moveTo(displaced.address());
     leader.start();
     rig.world.runUntil(() -> leader.get().controller().problem() == null);
-    rig.leader().get().controller().handOver(leader.name());
-    rig.world.runUntil(() -> leader.get().controller().leading());
 
     displaced.kill();
     rig.settle();

@@ -12,6 +12,7 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -106,22 +107,48 @@ class ColdStartTest {
   }
 
   @Test
+  void butNotForVotersThatWerePutBackBehindIt() {
+    Machine<Node> ranOn = stage.group.addHost("a", Map.of("rack", "r1")).start();
+    stage.run(10);
+    List<String> names = ranOn.get().roster().voters();
+    assertThat(names).doesNotContain(ranOn.name());
+    List<Machine<Node>> voters = names.stream().map(name -> stage.group.host("a/" + name)).toList();
+    List<SimDisk.Snapshot> images = images(voters);
+    stage.darken("b");
+    stage.put("a", "inventory", "p", "sold");
+    stage.run(3);
+
+    putBack(voters, images);
+
+    assertThat(stage.group.hosts("a")).noneMatch(host -> group(host).active());
+  }
+
+  @Test
   void aSpareClusterDoesNotTakeItsWordForTheVersion() {
-    List<Machine<Node>> putBack =
+    List<Machine<Node>> restored =
         Stream.concat(hosts.stream(), stage.group.hosts("c").stream()).toList();
-    List<SimDisk.Snapshot> images = putBack.stream().map(host -> host.disk().snapshot()).toList();
+    List<SimDisk.Snapshot> images = images(restored);
     stage.retire("b", "a", "b");
     stage.run(5);
     stage.darken("b");
-    putBack.forEach(Machine::powerOff);
-    putBack.forEach(host -> host.disk().restore(images.get(putBack.indexOf(host))));
-    putBack.forEach(Machine::start);
-    stage.run(30);
+    putBack(restored, images);
 
-    for (Machine<Node> host : putBack) {
+    for (Machine<Node> host : restored) {
       assertThatThrownBy(() -> stage.world.await(group(host).operator().current()))
           .hasMessageContaining("has version 1 on its disk");
     }
+  }
+
+  private static List<SimDisk.Snapshot> images(List<Machine<Node>> some) {
+    return some.stream().map(host -> host.disk().snapshot()).toList();
+  }
+
+  private void putBack(List<Machine<Node>> some, List<SimDisk.Snapshot> images) {
+    stage.group.skipComparingMaps();
+    some.forEach(Machine::powerOff);
+    some.forEach(host -> host.disk().restore(images.get(some.indexOf(host))));
+    some.forEach(Machine::start);
+    stage.run(30);
   }
 
   private static boolean asksForVotes(Object message) {

@@ -8,6 +8,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.sim.group.SimClient;
@@ -56,6 +57,29 @@ class RolledBackShardTest {
     assertThat(granted()).isEqualTo("new");
   }
 
+  /** Only the stores go back, as when each loses its newest file and both its marks. */
+  @ParameterizedTest
+  @CsvSource({"1,1", "3,3", "6,3"})
+  void theVotersRememberThroughAPowerCut(int hosts, int replicas) {
+    group.addCluster("a", hosts, hosts);
+    group.init(1);
+    group.found(List.of("a"), List.of(new ClassSpec("inventory", replicas, false, List.of())));
+    save("old");
+    world.runFor(Duration.ofSeconds(3));
+    List<SimDisk.Snapshot> earlier = disks(group.hosts());
+    save("new");
+    world.runFor(Duration.ofSeconds(3));
+
+    group.hosts().forEach(Machine::powerOff);
+    for (int at = 0; at < hosts; at++) {
+      group.hosts().get(at).disk().restore(earlier.get(at), name -> name.matches("(log|mark)-.*"));
+    }
+    group.hosts().forEach(Machine::start);
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThatThrownBy(this::granted).hasMessageContainingAll("LOST", "give-up");
+  }
+
   @Test
   void aRebuildDoesNotOpenIt() {
     group.addCluster("a", 3, 3);
@@ -73,7 +97,15 @@ class RolledBackShardTest {
     var lost = group.hosts("a").stream().filter(host -> !host.equals(member)).toList();
     lost.forEach(Machine::powerOff);
     world.runFor(Duration.ofSeconds(5));
-    world.await(member.get().controller().recover(lost.stream().map(Machine::name).toList(), true));
+    world.await(
+        member
+            .get()
+            .controller()
+            .recover(
+                lost.stream().map(Machine::name).toList(),
+                true,
+                RecoveryOption.SWITCHED_OFF,
+                RecoveryOption.UNCHANGED));
     world.runFor(Duration.ofSeconds(40));
 
     assertThatThrownBy(this::granted).hasMessageContaining("LOST");

@@ -15,11 +15,13 @@ import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cluster b's only disk is put back to when an object's state was "old". */
 class RolledBackTest {
@@ -44,7 +46,7 @@ class RolledBackTest {
   void aVoteThatItForgotStopsItUntilAnOperatorHasChosen() {
     save("a", "new");
     group.change("a", new Change.Inject(List.of("a", "b"), false, null));
-    putBack();
+    putBack(copy);
     assertThat(host.get().controller().problem()).contains("rolled back", "cluster recover");
     assertThat(granted("b")).isEqualTo(REFUSED);
 
@@ -61,7 +63,7 @@ class RolledBackTest {
       save("b", "new");
     }
     world.runFor(Duration.ofSeconds(3));
-    putBack();
+    putBack(copy);
 
     assertThat(host.get().controller().problem()).contains("rolled back", "cluster recover");
     assertThat(granted("b")).isEqualTo(REFUSED);
@@ -70,16 +72,43 @@ class RolledBackTest {
     assertThat(host.get().shards().unavailable()).isNotEmpty().allMatch(Outage::lost);
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "rolled-back-disks: a cluster put back before any other heard of its commits is believed",
-      withExceptions = AssertionError.class)
-  void anOlderStateIsNotGranted() {
-    save("b", "new");
-    putBack();
+  /** The session is open already, so the save is all that happens, at any point of a renewal. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 250, 500, 750, 1_000, 1_250, 1_500, 1_750})
+  void anOlderStateIsNotGrantedIfOneSaveIsThreeSecondsOld(int offsetMs) {
+    SimDisk.Snapshot before = snapshotAndSave(Duration.ofMillis(10_000 + offsetMs));
+    world.runFor(Duration.ofSeconds(3));
+    putBack(before);
 
-    assertThat(granted("b")).isIn("new", REFUSED);
+    assertStopped();
+  }
+
+  @Test
+  void theOtherClusterRemembersThroughItsOwnRestart() {
+    SimDisk.Snapshot before = snapshotAndSave(Duration.ofSeconds(10));
+    world.runFor(Duration.ofSeconds(5));
+    group.hosts().forEach(Machine::powerOff);
+    group.host("a/h1").start();
+    putBack(before);
+
+    assertStopped();
+  }
+
+  @Test
+  void restartsWhileItIsCutOffDoNotHideIt() {
+    SimDisk.Snapshot before = snapshotAndSave(Duration.ofSeconds(10));
+    world.runFor(Duration.ofSeconds(3));
+    long reached = host.get().controller().position();
+    SimNetwork.Fault cut = world.network().cut(group.site("a"), group.site("b"));
+    putBack(before);
+    host.restart();
+    world.runFor(Duration.ofSeconds(15));
+    assertThat(host.get().controller().position()).isGreaterThan(reached);
+
+    cut.heal();
+    world.runFor(Duration.ofSeconds(5));
+
+    assertStopped();
   }
 
   @Test
@@ -87,16 +116,31 @@ class RolledBackTest {
     group.change("a", new Change.Retire(List.of("b"), false, null));
     save("a", "new");
     world.network().cut(group.site("a"), group.site("b"));
-    putBack();
+    putBack(copy);
 
     assertThat(granted("b")).isEqualTo(REFUSED);
     assertThatThrownBy(() -> world.await(host.get().group().operator().current()))
         .hasMessageContaining("has version 1 on its disk");
   }
 
-  private void putBack() {
+  private SimDisk.Snapshot snapshotAndSave(Duration idle) {
+    SimClient owner = group.client("b");
+    Holding holding = world.await(owner.activate("inventory", "p", Claim.FAIL));
+    world.runFor(idle);
+    SimDisk.Snapshot before = host.disk().snapshot();
+    world.await(owner.write(holding, "new"));
+    return before;
+  }
+
+  private void assertStopped() {
+    assertThat(host.get().controller().problem()).contains("rolled back", "cluster recover");
+    assertThat(host.get().group().active()).isFalse();
+    assertThat(granted("b")).isEqualTo(REFUSED);
+  }
+
+  private void putBack(SimDisk.Snapshot moment) {
     host.kill();
-    host.disk().restore(copy);
+    host.disk().restore(moment);
     host.start();
     world.runFor(Duration.ofSeconds(15));
   }

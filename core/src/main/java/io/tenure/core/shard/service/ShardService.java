@@ -59,6 +59,7 @@ public final class ShardService implements Shards {
   private final Roster roster;
   private final ShardMapMachine map;
   private final HostHealth health;
+  private final Receipts receipts;
   private final Lookout lookout;
   private final Replicas replicas;
   private final Primaries primaries;
@@ -79,7 +80,7 @@ public final class ShardService implements Shards {
     this.roster = roster;
     map = new ShardMapMachine(controller);
     health = new Judge(ports, messenger, controller, roster, map).health();
-    var receipts = new Receipts(ports, messenger, controller, roster);
+    receipts = new Receipts(ports, messenger, controller, roster);
     new TermIssuer(ports, messenger, controller, roster, map, health, receipts).listen();
 
     placementCheck = new PlacementCheck(ports.scheduler(), store, work.memory());
@@ -127,6 +128,10 @@ public final class ShardService implements Shards {
 
   public ShardMap map() {
     return map;
+  }
+
+  public Receipts receipts() {
+    return receipts;
   }
 
   @Override

@@ -24,7 +24,8 @@ import java.util.function.Function;
 /**
  * Finds disks that were all put back to an earlier moment of one term, which no member of the shard
  * can notice. Each primary's host tells the voters how far it has committed, and waits for no
- * answer. They keep that in memory; only a receipt that has shown a disk up goes into the log.
+ * answer. They {@link HeardReceipts keep} that to themselves; only a receipt that has shown a disk
+ * up goes into the log.
  */
 public final class Receipts {
   /** After sending, a host rests for the longer of these, so a voter hears 100 a second at most. */
@@ -37,7 +38,7 @@ public final class Receipts {
   private final Messenger messenger;
   private final Controller controller;
   private final Roster roster;
-  private final ReceiptBook heard = new ReceiptBook();
+  private final HeardReceipts heard;
   private final ReceiptBook logged = new ReceiptBook();
   private final Function<CommitReceipts, Async<CommitReceipts>> log;
   private final Map<Long, CommitReceipt> latest = new TreeMap<>();
@@ -49,11 +50,17 @@ public final class Receipts {
     this.messenger = messenger;
     this.controller = controller;
     this.roster = roster;
+    heard = new HeardReceipts(ports);
     var none = CommitReceipts.getDefaultInstance();
     log = controller.register("receipts", logged, none, none, none);
     messenger.on(CommitReceipts.class, Messenger.Scope.CLUSTER, (_, more) -> heard.add(more));
     messenger.serve(
         CommitReceiptsRequest.class, Messenger.Scope.CLUSTER, (_, _) -> Async.of(heard.snapshot()));
+  }
+
+  /** On a voter: told whenever it hears of commits. */
+  public void onHeard(Runnable listener) {
+    heard.onAdd(listener);
   }
 
   /** On a shard's primary. */
@@ -121,6 +128,9 @@ public final class Receipts {
       var receipts = CommitReceipts.newBuilder().addAllReceipts(latest.values()).build();
       latest.clear();
       otherVoters().forEach(voter -> messenger.send(voter, receipts));
+      if (roster.voters().contains(ports.self().name())) {
+        heard.add(receipts);
+      }
       long rest = Math.max(LEAST_REST_NANOS, REST_PER_HOST_NANOS * roster.hosts().size());
       ports.scheduler().after(rest, this::send);
     }
