@@ -8,7 +8,7 @@
 
 **How likely.** No run of 0.2.0 was found that leads there. Its false mark always names a list of the holder that wrote it, so it misleads a backup only if that list is finished before an earlier one of the same holder.
 
-**Fix.** Both ask `ConfigView.goesByFinishedMarks`. For a minted id both still believe the mark.
+**Fix.** Neither goes by the mark for a name. For a minted id both ask `FinishedMark` what it proves.
 
 **Cost.** None.
 

@@ -1,20 +1,40 @@
-# A mark that 0.2.0 wrote too early is believed (fixed for names; open for minted ids)
+# A mark that 0.2.0 wrote too early was believed
 
-**Found by** the developers of 0.3.0, who stopped it from being written.
+**Found by** the developers of 0.3.0, who stopped it from being written. Fixed for names in 0.3.1, and for minted ids and sweeps in 0.4.0.
 
-**How it shows.** In 0.2.0, a change of standbys in the moment between a purge's check and its commit left a shard's mark saying
-that the earlier list was finished. If the holder then goes dark before that list really is, heirs skip it for the shard's objects, and their records are missed.
+**How it showed.** In 0.2.0, a change of standbys in the moment between a purge's check and its commit left a shard's mark saying
+that the earlier list was finished. If the holder then went dark before that list really was, heirs skipped it for the shard's objects. An escrow was then `NOT_FOUND`, which can duplicate an item.
 
 **Cause.** A false mark has the same bytes as a true one, and a true one keeps a purged object from coming back out of an old list when gossip has forgotten
 that the list is finished.
 
 **Fix for names.** It was first thought that marks could therefore never be ignored. But only minted ids are purged. If a list is really finished, a later one has a
-record of each of its names, so the heir never gets as far. It now goes by the mark only for minted ids. That costs nothing but a wait, in the few shards with a mark,
-that all others have too.
+record of each of its names, so the heir never gets as far. It goes by the mark only for minted ids.
 
-**Why minted ids stay open.** Take two runs that end with the holder dark. In one, the mark is false and the id was never committed in the new list. In the other, the list
+**That left a hole for names.** When the new list's standbys had swept their copies, their mark made them announce that all earlier lists were finished too. A name that only the old standby had was then never read.
+
+**What can be false.** 0.2.0 checked in the same turn that no list was unfinished, and its purge was refused if the holder had changed. So even its marks are true of earlier *holders*. They can be wrong only
+about earlier lists of the holder that wrote them. And that holder has one record for all its lists, so they matter only when standbys answer in its place.
+
+**Fix.** `record.FinishedMark` has the rule, for heirs, backups and sweeps. A purge also writes `surely_finished_below`. Where only the old field covers a list of the same holder:
+
+| Who | Does |
+|---|---|
+| An heir | Reads that list. The holder's record is taken as it is. A standby's copy of a minted object becomes `LOST`. If it was leaving, the pointer stays, so it is `LOST` only if it never arrived |
+| A standby that has swept | Keeps its list open until the earlier one is finished by its own members, so that the heir sees the mark |
+
+**Why `LOST`, and not the object.** Take two runs that end with the holder dark. In one, the mark is false and the id was never committed in the new list. In the other, the list
 was finished, the id was deleted and purged, and a power cut took the fact from every host. In both, the old standbys have the object, and the new ones have a mark and no
-record. Reading on would bring a deleted escrow back in the second. A holder notes who has read a record, but standbys do not, and the holder is dark. Tagging today's marks
-as sure would not help with those that 0.3.0 wrote, which are true.
+record. Serving it would bring a deleted escrow back in the second.
 
-**Tests.** `OpenLossesTest.anHeirReadsAListThatWasFalselyMarkedFinished`; and `soItDoesForAMintedId`, expected to fail.
+| Not taken | Why |
+|---|---|
+| Read past every old mark, and take a record whose holder says that nobody has read it | An heir that read the standbys left no note at the holder, so a deleted id could return. And it doubts true marks: with the earlier holder switched off, forgotten ids would be `STRANDED` |
+| Wait for the holder, which knows | The list would never finish, and `config abandon` is refused while standbys can hand over. There would be no way out |
+
+**The test that was wrong.** `OpenLossesTest.soItDoesForAMintedId` planted a mark at an heir about an earlier holder, which 0.2.0 could not write. It was replaced by cases with the mark that it could.
+
+**Cost.** One number in each mark. This `LOST` follows no write-off, so `acceptLoss` starts the id again in the same era. It needs a holder that is dark, with a change of standbys unfinished or forgotten,
+and a shard that has forgotten no id since the upgrade.
+
+**Tests.** `FalseMarkTest`, and `OpenLossesTest.anHeirReadsAListThatWasFalselyMarkedFinished`. No run of 0.2.0 itself was made.

@@ -16,8 +16,8 @@ which stands for forgotten ids (`Losses.isSpared`).
 | Ask the standbys whether they were sealed | Their own sweep seals them, and the seal may be the ruined record |
 | Refuse the give-up until the handover is done | The ruined record may be what holds that up |
 
-**What is left.** Past 256 records in one change, the further shards have no digests, and are [doubted whole](bug-many-ruins-doubt-whole-shards.md) as before. A test shows that for objects on their way, but none for an heir.
-And by reading, a retired cluster's owners cannot save in that shard if the heir was their only standby.
+**What is left.** Past 256 records in one change, the further shards had no digests, and were [doubted whole](bug-many-ruins-doubt-whole-shards.md) until 0.4.0.
+By reading, a retired cluster's owners cannot save in that shard if the heir was their only standby.
 
 **Cost.** About 40 bytes of configuration for each record that is given up. Three optional fields.
 

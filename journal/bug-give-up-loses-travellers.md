@@ -11,10 +11,8 @@ must be the truth, so an heir no longer distrusts an earlier holder's record of 
 
 **Not taken.** Narrowing `Losses.wroteOff` itself. Backups state their losses as ranges of hashes, and there was no time to prove each of its users.
 
-**What is left.** Tests show that travellers are still lost if the cluster is [also rebuilt after they set out](bug-travellers-lost-after-a-rebuild.md), or if [their shard got no digests](bug-many-ruins-doubt-whole-shards.md).
-A rebuild before they set out does no harm. And [a minted id that was deleted and forgotten](bug-give-up-doubts-forgotten-ids.md) is `LOST` for `NOT_FOUND`.
-
-By reading only, so can a name be whose creation was fenced. And travellers are lost if any cluster has given up that whole shard of the class, or if the seat has lost records to an abandonment.
+**What it left.** Travellers were still lost if the cluster was also rebuilt after they set out, if their shard got no digests, or if any cluster had given up that whole shard.
+Release 0.4.0 closed those by taking [the way not taken here](missing-record-verdict.md), and deleted this rule.
 
 **Cost.** Such an object waits as a lost one would, 22 s or more.
 

@@ -11,10 +11,9 @@ import java.util.List;
  * was still handing them over.
  *
  * @param since its first list, by which its records are keyed
- * @param until its last list
  * @param member the seat that stands for the cluster
  */
-public record Holder(int seat, int since, int until, int member) {
+public record Holder(int seat, int since, int member) {
   /** Those of all a class's seats, each seat's newest first. */
   static List<Holder> ofAll(ConfigView configView, int table) {
     var holders = new ArrayList<Holder>();
@@ -30,7 +29,6 @@ public record Holder(int seat, int since, int until, int member) {
   }
 
   private static Holder of(ListChain chain, KeeperList list) {
-    return new Holder(
-        chain.getSubject(), list.getHolderSince(), list.getIndex(), ConfigView.holder(list));
+    return new Holder(chain.getSubject(), list.getHolderSince(), ConfigView.holder(list));
   }
 }

@@ -4,6 +4,7 @@ import static io.tenure.core.move.Survey.LATEST;
 
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.FinishedMark;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Absence;
 import io.tenure.core.wire.ClusterRequest;
@@ -71,10 +72,9 @@ final class Sieve {
   private Async<Boolean> counts(CutRecord record) {
     List<Holder> holders = holders(record.getSeat());
     for (int own = 0; own < holders.size(); own++) {
-      Holder holder = holders.get(own);
-      if (holder.since() == record.getHolderSince()) {
-        return latest(holders.subList(0, own), record.getObject().getId(), 0)
-            .then(later -> later.outranks(holder) ? Async.of(false) : isHere(record));
+      if (holders.get(own).since() == record.getHolderSince()) {
+        return latest(holders.subList(0, own), record.getObject().getId())
+            .then(later -> later.outranksEarlier() ? Async.of(false) : isHere(record));
       }
     }
     return Async.of(false); // Its list was finished, and it had yet to be cleared up.
@@ -89,7 +89,7 @@ final class Sieve {
     String id = record.getObject().getId();
     // What a seat has lost may have been a later state.
     if (!mayHaveBeenLostAt(receiver, id)) {
-      return latest(holders(receiver), id, 0)
+      return latest(holders(receiver), id)
           .map(there -> there.head.getGeneration() < record.getGeneration());
     }
     // It is an older copy that an operator has kept, unless it came and went on.
@@ -102,9 +102,8 @@ final class Sieve {
         : Async.of(false);
   }
 
-  /** Whether it is a pointer whose state stands for the object, as a claim would find. */
   private Async<Head> latestAnywhere(String id) {
-    return Async.all(bySeat.values().stream().map(holders -> latest(holders, id, 0)).toList())
+    return Async.all(bySeat.values().stream().map(holders -> latest(holders, id)).toList())
         .map(found -> Collections.max(found.stream().map(Found::head).toList(), LATEST));
   }
 
@@ -141,18 +140,18 @@ final class Sieve {
   /**
    * What some holders had of a name.
    *
-   * @param finishedBelow an id that they lacked, but an earlier list than this has, was forgotten
+   * @param forgotten whether the id was deleted and forgotten, if an earlier holder still has it
    */
-  private record Found(Head head, int finishedBelow) {
-    boolean outranks(Holder earlier) {
-      return head.getKind() != Head.Kind.NONE || earlier.until() < finishedBelow;
+  private record Found(Head head, boolean forgotten) {
+    boolean outranksEarlier() {
+      return head.getKind() != Head.Kind.NONE || forgotten;
     }
   }
 
   /** Reads the holders in turn until one has a record, as an heir would. */
-  private Async<Found> latest(List<Holder> holders, String id, int finishedBelow) {
-    if (holders.isEmpty() || holders.getFirst().until() < finishedBelow) {
-      return Async.of(new Found(Head.getDefaultInstance(), finishedBelow));
+  private Async<Found> latest(List<Holder> holders, String id) {
+    if (holders.isEmpty()) {
+      return Async.of(new Found(Head.getDefaultInstance(), false));
     }
     Holder holder = holders.getFirst();
     var request =
@@ -163,13 +162,13 @@ final class Sieve {
     return rpc.ask(holder.member(), request)
         .then(
             answer -> {
-              int finished =
-                  configView.goesByFinishedMarks(id)
-                      ? Math.max(finishedBelow, answer.getFinishedBelow())
-                      : 0;
-              return answer.getHead().getKind() == Head.Kind.NONE
-                  ? latest(holders.subList(1, holders.size()), id, finished)
-                  : Async.of(new Found(answer.getHead(), finished));
+              boolean forgotten =
+                  configView.minted(id).isPresent()
+                      && FinishedMark.of(answer).provesHoldersBefore(holder.since());
+              var found = new Found(answer.getHead(), forgotten);
+              return found.outranksEarlier()
+                  ? Async.of(found)
+                  : latest(holders.subList(1, holders.size()), id);
             });
   }
 

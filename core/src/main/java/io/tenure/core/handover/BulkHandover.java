@@ -13,6 +13,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.wire.Drained;
 import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
@@ -195,8 +196,10 @@ public final class BulkHandover {
     advancesReported = pace.advances();
     progressed = false;
     for (Cohort cohort : cohorts) {
-      if (advancing || !cohort.swept().isEmpty()) {
-        tally.report(cohort.facts(configView.version()), cohort.swept(), advancing);
+      List<Drained> facts =
+          advancing || !cohort.swept().isEmpty() ? cohort.facts(configView) : List.of();
+      if (!facts.isEmpty()) {
+        tally.report(facts, cohort.swept(), advancing);
       }
     }
   }

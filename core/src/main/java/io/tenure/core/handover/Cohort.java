@@ -1,15 +1,18 @@
 package io.tenure.core.handover;
 
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.FinishedMark;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Drained;
+import io.tenure.core.wire.ListChain;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +35,8 @@ final class Cohort {
   private final List<Duty> withOwners = new ArrayList<>(0);
   private final BitSet swept = new BitSet();
 
-  /** Those for which some shard has forgotten records on the strength of earlier lists' end. */
-  private final Set<Duty> coverEarlier = new HashSet<>();
+  /** The highest of the swept shards' marks, for each duty to a class. */
+  private final Map<Duty, FinishedMark> marks = new HashMap<>();
 
   Cohort(Kind kind) {
     this.kind = kind;
@@ -111,9 +114,11 @@ final class Cohort {
   void noteSwept(ServedShard served) {
     swept.set(served.index());
     for (Duty duty : duties()) {
-      if (duty.table() != ShardId.DIRECTORY
-          && served.mark(ServedShard.seatMark(duty.subject())).getFinishedBelow() >= duty.index()) {
-        coverEarlier.add(duty);
+      if (duty.table() != ShardId.DIRECTORY) {
+        marks.merge(
+            duty,
+            FinishedMark.of(served.mark(ServedShard.seatMark(duty.subject()))),
+            FinishedMark::and);
       }
     }
   }
@@ -123,8 +128,9 @@ final class Cohort {
   }
 
   /** What will be true once every shard of the cluster has been swept. */
-  List<Drained> facts(long version) {
+  List<Drained> facts(ConfigView configView) {
     return duties().stream()
+        .filter(duty -> !mustOutlastEarlier(configView, duty))
         .map(
             duty ->
                 Drained.newBuilder()
@@ -133,9 +139,32 @@ final class Cohort {
                     .setIndex(duty.index())
                     .setMember(duty.member())
                     .setPartial(duty.partial())
-                    .setCoversEarlier(duty.role() == Duty.Role.SHIP || coverEarlier.contains(duty))
-                    .setVersion(version)
+                    .setCoversEarlier(coversEarlier(duty))
+                    .setVersion(configView.version())
                     .build())
         .toList();
+  }
+
+  /**
+   * Once this list has gone, an heir must not find what its shards have forgotten in an earlier
+   * one.
+   */
+  private boolean coversEarlier(Duty duty) {
+    FinishedMark mark = marks.get(duty);
+    return duty.role() == Duty.Role.SHIP || (mark != null && mark.below() >= duty.index());
+  }
+
+  /**
+   * A standby's mark that may be false can neither finish an earlier list, nor go before it does. A
+   * holder's can: its sweep meets the records of all its lists.
+   */
+  private boolean mustOutlastEarlier(ConfigView configView, Duty duty) {
+    FinishedMark mark = marks.get(duty);
+    ListChain chain = configView.chain(duty.table(), duty.subject());
+    return duty.role() == Duty.Role.STAND_IN
+        && mark != null
+        && configView.unfinished(chain).stream()
+            .filter(list -> list.getIndex() < duty.index() && !list.getAbandoned())
+            .anyMatch(list -> mark.onlyClaims(chain, list));
   }
 }

@@ -9,6 +9,7 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
+import io.tenure.core.record.FinishedMark;
 import io.tenure.core.record.Losses;
 import io.tenure.core.record.MissingRecord;
 import io.tenure.core.record.MissingRecord.Loss;
@@ -132,6 +133,20 @@ public final class Heir implements SeatRecords.Inheritance {
     return inherited;
   }
 
+  /**
+   * For a copy that is either the object, or a leftover of one that was deleted and forgotten
+   * since. A pointer stays one, because the object may be alive where it leads.
+   */
+  private static ClusterAnswer asLost(ClusterAnswer copy) {
+    Head.Builder head = copy.getHead().toBuilder();
+    if (head.getKind() == Head.Kind.HELD) {
+      head = inherited(copy.getHead()).setKind(Head.Kind.DELETED).setLost(true);
+    } else if (head.getCarrying() == Head.Kind.HELD) {
+      head.setCarrying(Head.Kind.DELETED).setLost(true);
+    }
+    return ClusterAnswer.newBuilder().setHead(head.clearVersion()).build();
+  }
+
   private final class Reading {
     private final SeatRecord record;
     private final SeatRecords.Terms terms;
@@ -145,7 +160,7 @@ public final class Heir implements SeatRecords.Inheritance {
     /** The holders, likewise, that may have had a record and lost it. Each with a list of its. */
     private final Map<Integer, KeeperList> lost = new HashMap<>();
 
-    private int finishedBelow;
+    private FinishedMark finished;
 
     Reading(SeatRecord record, SeatRecords.Terms terms) {
       this.record = record;
@@ -154,7 +169,7 @@ public final class Heir implements SeatRecords.Inheritance {
       earlier = Chains.superseded(record.chain()).reversed().iterator();
       unfinished = configView.unfinished(record.chain());
       without.add(current.getHolderSince());
-      finishedBelow = record.served().mark(ServedShard.seatMark(record.seat())).getFinishedBelow();
+      finished = FinishedMark.of(record.served().mark(ServedShard.seatMark(record.seat())));
     }
 
     Async<Done> next() {
@@ -167,7 +182,7 @@ public final class Heir implements SeatRecords.Inheritance {
     @Nullable KeeperList nextList() {
       while (earlier.hasNext()) {
         KeeperList list = earlier.next();
-        if (list.getIndex() < finishedBelow && configView.goesByFinishedMarks(record.id())) {
+        if (isMinted() && finished.proves(record.chain(), list)) {
           break;
         }
         if (isWrittenOff(list) && !isStillRead(list)) {
@@ -180,6 +195,11 @@ public final class Heir implements SeatRecords.Inheritance {
         }
       }
       return null;
+    }
+
+    /** Only such an id is ever forgotten, so no mark says anything of a name. */
+    private boolean isMinted() {
+      return configView.minted(record.id()).isPresent();
     }
 
     private MissingRecord missing() {
@@ -295,10 +315,14 @@ public final class Heir implements SeatRecords.Inheritance {
                     return Async.of(answers.get(at));
                   }
                 }
-                answers.forEach(a -> finishedBelow = Math.max(finishedBelow, a.getFinishedBelow()));
-                return Async.of(
+                answers.forEach(a -> finished = finished.and(FinishedMark.of(a)));
+                ClusterAnswer latest =
                     Collections.max(
-                        answers, Comparator.comparing(ClusterAnswer::getHead, Standby.COPY_ORDER)));
+                        answers, Comparator.comparing(ClusterAnswer::getHead, Standby.COPY_ORDER));
+                return Async.of(
+                    isMinted() && finished.onlyClaims(record.chain(), list)
+                        ? asLost(latest)
+                        : latest);
               },
               refusal -> {
                 throw new Refusal(
@@ -310,7 +334,7 @@ public final class Heir implements SeatRecords.Inheritance {
     }
 
     private Async<Done> take(KeeperList list, ClusterAnswer answer) {
-      finishedBelow = Math.max(finishedBelow, answer.getFinishedBelow());
+      finished = finished.and(FinishedMark.of(answer));
       Head found = answer.getHead();
       if (found.getKind() == Head.Kind.NONE) {
         if (isWrittenOff(list)) {

@@ -153,6 +153,7 @@ public final class Predecessor {
         .setHead(Lending.shown(head, mark))
         .setBody(body)
         .setFinishedBelow(mark.getFinishedBelow())
+        .setSurelyFinishedBelow(mark.getSurelyFinishedBelow())
         .build();
   }
 }

@@ -122,14 +122,6 @@ public final class ConfigView {
     return Ids.minted(group.configuration().getGroup(), id);
   }
 
-  /**
-   * Whether a shard's mark that lists are finished counts for an id. It keeps a forgotten id from
-   * coming back. No name is ever forgotten, and release 0.2.0 could write the mark too early.
-   */
-  public boolean goesByFinishedMarks(String id) {
-    return minted(id).isPresent();
-  }
-
   public int seatCount() {
     return group.configuration().getSeatsCount();
   }

@@ -283,9 +283,7 @@ public final class SeatRecord {
                         index)))
         .then(
             dropped ->
-                served.raise(
-                    ServedShard.seatMark(seat()),
-                    mark -> mark.setFinishedBelow(Math.max(mark.getFinishedBelow(), index))))
+                served.raise(ServedShard.seatMark(seat()), mark -> FinishedMark.raise(mark, index)))
         .then(marked -> served.remove(keyBytes));
   }
 

@@ -159,8 +159,9 @@ public final class Standby {
 
   private static ShardMark.Builder notePurge(ShardMark.Builder mark, ClusterRequest request) {
     if (request.getList() > mark.getFinishedBelow()) {
-      mark.setFinishedBelow(request.getList()).clearPurges();
+      mark.clearPurges();
     }
+    FinishedMark.raise(mark, request.getList());
     SendStamp stamp = request.getPurge();
     if (request.getList() < mark.getFinishedBelow() || precedesPurge(mark.getPurgesList(), stamp)) {
       return mark;

@@ -6,7 +6,6 @@ import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.tenure.client.Holding;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
@@ -43,20 +42,6 @@ class OpenLossesTest {
     retireUnderAFalseMark(id);
 
     assertThat(catchThrowable(() -> stage.get("c", "inventory", id))).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "false-finished-mark: for a minted id, an heir believes a mark that 0.2.0 wrote too early",
-      withExceptions = AssertionError.class)
-  void soItDoesForAMintedId() {
-    Holding minted = stage.await(stage.client("a").mint("inventory"));
-    stage.await(stage.client("a").release(minted));
-
-    retireUnderAFalseMark(minted.id());
-
-    assertThat(catchThrowable(() -> stage.get("c", "inventory", minted.id()))).isNull();
   }
 
   @Test
