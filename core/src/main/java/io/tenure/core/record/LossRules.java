@@ -1,19 +1,19 @@
 package io.tenure.core.record;
 
+import io.tenure.core.config.change.Gone;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.LossRule;
 import io.tenure.core.wire.LostEntryRange;
 import io.tenure.core.wire.LostShards;
-import io.tenure.core.wire.RuinedRecords;
+import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.protocol.Ids;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -91,10 +91,16 @@ public final class LossRules {
 
   /** For each seat's minted ids, and for the names that have lost their entries too. */
   private Stream<LossRule.Builder> ofSeats() {
+    // One number for all seats, so that they can share their rules.
+    int lastList =
+        configView.chains(table).stream()
+            .mapToInt(chain -> ConfigView.current(chain).getIndex())
+            .max()
+            .orElse(0);
     var shared = new LinkedHashMap<LossRule, LossRule.Builder>();
     for (ListChain chain : configView.chains(table)) {
       int seat = chain.getSubject();
-      List<LossRule> lost = lostAt(chain);
+      List<LossRule> lost = lostAt(chain, lastList);
       List<LostEntryRange> entries =
           lost.isEmpty()
               ? List.of()
@@ -109,31 +115,28 @@ public final class LossRules {
     return shared.values().stream();
   }
 
-  /** The ranges that the seat may have lost whole, and then each shard's damaged records. */
-  private List<LossRule> lostAt(ListChain chain) {
-    var rules = new ArrayList<LossRule>();
-    NavigableSet<Long> edges = edges(table);
-    rules.add(
-        LossRule.newBuilder()
-            .addAllBounds(bounds(edges, hash -> isLost(chain, hash, false)))
-            .build());
+  /** The ranges that the seat may have lost whole, and then each give-up's damaged records. */
+  private List<LossRule> lostAt(ListChain chain, int lastList) {
+    List<Long> whole = bounds(table, hash -> isLost(chain, hash, false));
+    List<Long> inPart = bounds(table, hash -> !within(whole, hash) && isLost(chain, hash, true));
+    var rules = new ArrayList<>(List.of(LossRule.newBuilder().addAllBounds(whole).build()));
+    long joinedIn = configView.seat(chain.getSubject()).getJoinedVersion();
     for (ShardLoss loss : configuration.getLossesList()) {
-      for (RuinedRecords ruined :
-          shardsOf(loss, table).flatMap(lost -> lost.getRuinedList().stream()).toList()) {
-        NavigableSet<Long> inShard =
-            edges.subSet(
-                firstHash(loss, ruined.getIndex()),
-                true,
-                firstHash(loss, ruined.getIndex() + 1),
-                true);
-        rules.add(
-            LossRule.newBuilder()
-                .addAllBounds(
-                    bounds(
-                        inShard, hash -> isLost(chain, hash, true) && !isLost(chain, hash, false)))
-                .addAllDigests(ruined.getDigestsList())
-                .setLastList(ConfigView.current(chain).getIndex())
-                .build());
+      for (LostShards lost : loss.getTablesList()) {
+        if (lost.getTable() == table && loss.getVersion() > joinedIn) {
+          List<Ruin> digests =
+              lost.getRuinedList().stream()
+                  .flatMap(each -> each.getDigestsList().stream())
+                  .toList();
+          LongPredicate covered =
+              hash -> !digests.isEmpty() && within(inPart, hash) && Gone.covers(loss, lost, hash);
+          rules.add(
+              LossRule.newBuilder()
+                  .addAllBounds(bounds(table, covered))
+                  .addAllDigests(digests)
+                  .setLastList(lastList)
+                  .build());
+        }
       }
     }
     rules.removeIf(rule -> rule.getBoundsCount() == 0);
@@ -152,9 +155,7 @@ public final class LossRules {
     for (ListChain chain : slots) {
       int slot = chain.getSubject();
       List<Long> bounds =
-          bounds(
-              edges(ShardId.DIRECTORY),
-              hash -> configView.losses().entryLostIn(slot, hash) > version);
+          bounds(ShardId.DIRECTORY, hash -> configView.losses().entryLostIn(slot, hash) > version);
       if (!bounds.isEmpty()) {
         byBounds
             .computeIfAbsent(bounds, _ -> LostEntryRange.newBuilder().addAllBounds(bounds))
@@ -165,31 +166,19 @@ public final class LossRules {
         .map(range -> range.setTable(table).setSlotCount(slots.size()).build());
   }
 
-  /** The hashes at which an answer may change: where lost shards begin and end. */
-  private NavigableSet<Long> edges(int ofTable) {
+  /** The ranges that pass a test, whose answer changes only at the edge of a lost shard. */
+  private List<Long> bounds(int ofTable, LongPredicate test) {
     var edges = new TreeSet<>(List.of(0L, HASH_END));
     for (ShardLoss loss : configuration.getLossesList()) {
-      shardsOf(loss, ofTable)
+      loss.getTablesList().stream()
+          .filter(lost -> lost.getTable() == ofTable)
           .flatMap(lost -> lost.getIndexesList().stream())
           .flatMap(index -> Stream.of(index, index + 1))
-          .forEach(index -> edges.add(firstHash(loss, index)));
+          .forEach(index -> edges.add(Math.ceilDiv(index * HASH_END, loss.getShardCount())));
     }
-    return edges;
-  }
-
-  private static Stream<LostShards> shardsOf(ShardLoss loss, int ofTable) {
-    return loss.getTablesList().stream().filter(lost -> lost.getTable() == ofTable);
-  }
-
-  private static long firstHash(ShardLoss loss, int shard) {
-    return Math.ceilDiv(shard * HASH_END, loss.getShardCount());
-  }
-
-  /** The ranges between the first edge and the last that pass a test. */
-  private static List<Long> bounds(NavigableSet<Long> edges, LongPredicate test) {
     var bounds = new ArrayList<Long>();
     for (long edge : edges) {
-      if ((edge < edges.last() && test.test(edge)) == (bounds.size() % 2 == 0)) {
+      if ((edge < HASH_END && test.test(edge)) == (bounds.size() % 2 == 0)) {
         bounds.add(edge);
       }
     }
