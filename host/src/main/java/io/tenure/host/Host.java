@@ -210,6 +210,9 @@ public final class Host implements AutoCloseable {
     long heap = Runtime.getRuntime().maxMemory();
     var ports = new Ports(self, Release.CURRENT, loop, network, coresDisk, heap, random, counters);
     var node = new Node(ports, spec.settings(), spec.tags(), spec.join());
+    if (spec.group() != null) {
+      node.messenger().nameGroup(spec.group());
+    }
 
     Gateway gateway = inLab.apply(Monitor.watch(node, guard, router, loop, counters::snapshot));
     new SessionRoutes().addTo(router, gateway, new Origins(node.group()));

@@ -6,6 +6,7 @@ import io.tenure.core.port.Address;
 import io.tenure.host.lab.LabConditions;
 import io.tenure.host.net.Endpoints;
 import io.tenure.placement.Site;
+import io.tenure.protocol.Ids;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to run one host. The constructor refuses a bad value with words for the operator.
  *
+ * @param group the id of the only group that it may belong to, or null to go by {@code join}
  * @param advertise where others reach this host, if not at {@code listen}
  * @param tls its certificate file, or null to run without TLS
  * @param insecure whether it may listen beyond loopback without TLS, where anyone who connects has
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param lab null unless the host was started for a lab, and only then can faults be injected
  */
 public record HostSpec(
+    @Nullable String group,
     String cluster,
     String name,
     Path data,
@@ -42,6 +45,9 @@ public record HostSpec(
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
   public HostSpec {
+    if (group != null) {
+      Ids.checkGroupTag(group);
+    }
     checkName("cluster", cluster);
     checkName("host", name);
     checkTags(tags);

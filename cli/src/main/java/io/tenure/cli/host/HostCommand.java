@@ -36,6 +36,12 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
       description = "A YAML or JSON file with these options as keys. Options override it.")
   @Nullable Path file;
 
+  @Option(
+      names = "--group",
+      paramLabel = "ID",
+      description = "Its group, as `tenure status` shows it. It then joins no other.")
+  @Nullable String group;
+
   @Option(names = "--cluster", paramLabel = "NAME", description = "The cluster that it belongs to.")
   @Nullable String cluster;
 
@@ -134,6 +140,7 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
     Size limit = either(quota, given.quota());
 
     return new HostSpec(
+        either(group, given.group()),
         required("cluster", either(cluster, given.cluster())),
         required("name", either(name, given.name())),
         required("data", either(data, besideFile(given.data()))),

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The options of {@link HostCommand} as a file, and two sections that have no option. */
 public record HostFile(
+    @Nullable String group,
     @Nullable String cluster,
     @Nullable String name,
     @Nullable String data,
@@ -23,11 +24,13 @@ public record HostFile(
     @Nullable LabConditions lab) {
 
   static final HostFile EMPTY =
-      new HostFile(null, null, null, null, null, null, null, null, null, null, false, null, null);
+      new HostFile(
+          null, null, null, null, null, null, null, null, null, null, null, false, null, null);
 
   /** The same host, in other conditions. */
   public HostFile withLab(LabConditions conditions) {
     return new HostFile(
+        group,
         cluster,
         name,
         data,

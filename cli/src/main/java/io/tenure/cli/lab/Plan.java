@@ -90,6 +90,7 @@ final class Plan {
     tags.putAll(requireNonNullElse(extras.tags(), Map.of()));
     Size quota = cluster.quota() != null ? cluster.quota() : topology.quota();
     return new HostFile(
+        null,
         slot.cluster(),
         slot.name(),
         "data",

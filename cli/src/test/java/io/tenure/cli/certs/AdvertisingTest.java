@@ -32,6 +32,7 @@ class AdvertisingTest {
     var named = new Address("localhost:0");
     var spec =
         new HostSpec(
+            null,
             "eu",
             "h1",
             folder.resolve("data"),

@@ -38,6 +38,7 @@ final class LocalGroup implements AutoCloseable {
       var anyPort = new Address("127.0.0.1:0");
       var spec =
           new HostSpec(
+              null,
               cluster,
               name,
               folder.resolve(name),

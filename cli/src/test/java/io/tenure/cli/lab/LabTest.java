@@ -10,6 +10,7 @@ import static io.tenure.protocol.wire.ErrorCode.UNAVAILABLE;
 import static io.tenure.protocol.wire.ErrorCode.UNKNOWN;
 import static io.tenure.protocol.wire.ErrorCode.WRONG_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tenure.cli.CommandFailure;
@@ -120,6 +121,38 @@ class LabTest {
     assertThat(refusal(() -> other.post(path + "/end", Map.of(), Map.class)))
         .isEqualTo(UNAVAILABLE);
     HttpGameServer.repeat(() -> own.delete(path, Map.class));
+  }
+
+  @Test
+  void opensASessionOnlyInTheGroupThatIsNamed() {
+    HostClient host = lab.host("use/h1").client();
+    Object ours = host.get("/v1/status", Map.class).get("group");
+
+    assertThat(refusal(() -> openIn(host, "other"))).isEqualTo(UNAVAILABLE);
+    assertThat(refusal(() -> openIn(host, "My group"))).isEqualTo(ErrorCode.INVALID);
+    assertThat(HttpGameServer.repeat(() -> openIn(host, ours)).get("mintPrefix"))
+        .asString()
+        .startsWith("~" + ours + "-");
+  }
+
+  private static Map<?, ?> openIn(HostClient host, Object group) {
+    return host.post("/v1/sessions", Map.of("group", group), Map.class);
+  }
+
+  @Test
+  void refusesAClaimThatIsOlderThanItsPrimary() {
+    HostClient host = lab.host("use/h1").client();
+    var lease = HttpGameServer.repeat(() -> host.post("/v1/sessions", Map.of(), Map.class));
+    Object session = lease.get("session");
+    var old = Map.of("session", session, "request", 1, "position", "1");
+    var recent = Map.of("session", session, "request", 1, "position", lease.get("position"));
+
+    for (String path : List.of("inventory/absent/activate", "inventory")) {
+      assertThatThrownBy(() -> host.post("/v1/objects/" + path, old, Map.class))
+          .hasMessageContaining("late copy");
+    }
+    var minted = HttpGameServer.repeat(() -> host.post("/v1/objects/inventory", recent, Map.class));
+    assertThat(minted.get("created")).isEqualTo(true);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tenure.core.config;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.gossip.SeedPoll;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.NamedGroup;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.BlankClusters;
 import io.tenure.core.wire.ClusterCard;
@@ -15,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Which group a cluster with no configuration comes to be in. The choice is for good, and any
- * stranger may offer a configuration, so it takes an operator's naming of this very cluster, or the
- * word of most of its seeds.
+ * stranger may offer a configuration, so it takes an operator's naming of this very cluster or of
+ * its group, or the word of most of its seeds.
  */
 final class Belonging {
   private static final Logger LOG = LoggerFactory.getLogger(Belonging.class);
@@ -42,6 +43,12 @@ final class Belonging {
     if (parts.controller().shardCount() == 0) {
       return Async.refused(
           new Refusal(ErrorCode.UNAVAILABLE, "a host has yet to hear from its controller", 1_000));
+    }
+    NamedGroup named = parts.messenger().namedGroup();
+    if (named.isGiven()) {
+      return Async.refused(
+          alreadyFounded(
+              "the hosts of %s name %s, and so".formatted(parts.ports().self().cluster(), named)));
     }
     return seeds
         .take()
@@ -103,7 +110,7 @@ final class Belonging {
     return new Refusal(
         ErrorCode.CONFLICT,
         ("%s are in a group already; run 'tenure config add' at one of its hosts. For a group of"
-                + " its own, form this cluster afresh, with no --join between the two")
+                + " its own, form this cluster afresh, with no --group, and no --join between the two")
             .formatted(witnesses));
   }
 
@@ -115,7 +122,7 @@ final class Belonging {
       parts.held().adopt(offer);
     } else if (own.getGroup() != 0 && !consented) {
       parts.count("foreign_group_ignored");
-    } else if (names(offer)) {
+    } else if (names(offer) || parts.messenger().namedGroup().is(offer.getGroup())) {
       acceptor.learn(offer);
     } else if (parts.controller().leading() && !polling) {
       polling = true;

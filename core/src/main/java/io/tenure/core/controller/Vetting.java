@@ -4,6 +4,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.NamedGroup;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.HostQuery;
 import io.tenure.core.wire.HostReport;
@@ -25,6 +26,8 @@ import org.slf4j.LoggerFactory;
  * to lead elsewhere, as several addresses may have passed on, unless the cluster knows this host.
  * Seeds that are blank themselves know nothing, but their own seeds may: where they could tip the
  * vote, it must be won again with those added.
+ *
+ * <p>A host that names its group needs no vote: it joins the cluster of that group, and no other.
  */
 final class Vetting {
   private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
@@ -75,7 +78,7 @@ final class Vetting {
 
   /** Why the last cluster to answer was not joined, for an operator; or null. */
   @Nullable String doubt() {
-    return doubt;
+    return doubt != null ? doubt : messenger.namedGroup().doubt();
   }
 
   /** The leader's report, if these seeds are for its cluster. */
@@ -90,6 +93,15 @@ final class Vetting {
 
   private Async<HostReport> ask(Address address, HostQuery query) {
     return messenger.call(address, query, HostReport.class, patienceNanos);
+  }
+
+  private Refusal doubted(String why) {
+    if (!why.equals(doubt)) {
+      LOG.warn("{} {}", ports.self(), why);
+    }
+    doubt = why;
+    ports.probe().count("controller_cluster_doubted");
+    return new Refusal(ErrorCode.UNAVAILABLE, why);
   }
 
   /** What some seeds say of one leader's cluster. */
@@ -113,8 +125,17 @@ final class Vetting {
     }
 
     Async<HostReport> take() {
-      // `cluster init` enrols a host's very folder. And a seedless host has only that to go by.
-      if (leader.getAcquaintance().getFolder() || seeds.isEmpty() || inGroup(messenger.group())) {
+      // `cluster init` enrols a host's very folder.
+      if (leader.getAcquaintance().getFolder() || inGroup(messenger.group())) {
+        return Async.of(leader);
+      }
+      NamedGroup named = messenger.namedGroup();
+      if (named.isGiven() && !named.is(leader.getGroup())) {
+        throw doubted(
+            "has found a cluster named %s at %s, but that is not in %s yet. Run `tenure config add`, or correct --group or --join"
+                .formatted(leader.getCluster(), leader.getAddress(), named));
+      }
+      if (named.isGiven() || seeds.isEmpty()) {
         return Async.of(leader);
       }
       for (Address seed : voters) {
@@ -171,7 +192,7 @@ final class Vetting {
     }
 
     private Refusal refusal() {
-      String why =
+      return doubted(
           "has found a cluster named %s at %s, but not %s of its --join addresses%s lead there%s%s. Start the right hosts, or correct --join"
               .formatted(
                   leader.getCluster(),
@@ -179,13 +200,7 @@ final class Vetting {
                   elsewhere.isEmpty() ? "most" : "all",
                   voters.equals(seeds) ? "" : ", and of those of the blank hosts among them,",
                   elsewhere.isEmpty() ? "" : "; " + elsewhere + " lead elsewhere",
-                  silent.isEmpty() ? "" : "; " + silent + " do not answer");
-      if (!why.equals(doubt)) {
-        LOG.warn("{} {}", ports.self(), why);
-      }
-      doubt = why;
-      ports.probe().count("controller_cluster_doubted");
-      return new Refusal(ErrorCode.UNAVAILABLE, why);
+                  silent.isEmpty() ? "" : "; " + silent + " do not answer"));
     }
   }
 }

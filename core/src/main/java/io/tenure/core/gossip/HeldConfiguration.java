@@ -66,7 +66,10 @@ public final class HeldConfiguration {
 
   /** Takes a decided configuration, if it is later. The first one binds this host to its group. */
   public void adopt(Configuration decided) {
-    boolean ours = newest.getVersion() == 0 || newest.getGroup() == decided.getGroup();
+    boolean ours =
+        newest.getVersion() == 0
+            ? !messenger.namedGroup().rulesOut(decided.getGroup())
+            : newest.getGroup() == decided.getGroup();
     if (ours && admits(decided) && decided.getVersion() > newest.getVersion()) {
       boolean idle = newest.getVersion() == version();
       newest = Folding.fold(decided);

@@ -12,6 +12,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.wire.LargeAnswer;
 import io.tenure.core.wire.RelayedPacket;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -99,6 +100,7 @@ public final class Messenger {
   private ObjLongConsumer<Peer> newerVersionListener = (peer, newer) -> {};
   private LongSupplier graceNanos = () -> 0;
   private Paths paths = new Paths() {};
+  private NamedGroup namedGroup = new NamedGroup(null);
   private long lastCall;
   private long group;
   private long clusterId;
@@ -126,6 +128,21 @@ public final class Messenger {
   /** The stamped group; zero while there is none. */
   public long group() {
     return group;
+  }
+
+  /** Before the host starts: makes strangers of all other groups, even while it is in none. */
+  public void nameGroup(String id) {
+    namedGroup = new NamedGroup(id);
+    if (namedGroup.rulesOut(group)) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          "this folder belongs to group %s, and the host names group %s; correct --group or --data"
+              .formatted(Ids.groupTag(group), id));
+    }
+  }
+
+  public NamedGroup namedGroup() {
+    return namedGroup;
   }
 
   /** Told of each packet whose sender has a later configuration than the stamped one. */
@@ -322,6 +339,10 @@ public final class Messenger {
   private void dispatch(Origin origin, Packet packet) {
     Peer from = origin.peer();
     if (differ(group, packet.group())) {
+      return;
+    }
+    if (group == 0 && namedGroup.rulesOut(packet.group())) {
+      namedGroup.noteStranger(from, packet.group());
       return;
     }
     if (packet.version() > version) {

@@ -44,6 +44,9 @@ final class Rig {
   /** What each process starts with from now on. */
   Settings settings = Settings.DEFAULTS;
 
+  /** The group that hosts name, from their next start; null for none. */
+  String namedGroup;
+
   Rig(World world) {
     this.world = world;
     referee = new Referee(world, this::running);
@@ -107,6 +110,9 @@ final class Rig {
               new ClusterController(ports, settings, messenger, Map.of("rack", rack), seeds);
           var group =
               new GroupMember(ports, settings, messenger, controller, controller.roster(), seeds);
+          if (namedGroup != null) {
+            messenger.nameGroup(namedGroup);
+          }
           referee.follow(group);
           controller.start();
           group.start();
