@@ -78,7 +78,8 @@ public final class Layout {
     map.onChange(gatekeeper::shardsChanged);
     room = new ShardRoom(controller, map, ports.self().name(), ports.heapBytes());
     group.reportSavingTables(() -> SavingTables.of(terrain(surveyor.survey()), tables.all(), room));
-    previews = new Previews(cluster, messenger, controller, group, this::terrain, tables, room);
+    previews =
+        new Previews(cluster, messenger, controller, group, this::terrain, tables, room, orders);
     new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health, room)
         .watch();
     new Drill(ports, controller, roster, map, tables, surveyor, health).watch();

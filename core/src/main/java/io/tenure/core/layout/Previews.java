@@ -52,6 +52,7 @@ final class Previews {
   private final Supplier<Async<Terrain>> terrain;
   private final Tables present;
   private final ShardRoom room;
+  private final Orders orders;
 
   Previews(
       String cluster,
@@ -60,7 +61,8 @@ final class Previews {
       Group group,
       Supplier<Async<Terrain>> terrain,
       Tables present,
-      ShardRoom room) {
+      ShardRoom room,
+      Orders orders) {
     this.cluster = cluster;
     this.messenger = messenger;
     this.controller = controller;
@@ -68,6 +70,7 @@ final class Previews {
     this.terrain = terrain;
     this.present = present;
     this.room = room;
+    this.orders = orders;
     messenger.serve(
         ClassPreviewRequest.class, Messenger.Scope.GROUP, (_, request) -> here(request));
   }
@@ -281,10 +284,19 @@ final class Previews {
     var refusing = new BitSet();
     outcome.forEach(each -> refusing.set(each.getIndex(), !now.unmet(each).isEmpty()));
     for (ShardState shard : now.shards(table.number())) {
+      int index = shard.getPlacement().getIndex();
       String outOfReach = now.outOfReach(shard);
       if (!outOfReach.isEmpty()) {
-        refusing.set(shard.getPlacement().getIndex());
+        refusing.set(index);
         reasons.add(outOfReach);
+      } else if (!refusing.get(index) && !now.waitForAllowedCopy(table, shard).isEmpty()) {
+        // Under a pause that wait has no end.
+        refusing.set(index, orders.paused());
+        reasons.add(
+            "the rules exclude every copy of some shards, which save nothing until one has moved; "
+                + (orders.paused()
+                    ? "repair is paused, so run 'tenure repair resume'"
+                    : "to avoid that wait, apply the rule with 'prefer' first"));
       }
     }
     if (!noRoom.isEmpty()) {

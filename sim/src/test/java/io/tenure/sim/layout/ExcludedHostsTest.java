@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Holding;
+import io.tenure.core.layout.ClassEffect;
 import io.tenure.core.layout.LayoutStatus.ClassStatus;
 import io.tenure.core.wire.CopyRequest;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
@@ -31,7 +33,7 @@ class ExcludedHostsTest {
   private final Set<String> reached = new TreeSet<>();
 
   ExcludedHostsTest(long seed) {
-    rig = Rig.seeded(seed, 3, 3, 4, BY_RACK, "disk != hdd").populate(16, 100);
+    rig = Rig.seeded(seed, 3, 3, 4, BY_RACK).populate(16, 100);
     rig.ask(layout -> layout.pause(true));
     for (String rack : List.of("r1", "r2", "r3")) {
       rig.group.addHost("use", Map.of("rack", rack)).start();
@@ -61,6 +63,7 @@ class ExcludedHostsTest {
 
   @Test
   void orThatItsNewTagDoes() {
+    rig.changeRules(BY_RACK, "disk != hdd");
     rig.group.tags(rig.host("h3")).put("disk", "hdd");
     rig.host("h3").restart();
     rig.world.runFor(ofSeconds(10));
@@ -136,6 +139,27 @@ class ExcludedHostsTest {
     saveAll();
 
     assertThat(reached).containsOnly("h4", "h5", "h6");
+  }
+
+  @Test
+  void aDryRunForeseesTheWaitAndTakesItForAStopIfRepairIsPaused() {
+    assertThat(preview("h2", "h3").reasons()).isEmpty();
+    assertThat(preview(OLD_HOSTS).feasible()).isFalse();
+    assertThat(preview(OLD_HOSTS).reasons()).singleElement().asString().contains("repair resume");
+
+    holdCopiesBack("h4", "h5", "h6");
+    rig.ask(layout -> layout.pause(false));
+
+    assertThat(preview(OLD_HOSTS).feasible()).isTrue();
+    assertThat(preview(OLD_HOSTS).reasons()).singleElement().asString().contains("'prefer' first");
+  }
+
+  private ClassEffect preview(String... excluded) {
+    ObjectClass objects =
+        rig.group.configurations().latest().getClasses(0).toBuilder()
+            .addRules(ruleAgainst(excluded))
+            .build();
+    return rig.ask(layout -> layout.preview(List.of(objects))).getFirst();
   }
 
   private SimNetwork.Fault holdCopiesBack(String... hosts) {
