@@ -91,8 +91,13 @@ public final class ConfigCommand implements Subcommand {
           mayStrand,
           () -> {
             var answer = host.client().post(path, body, ConfigDocument.class);
-            return new ChangeOptions.Made(answer, answer, "");
+            return new ChangeOptions.Made(answer, answer, advice());
           });
+    }
+
+    /** What to print after the change's effects. */
+    String advice() {
+      return "";
     }
   }
 
@@ -211,9 +216,13 @@ public final class ConfigCommand implements Subcommand {
       description = {
         "Gives up the shards that `tenure status` shows as LOST, so that their ids can be used.",
         "Objects that no other cluster has are lost for good. The cluster's sessions end within a"
-            + " minute."
+            + " minute.",
+        GiveUp.GATHER_FIRST
       })
   static final class GiveUp extends Step {
+    static final String GATHER_FIRST =
+        "Where `tenure status` names `tenure cluster recover --gather`, try that first: it may bring lost shards back whole.";
+
     @Parameters(paramLabel = "CLUSTER", description = "The cluster of the host that is asked.")
     String cluster;
 
@@ -221,6 +230,11 @@ public final class ConfigCommand implements Subcommand {
     public void run() {
       var body = new ChangeBodies.Abandon(cluster, only.after, change.comment, change.dryRun);
       send("/v1/config/give-up", body);
+    }
+
+    @Override
+    String advice() {
+      return change.dryRun ? GATHER_FIRST + "\n" : "";
     }
   }
 }
