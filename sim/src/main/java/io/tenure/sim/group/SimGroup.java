@@ -58,7 +58,9 @@ public final class SimGroup {
   private final List<Call> history = new ArrayList<>();
   private final ConfigurationWatch configurations = new ConfigurationWatch(hosts);
   private final ControllerWatch controllers = new ControllerWatch();
+  private final DropWatch drops = new DropWatch(this);
   private boolean comparesMaps = true;
+  private boolean checksDrops;
   private boolean seedsWidely;
   private BiConsumer<Machine<Node>, ByteBuffer> diskWatcher = (host, synced) -> {};
 
@@ -205,6 +207,11 @@ public final class SimGroup {
     comparesMaps = false;
   }
 
+  /** Holds every dropped copy against its class's rules. It must come before any host starts. */
+  public void checkDrops() {
+    checksDrops = true;
+  }
+
   public World world() {
     return world;
   }
@@ -303,6 +310,9 @@ public final class SimGroup {
       controllers.watch(host, node);
     }
     TermWatch.watch(host, node);
+    if (checksDrops) {
+      drops.watch(host, node);
+    }
     node.start();
     configurations.saw(host, node.group().configuration());
     return node;

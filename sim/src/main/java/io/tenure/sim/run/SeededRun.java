@@ -51,6 +51,7 @@ public final class SeededRun {
     world = new World(seed);
     world.limitEvents(MAX_EVENTS);
     group = new SimGroup(world, plan.settings());
+    group.checkDrops();
     losses = new LossWatch(group);
     // With dice of its own, so that a seed's plan is the same with backups and without.
     var own = new Dice(new SplittableRandom(seed * 31));

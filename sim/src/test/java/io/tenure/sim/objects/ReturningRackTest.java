@@ -44,6 +44,7 @@ class ReturningRackTest {
   ReturningRackTest(long seed) {
     world = new World(seed);
     group = new SimGroup(world, Settings.DEFAULTS);
+    group.checkDrops();
     List.of("r1", "r2", "r3", "r3").forEach(rack -> group.addHost("a", Map.of("rack", rack)));
     List.of("b", "c").forEach(name -> group.addCluster(name, 3, 3));
   }
