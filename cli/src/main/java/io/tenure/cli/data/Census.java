@@ -2,6 +2,7 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
+import io.tenure.cli.OldHost;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.catalog.Pages;
 import io.tenure.protocol.wire.ErrorCode;
@@ -69,7 +70,7 @@ final class Census {
     var census = new Census(host, className, false, _ -> {});
     census.run(true, progress, () -> false);
     census.stranded.stream().sorted().forEach(each);
-    List<Pages.Quorum> needed = Objects.requireNonNullElse(census.sources().needed(), List.of());
+    List<Pages.Quorum> needed = Objects.requireNonNull(census.sources().needed());
     var silent = census.unreachable.keySet().stream().map(Pages.Source::seat).toList();
     if (census.unreadable.get() > 0 || !needed.stream().allMatch(q -> q.holdsWithout(silent))) {
       throw census.incomplete();
@@ -137,6 +138,9 @@ final class Census {
     return Backoff.retrying(
         () -> {
           var sources = host.get("/v1/catalog/" + className, Pages.Sources.class);
+          if (sources.needed() == null) {
+            throw OldHost.refusal();
+          }
           // Behind a load balancer, this may be another host than the pages came through.
           if (sources.isBefore(shown)) {
             throw CommandFailure.of(

@@ -60,7 +60,9 @@ class WholeAnswersTest {
 
   @Test
   void anObjectThatIsHandedOverBetweenTwoPagesIsListedThoughTheHostHearsNothingOfIt() {
-    on("/v1/catalog/c", _ -> new Pages.Sources("2.1", 1, List.of(HEIR, RETIRED), List.of(), null));
+    on(
+        "/v1/catalog/c",
+        _ -> new Pages.Sources("2.1", 1, List.of(HEIR, RETIRED), List.of(), List.of()));
     var readsOfHeir = new AtomicInteger();
     on(
         "/v1/catalog/c/page",
@@ -80,8 +82,8 @@ class WholeAnswersTest {
         "/v1/catalog/c",
         _ ->
             asked.incrementAndGet() <= 3
-                ? new Pages.Sources("2.0", 1, List.of(HEIR), List.of(), null)
-                : new Pages.Sources("3.0", 1, List.of(HEIR, added), List.of(), null));
+                ? new Pages.Sources("2.0", 1, List.of(HEIR), List.of(), List.of())
+                : new Pages.Sources("3.0", 1, List.of(HEIR, added), List.of(), List.of()));
     var object = new ObjectInfo("p", false, "added", null, "1", 1, null, null, null);
     on(
         "/v1/catalog/c/page",

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toSet;
 import io.tenure.core.catalog.Pages;
 import io.tenure.core.gossip.Places;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.LossRules;
@@ -32,12 +31,10 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a backup, from any host.
@@ -65,7 +62,6 @@ public final class Backups {
    * A cut that can be read for as long as it is {@linkplain #keep kept}.
    *
    * @param holders by class
-   * @param lostIds null if some host's release is too old to say what was lost
    */
   public record Taken(
       long id,
@@ -73,7 +69,7 @@ public final class Backups {
       List<Source> sources,
       Map<String, List<Holder>> holders,
       int pausedMs,
-      @Nullable List<LostIds> lostIds) {}
+      List<LostIds> lostIds) {}
 
   /** One class in one cluster, with all that any host needs to know to read it. */
   public record Reading(long cut, int era, String className, List<Holder> holders, Source source) {}
@@ -92,28 +88,6 @@ public final class Backups {
     this.configView = configView;
     this.rpc = rpc;
     this.musters = musters;
-  }
-
-  /**
-   * For a command of release 0.3.0, whose backup would say that what is lost was deleted, and which
-   * would write two clusters of one name over each other.
-   */
-  public Async<Taken> cutForOlderCommand() {
-    if (configView.group().groupRuns(Release.V0_3_1) && !lostIds().isEmpty()) {
-      throw new Refusal(
-          ErrorCode.INVALID,
-          "this group has lost objects, which this command cannot record; use `tenure backup` of release 0.3.1");
-    }
-    var names = new HashSet<String>();
-    for (Seat source : musters.requireSources(false)) {
-      if (!names.add(source.getCluster())) {
-        throw new Refusal(
-            ErrorCode.INVALID,
-            "two clusters named %s have objects, which this command cannot keep apart; wait for the handover, or use `tenure backup` of release 0.3.1"
-                .formatted(source.getCluster()));
-      }
-    }
-    return cut();
   }
 
   /** A refusal is {@code CONFLICT} if answers may have paused for it. */
@@ -344,7 +318,7 @@ public final class Backups {
       Configuration configuration,
       Map<String, List<Holder>> holders,
       List<Musters.Present> resumed,
-      @Nullable List<LostIds> lostIds) {
+      List<LostIds> lostIds) {
     return new Taken(
         id,
         configuration,

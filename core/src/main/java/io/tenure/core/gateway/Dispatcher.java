@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorts clients' calls: to the sessions, to a shard here, or on to the host that serves it. */
 final class Dispatcher implements Gateway {
+  /** Released clients hold some calls back until a lease states this. */
+  private static final int API_LEVEL = 2;
 
   private final ConfigView configView;
   private final ServedShards servedShards;
@@ -32,7 +34,6 @@ final class Dispatcher implements Gateway {
   private final RouteWatchers routes;
   private final ObjectCalls objectCalls;
   private final Intake intake;
-  private final ApiLevel apiLevel;
   private final Origins origins;
 
   /** Where a call belongs. The served shard is null unless this host serves the shard. */
@@ -55,9 +56,7 @@ final class Dispatcher implements Gateway {
       Controller controller,
       RouteWatchers routes,
       ObjectCalls objectCalls,
-      Intake intake,
-      ApiLevel apiLevel) {
-    this.apiLevel = apiLevel;
+      Intake intake) {
     origins = new Origins(configView.group());
     this.intake = intake;
     this.configView = configView;
@@ -95,7 +94,6 @@ final class Dispatcher implements Gateway {
   }
 
   private Async<Response.Builder> dispatch(Caller caller, Request request) {
-    apiLevel.require(request);
     String principal = caller.principal();
     return switch (request.getCallCase()) {
       case OPEN_SESSION ->
@@ -184,7 +182,7 @@ final class Dispatcher implements Gateway {
     return Response.newBuilder()
         .setLease(
             lease.toBuilder()
-                .setApiLevel(apiLevel.current())
+                .setApiLevel(API_LEVEL)
                 .setPosition(position)
                 .setMintPrefix(configView.mintPrefix(lease.getSession())));
   }

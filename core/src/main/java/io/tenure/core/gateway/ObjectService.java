@@ -141,8 +141,7 @@ public final class ObjectService {
     var shipper = new Shipper(ports.probe(), configView, rpc, directory);
     var bequests = new Bequests(settings, configView, rpc, records, owners, heir, lending);
     var chores =
-        new Chores(
-            configView, rpc, bequests, sessions, records, carrier, shipper, recopier, looseEnds);
+        new Chores(configView, bequests, sessions, records, carrier, shipper, recopier, looseEnds);
     var notices = new Notices(new Pace(ports.scheduler(), work, Work.URGENT), records, owners);
     tally = new HandoverTally(ports.scheduler(), messenger, controller, configView);
     bulkHandover =
@@ -196,8 +195,7 @@ public final class ObjectService {
                 new Prefetches(activations),
                 ownerCalls,
                 new Countersigns(ports.scheduler(), messenger, controller, roster)),
-            intake,
-            new ApiLevel(controller));
+            intake);
   }
 
   public void start() {

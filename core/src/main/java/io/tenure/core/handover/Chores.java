@@ -4,7 +4,6 @@ import io.tenure.core.directory.Acceptor;
 import io.tenure.core.directory.Carrier;
 import io.tenure.core.directory.Keeping;
 import io.tenure.core.directory.Shipper;
-import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.KeyBatch;
@@ -29,7 +28,6 @@ import java.util.function.ToIntFunction;
 /** What a sweep does with each record that it meets. */
 public final class Chores {
   private final ConfigView configView;
-  private final ClusterRpc rpc;
   private final Bequests bequests;
   private final ClusterSessions sessions;
   private final SeatRecords records;
@@ -40,7 +38,6 @@ public final class Chores {
 
   public Chores(
       ConfigView configView,
-      ClusterRpc rpc,
       Bequests bequests,
       ClusterSessions sessions,
       SeatRecords records,
@@ -49,7 +46,6 @@ public final class Chores {
       Recopier recopier,
       LooseEnds looseEnds) {
     this.configView = configView;
-    this.rpc = rpc;
     this.bequests = bequests;
     this.sessions = sessions;
     this.records = records;
@@ -86,7 +82,7 @@ public final class Chores {
       @Override
       public Async<Set<String>> runAll(List<Scanned> lot) {
         Duty duty = Cohort.covering(cohorts, lot.getFirst().key());
-        if (duty == null || !rpc.takesParcels()) {
+        if (duty == null) {
           return Pass.Chore.super.runAll(lot);
         }
         return switch (duty.role()) {

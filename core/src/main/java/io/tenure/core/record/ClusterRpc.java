@@ -3,7 +3,6 @@ package io.tenure.core.record;
 import io.tenure.core.config.Group;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -108,11 +107,6 @@ public final class ClusterRpc {
   /** The account for the states that requests and their answers carry. */
   public Memory memory() {
     return memory;
-  }
-
-  /** A host of release 0.2 would overlook a parcel, and act on its request alone. */
-  public boolean takesParcels() {
-    return group.groupRuns(Release.V0_3);
   }
 
   /** Sends a background request with its parcel, and gives the ids that were not taken. */

@@ -324,6 +324,7 @@ public final class ShardMapMachine
       var former = new TreeSet<>(state.getFormerList());
       former.addAll(Terms.holders(state));
       Terms.hosts(state.getNext()).forEach(former::remove);
+      // An older log must replay as it was first applied.
       if (controller.clusterRuns(Release.V0_3_1)) {
         result.setEarlierSavingTerm(Terms.lastSaving(state));
       }
@@ -381,8 +382,7 @@ public final class ShardMapMachine
     for (int from = 0; from < items.size(); from += SHARDS_PER_COMMAND) {
       List<T> part = items.subList(from, Math.min(items.size(), from + SHARDS_PER_COMMAND));
       ShardMapCommand command = wrap.apply(part).build();
-      parts.add(
-          commit.apply(controller.clusterRuns(Release.V0_3) ? Squeezed.ifLarge(command) : command));
+      parts.add(commit.apply(Squeezed.ifLarge(command)));
     }
     return Async.all(parts).map(results -> Done.DONE);
   }

@@ -2,7 +2,6 @@ package io.tenure.sim.objects;
 
 import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
@@ -267,15 +266,6 @@ class LossesAcrossARestoreTest {
         new Keeper.Backup(full.name(), full.era(), full.objects(), full.homes(), Map.of(), null));
 
     assertThat(ids).map(this::claim).containsOnly(ErrorCode.LOST);
-  }
-
-  @Test
-  void aCommandThatCannotRecordLossesIsRefusedOnceThereAreAny() {
-    abandonD();
-
-    assertThatThrownBy(
-            () -> stage.group.node("b").objects().backupService().backups().cutForOlderCommand())
-        .hasMessageContaining("use `tenure backup` of release 0.3.1");
   }
 
   private static Stage anotherGroup(int seed) {

@@ -213,21 +213,6 @@ public final class Primaries {
     return ports.probe();
   }
 
-  /** An older host's copy of the map would leave them out. */
-  boolean mapKnowsOfRuins() {
-    return controller.clusterRuns(Release.V0_3_1);
-  }
-
-  /** An older primary acknowledges a record before its backups have heard of the commit. */
-  boolean tailsAreUnacknowledged() {
-    return controller.clusterRuns(Release.V0_3_1);
-  }
-
-  /** An older backup would answer without keeping the word. */
-  boolean membersVouch() {
-    return controller.clusterRuns(Release.V0_3_1);
-  }
-
   /** An older host would settle the term all the same, and its map would differ. */
   boolean mustNotSettle(ShardState state, ShardTerm term) {
     return controller.clusterRuns(Release.V0_4) && !placementCheck.isFullSet(state, term);

@@ -146,7 +146,7 @@ final class Primary {
     term = next;
     open = false;
     counted = Terms.counted(next);
-    if (isShortHanded() && host.tailsAreUnacknowledged()) {
+    if (isShortHanded()) {
       replica.shortRecords().addTail(next.getNumber(), replica.disk());
     }
     TermStart start = replica.lead(next.getNumber(), isShortHanded(), mustVouch());
@@ -161,7 +161,7 @@ final class Primary {
 
   /** Only a shard of three can go on without a member, and a rebuild keeps no directory. */
   private boolean mustVouch() {
-    return term.getReplicas() > 2 && replica.id.table() != ShardId.DIRECTORY && host.membersVouch();
+    return term.getReplicas() > 2 && replica.id.table() != ShardId.DIRECTORY;
   }
 
   /** Returns its size with every body. Of a large one, only damage that is known is refused. */
@@ -492,10 +492,8 @@ final class Primary {
     backups.stream()
         .filter(BackupProgress::complete)
         .forEach(b -> progress.addComplete(b.member.getHost()));
-    if (host.mapKnowsOfRuins()) {
-      List<Long> ruined = replica.beyondRepair();
-      progress.addAllRuined(ruined).addAllDigests(replica.digests(ruined));
-    }
+    List<Long> ruined = replica.beyondRepair();
+    progress.addAllRuined(ruined).addAllDigests(replica.digests(ruined));
     boolean known =
         !state.hasNext()
             && (state.getSettledTerm() == term.getNumber()
@@ -516,10 +514,6 @@ final class Primary {
     }
     if (nextHorizon > replica.horizon() || tail.committed() > nextHorizon) {
       considerHorizon();
-    }
-    if (open && replica.unvouchedFrom() == 0 && mustVouch()) {
-      // The cluster's last host has been upgraded within this term.
-      vouchBefore(tail.last() + 1);
     }
     backups.forEach(BackupProgress::tick);
     if (!resigned) {

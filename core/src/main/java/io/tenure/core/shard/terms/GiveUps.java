@@ -47,13 +47,12 @@ public final class GiveUps {
         map.catchUp()
             .recover(GiveUps::asHarmless)
             .then(
-                current -> {
-                  requireUpgraded();
-                  return group
-                      .operator()
-                      .change(
-                          new ChangeRequest(of(ShardState::getLost), after, comment, author, true));
-                });
+                current ->
+                    group
+                        .operator()
+                        .change(
+                            new ChangeRequest(
+                                of(ShardState::getLost), after, comment, author, true)));
     return dryRun
         ? rehearsed
         : rehearsed.then(planned -> decide(planned.configuration().getVersion(), comment, author));
@@ -108,16 +107,6 @@ public final class GiveUps {
         .addAllDigests(state.getDigestsList())
         .setJudgedByName(group.groupRuns(Release.V0_4))
         .build();
-  }
-
-  private void requireUpgraded() {
-    // Release 0.2 would take an emptied shard's word that its objects never existed.
-    if (!group.groupRuns(Release.V0_3) || !controller.clusterRuns(Release.V0_3_1)) {
-      throw new Refusal(
-          ErrorCode.CHANGE_PENDING,
-          "shards can be given up only once every host of %s runs release %s, and every other host of the group %s or later"
-              .formatted(cluster, Release.V0_3_1, Release.V0_3));
-    }
   }
 
   private static <T> Async<T> asHarmless(Refusal refusal) {
