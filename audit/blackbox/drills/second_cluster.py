@@ -1,4 +1,4 @@
-"""Three hosts of five are declared lost while they are only cut off. Later they do go off."""
+"""Three hosts of five are only cut off when a rebuild is tried. Later they do go off."""
 
 import time
 from functools import partial
@@ -22,6 +22,7 @@ class SecondCluster(Stage):
     }
     promises: ClassVar = {
         "A rebuild beside hosts that run on gives nothing two owners": [
+            "RECOVERY_NEEDS_CONSENT",
             "RECOVERY_PROCEEDS",
             "ONLY_ONE_SIDE_SAVES",
             "OLDER_COPIES_CAN_BE_KEPT",
@@ -39,34 +40,36 @@ class SecondCluster(Stage):
             raise LabError("too few objects have a copy on each side")
         self.lab.command("cut", ",".join(map(str, cut_off)), ",".join(map(str, survivors)))
         time.sleep(5)
-        steps.recover(self, survivors[0], cut_off, "--rebuild")
+        lose = ",".join(host.name for host in cut_off)
+        said = self.lab.refusal(survivors[0], "cluster", "recover", "--rebuild", "--lose", lose)
+        self.expect("RECOVERY_NEEDS_CONSENT", "--switched-off" in said, "recover said:", said)
 
-        rebuilt, old = self._saved([survivors, cut_off], contested)
-        self.record.note(f"of {len(contested)}, {len(rebuilt)} are saved here, {len(old)} there")
-        if not rebuilt | old:
+        old = self._saved(cut_off, contested)
+        self.record.note(f"of {len(contested)}, {len(old)} are saved by the hosts that run on")
+        if not old:
             raise LabError("neither side saves")
-        self.expect("ONLY_ONE_SIDE_SAVES", not rebuilt & old, sorted(rebuilt & old))
+        for host in survivors:
+            self.expect("ONLY_ONE_SIDE_SAVES", not self.lab.get(host, "/health").ok, host, "grants")
 
         self.lab.switch_off(cut_off)
-        if len(rebuilt) < len(contested):
-            keep = partial(self.lab.refusal, survivors[0], "cluster", "recover", "--keep-older")
-            self.service.demand("OLDER_COPIES_CAN_BE_KEPT", HOME, keep, now() + RECOVERY)
-        (kept,) = self._saved([survivors], spared, 2 * RECOVERY)
+        steps.recover(self, survivors[0], cut_off, "--rebuild", "--switched-off", "--unchanged")
+        early = self._saved(survivors, sorted(old))
+        self.expect("ONLY_ONE_SIDE_SAVES", not early, sorted(early))
+        keep = partial(self.lab.refusal, survivors[0], "cluster", "recover", "--keep-older")
+        self.service.demand("OLDER_COPIES_CAN_BE_KEPT", HOME, keep, now() + RECOVERY)
+        kept = self._saved(survivors, spared, 2 * RECOVERY)
         refused = set(spared) - kept
         self.expect("OLDER_COPIES_CAN_BE_KEPT", not refused, sorted(refused))
 
-    def _saved(
-        self, sides: list[list[Host]], keys: list[str], seconds: float = 15
-    ) -> list[set[str]]:
-        """What an owner on each side can save. Every side claims an object before any saves it."""
-        sessions = [steps.opened(self, HOME, side) for side in sides]
-        saved: list[set[str]] = [set() for _ in sides]
+    def _saved(self, side: list[Host], keys: list[str], seconds: float = 15) -> set[str]:
+        """What an owner on that side can save."""
+        session = steps.opened(self, HOME, side)
+        saved: set[str] = set()
 
         def attempt(key: str) -> None:
-            grants = [steps.claim(session, key, seconds) for session in sessions]
-            for session, grant, keys_saved in zip(sessions, grants, saved, strict=True):
-                if grant.ok and _saves(session, held(grant)):
-                    keys_saved.add(key)
+            grant = steps.claim(session, key, seconds)
+            if grant.ok and _saves(session, held(grant)):
+                saved.add(key)
 
         together(attempt, keys)
         return saved

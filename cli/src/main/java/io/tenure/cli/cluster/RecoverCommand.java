@@ -44,7 +44,7 @@ final class RecoverCommand implements Runnable {
   @Option(
       names = "--unchanged",
       description =
-          "No host was added, and no tag or configuration changed, since the survivors last heard.")
+          "No host, tag, class or configuration was changed while the survivors were away.")
   boolean unchanged;
 
   @Option(
@@ -60,8 +60,10 @@ final class RecoverCommand implements Runnable {
 
   @Option(
       names = "--keep-older",
-      description =
-          "After a rebuild: go on from the survivors' copies, though they may lack later writes.")
+      description = {
+        "After a rebuild: go on from the survivors' copies, though they may lack later writes.",
+        RebuildText.NEW_NAMES
+      })
   boolean keepOlder;
 
   @Option(
@@ -88,6 +90,10 @@ final class RecoverCommand implements Runnable {
       ignoreSilent();
       return;
     }
+    if (confirms && !rebuild && !gather && lose.isEmpty()) {
+      answerLate();
+      return;
+    }
     if (confirms) {
       var body = new ClusterRoutes.Recover(lose, rebuild, gather, unchanged, switchedOff);
       RecoveryPlan done = host.client().post(PATH, body, RecoveryPlan.class);
@@ -104,7 +110,11 @@ final class RecoverCommand implements Runnable {
       throw CommandFailure.refused(
           "nothing was changed; to go on, repeat this with"
               + (plan.rebuild() ? " --rebuild" : "")
-              + (plan.lost().isEmpty() ? "" : " --lose " + String.join(",", plan.lost())));
+              + (plan.lost().isEmpty() ? "" : " --lose " + String.join(",", plan.lost()))
+              + (plan.rebuild() ? ", and the options for your answers" : ""));
+    }
+    if (!unanswered(plan).isEmpty()) {
+      throw CommandFailure.refused("nothing was changed");
     }
   }
 
@@ -115,6 +125,23 @@ final class RecoverCommand implements Runnable {
     out.print(taken, () -> "The cluster grants again, at version %d.".formatted(taken.version()));
   }
 
+  private void answerLate() {
+    var consent = new ClusterRoutes.Consent();
+    if (switchedOff) {
+      host.client().post("/v1/cluster/switched-off", consent, ClusterRoutes.Consent.class);
+    }
+    String next = "`tenure status` shows when the cluster is open.";
+    if (unchanged) {
+      ClusterRoutes.Kept kept =
+          host.client().post("/v1/cluster/unchanged", consent, ClusterRoutes.Kept.class);
+      out.print(
+          kept,
+          () -> "accepted as version %d: %s\n%s".formatted(kept.version(), kept.summary(), next));
+    } else {
+      out.print(consent, () -> "The rebuild no longer waits for the lost hosts. " + next);
+    }
+  }
+
   private void keepOlder() {
     ClusterRoutes.Kept kept =
         host.client()
@@ -122,8 +149,8 @@ final class RecoverCommand implements Runnable {
     out.print(
         kept,
         () ->
-            "accepted as version %d: %s\nShards that have standbys, or no copy at all, stay lost until `tenure config give-up`."
-                .formatted(kept.version(), kept.summary()));
+            "accepted as version %d: %s\nShards that have standbys, or no copy at all, stay lost until `tenure config give-up`.\n%s"
+                .formatted(kept.version(), kept.summary(), RebuildText.NEW_NAMES));
   }
 
   private void ignoreSilent() {
@@ -145,7 +172,7 @@ final class RecoverCommand implements Runnable {
   }
 
   private static String risks(RecoveryPlan plan) {
-    if (!plan.rebuild() && plan.lost().isEmpty()) {
+    if (!plan.rebuild() && plan.lost().isEmpty() && unanswered(plan).isEmpty()) {
       return "Cluster %s needs no recovery: its controller works and every host answers."
           .formatted(plan.cluster());
     }
@@ -164,21 +191,29 @@ final class RecoverCommand implements Runnable {
 
           The controller has no leader, and would be rebuilt from what %s knows. That may lack its
           last decisions. Every session ends, so game servers must activate their objects again.
-          Make sure that the missing hosts are off, not just cut off: if they run on, there will be
-          two clusters named %s.
-
-          Where the missing hosts may have saved writes that no survivor has, the shards are listed
-          as lost, until you give them up or keep the older copies.
           If the cluster has had other hosts than these, name them in --lose too.
           """
-              .formatted(plan.source(), plan.cluster()));
+              .formatted(plan.source()));
+      text.append(
+          plan.facts() == null
+              ? "First restart the survivors with this release: an earlier one may serve older states.\n"
+              : RebuildText.questions(plan, plan.facts()));
+    } else {
+      text.append(unanswered(plan));
     }
     return text.toString();
   }
 
-  private static String outcome(RecoveryPlan done) {
+  private static String unanswered(RecoveryPlan plan) {
+    return plan.facts() == null ? "" : RebuildText.unanswered(plan.facts());
+  }
+
+  private String outcome(RecoveryPlan done) {
     return (done.rebuild() ? "Rebuilt the controller from " + done.source() + ".\n" : "")
-        + "Declared lost: %s\n`tenure status` shows the repair.".formatted(list(done.lost()));
+        + "Declared lost: %s\n`tenure status` shows the repair.".formatted(list(done.lost()))
+        + (rebuild && !lose.isEmpty() && !(switchedOff && unchanged)
+            ? "\nObjects stay refused, as a question is unanswered. In half a minute, `tenure cluster recover` shows the ways on."
+            : "");
   }
 
   private static String list(List<String> names) {

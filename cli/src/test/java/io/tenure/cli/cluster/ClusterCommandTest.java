@@ -32,8 +32,16 @@ class ClusterCommandTest {
       lab.start("use/h3");
 
       assertThat(run(1, host, "recover"))
-          .contains("Missing: h1, h2", "Every session ends", "--rebuild --lose h1,h2");
-      assertThat(run(0, host, "recover --rebuild --lose h1,h2")).contains("Declared lost: h1, h2");
+          .contains("Missing: h1, h2", "Every session ends", "--rebuild --lose h1,h2")
+          .contains(
+              "host h1: rack=r1",
+              "configuration: version 1",
+              "Add --switched-off",
+              "Add --unchanged");
+      assertThat(run(1, host, "recover --rebuild --lose h1,h2"))
+          .contains("nothing was changed", "--switched-off");
+      assertThat(run(0, host, "recover --rebuild --lose h1,h2 --switched-off --unchanged"))
+          .contains("Declared lost: h1, h2");
       assertThat(run(0, host, "recover --json")).contains("\"rebuild\":false", "\"lost\":[]");
     }
   }

@@ -144,7 +144,7 @@ class RunbookTest {
     lost.forEach(lab::kill);
     var survivor = new Terminal(lab.host("aus/h3"));
     until(() -> assertThat(survivor.refused("cluster recover")).contains("--rebuild --lose h1,h2"));
-    survivor.run("cluster recover --rebuild --lose h1,h2");
+    survivor.run("cluster recover --rebuild --lose h1,h2 --switched-off --unchanged");
     for (String id : lost) {
       replace(id);
     }

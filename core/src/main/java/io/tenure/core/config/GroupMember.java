@@ -44,6 +44,7 @@ public final class GroupMember implements Group {
   private final Seeds seeds;
   private final Acceptor acceptor;
   private final Relearning relearning;
+  private final OtherEras otherEras;
   private final Witnesses witnesses;
   private final Rollbacks rollbacks;
   private final ColdStart coldStart;
@@ -81,7 +82,7 @@ public final class GroupMember implements Group {
     parts = new Parts(ports, settings, messenger, controller, knowledge, gossip, calls);
     acceptor = new Acceptor(parts);
     protections = new Protections(parts, acceptor);
-    var otherEras = new OtherEras(parts);
+    otherEras = new OtherEras(parts);
     relearning = new Relearning(parts, acceptor, otherEras);
     witnesses = new Witnesses(parts);
     var proposer = new Proposer(parts, acceptor);
@@ -89,7 +90,7 @@ public final class GroupMember implements Group {
     lease = new HostLease(parts, roster, acceptor, contacts, rollbacks);
     coldStart = new ColdStart(parts, lease, rollbacks);
     var finisher = new Finisher(parts, acceptor, proposer);
-    standing = new Standing(parts, acceptor, finisher, otherEras, witnesses, rollbacks, coldStart);
+    standing = new Standing(parts, acceptor, finisher, otherEras, rollbacks, coldStart);
     partings = new PartingLeases(parts, acceptor, lease);
     grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), partings, envoy);
     settlement = new Settlement(parts, acceptor, grantor);
@@ -136,6 +137,10 @@ public final class GroupMember implements Group {
   /** On a voter: some shard of this cluster has committed. */
   public void noteShardCommit() {
     rollbacks.noteShardCommit();
+  }
+
+  public OtherEras otherEras() {
+    return otherEras;
   }
 
   public Witnesses witnesses() {
@@ -293,7 +298,7 @@ public final class GroupMember implements Group {
       standing.renew();
       rollbacks.tick(lease.knowsOfStanding());
       partings.tick();
-      witnesses.tick();
+      witnesses.review();
       settlement.review();
       grantor.forgetExpired();
     }

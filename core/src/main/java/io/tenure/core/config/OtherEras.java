@@ -1,24 +1,40 @@
 package io.tenure.core.config;
 
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.OtherEraReply;
 import io.tenure.core.wire.OtherEraRequest;
+import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.SurveyReply;
+import io.tenure.core.wire.SurveyRequest;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 
 /**
  * Finds hosts that were declared lost but run on. They still ask the other clusters for standing,
- * so those can tell a rebuilt controller that it would be a second cluster.
+ * so those can tell a rebuilt controller that it would be a second cluster. Those that reach no
+ * cluster that answers look like hosts that are off, so they are outwaited unless an operator says
+ * that they are.
  */
-final class OtherEras {
+public final class OtherEras {
   private record Asker(String cluster, long era) {}
 
   private final Parts parts;
   private final Map<Asker, Long> heardNanos = new HashMap<>();
+
+  /**
+   * By the era of a rebuild: when this host first knew that its lost hosts get no more standing.
+   */
+  private final Map<Long, Long> shutOutNanos = new HashMap<>();
 
   OtherEras(Parts parts) {
     this.parts = parts;
@@ -37,6 +53,70 @@ final class OtherEras {
   Async<List<String>> stillHeardBy(Configuration base) {
     return Async.all(parts.witnesses(base).stream().map(this::ask).toList())
         .map(answers -> answers.stream().flatMap(List::stream).toList());
+  }
+
+  /**
+   * Refused while the lost hosts could get standing from clusters that lack this host's version.
+   */
+  public Async<Done> requireNoStanding(PendingRebuild rebuild) {
+    if (rebuild.getSwitchedOff()) {
+      return Async.DONE;
+    }
+    Configuration held = parts.held().get();
+    var unaware = new TreeSet<Long>();
+    held.getSeatsList().forEach(seat -> unaware.add(seat.getClusterId()));
+    unaware.remove(parts.clusterId());
+    return Async.all(
+            parts.witnesses(held).stream()
+                .map(
+                    seat ->
+                        has(seat, held.getVersion())
+                            .map(has -> has && unaware.remove(seat.getClusterId())))
+                .toList())
+        .map(
+            _ -> {
+              if (Seats.couldStand(held, parts.clusterId(), unaware, rebuild.getKnownVersion())) {
+                throw maySave("for ever, as too few other clusters can deny them standing");
+              }
+              return Done.DONE;
+            });
+  }
+
+  /** For a rebuild that is on record: refused while the lost hosts may save for their owners. */
+  public Async<Done> requireOutwaited(PendingRebuild rebuild) {
+    if (rebuild.getSwitchedOff() || !Seats.everJoined(parts.held().get(), parts.clusterId())) {
+      return Async.DONE;
+    }
+    Long since = shutOutNanos.get(rebuild.getEra());
+    if (since == null) {
+      return requireNoStanding(rebuild)
+          .then(
+              _ -> {
+                shutOutNanos.put(rebuild.getEra(), parts.nowNanos());
+                return requireOutwaited(rebuild);
+              });
+    }
+    Duration limit = parts.settings().standing().plus(parts.settings().isolationLimit());
+    var left = Duration.ofNanos(since + Settings.outwaitNanos(limit) - parts.nowNanos());
+    return left.isPositive()
+        ? Async.refused(maySave("for another %d s".formatted(left.toSeconds() + 1)))
+        : Async.DONE;
+  }
+
+  private Async<Boolean> has(Seat seat, long version) {
+    var request = SurveyRequest.newBuilder().setTo(seat.getClusterId()).setWithoutEvidence(true);
+    return parts
+        .calls()
+        .call(seat.getClusterId(), request.build(), SurveyReply.class)
+        .handle(reply -> Async.of(reply.getVersion() >= version), silence -> Async.of(false));
+  }
+
+  private static Refusal maySave(String howLong) {
+    return new Refusal(
+        ErrorCode.CHANGE_PENDING,
+        ("if the lost hosts are only cut off, they may go on saving %s. Once you know that they are off,"
+                + " `tenure cluster recover --switched-off` ends this wait")
+            .formatted(howLong));
   }
 
   private Async<List<String>> ask(Seat seat) {

@@ -23,7 +23,6 @@ final class Standing {
   private final Parts parts;
   private final Acceptor acceptor;
   private final Finisher finisher;
-  private final Witnesses witnesses;
   private final Rollbacks rollbacks;
   private final ColdStart coldStart;
   private final SeatLease lease = new SeatLease();
@@ -34,13 +33,11 @@ final class Standing {
       Acceptor acceptor,
       Finisher finisher,
       OtherEras otherEras,
-      Witnesses witnesses,
       Rollbacks rollbacks,
       ColdStart coldStart) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.finisher = finisher;
-    this.witnesses = witnesses;
     this.rollbacks = rollbacks;
     this.coldStart = coldStart;
     parts
@@ -56,13 +53,7 @@ final class Standing {
             request -> {
               otherEras.heard(request.getCluster(), request.getEra());
               long furthest = rollbacks.note(request);
-              return answer(request)
-                  .map(
-                      reply ->
-                          reply.toBuilder()
-                              .setFurthest(furthest)
-                              .setWatch(witnesses.watch())
-                              .build());
+              return answer(request).map(reply -> reply.toBuilder().setFurthest(furthest).build());
             });
     parts.controller().onLeadership(() -> ask(QUICK_RETRIES));
     acceptor.onChange(
@@ -118,7 +109,6 @@ final class Standing {
               if (rollbacks.isBehind(request.getEra(), reply.getFurthest())) {
                 throw Round.objection(seat, "has heard of later commits");
               }
-              witnesses.heardOfWatch(seat.getClusterId(), reply.getWatch());
               if (reply.getGranted()) {
                 return reply;
               }

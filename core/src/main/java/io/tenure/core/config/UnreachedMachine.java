@@ -4,23 +4,12 @@ import io.tenure.core.controller.StateMachine;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.Unreached;
 
-/** The witnesses that this cluster has lost touch with, for a rebuild's survivors to know. */
+/**
+ * State that only release 0.3.1 writes and reads. It is in that release's logs, and a host that
+ * runs it may get its image from this one.
+ */
 final class UnreachedMachine implements StateMachine<Unreached, Unreached, Unreached> {
   private Unreached state = Unreached.getDefaultInstance();
-
-  boolean includes(long witness) {
-    return state.getClusterIdsList().contains(witness);
-  }
-
-  /** The position as of which the witness was in reach; 0 if it is not. */
-  long reachedAt(long witness) {
-    return includes(witness) ? 0 : state.getPosition();
-  }
-
-  /** Whether it is out of reach, and that was not taken back in a log that went on from this. */
-  boolean includes(long witness, long reachedAt) {
-    return includes(witness) && reachedAt <= state.getPosition();
-  }
 
   @Override
   public Unreached apply(long position, Unreached command) {

@@ -27,10 +27,8 @@ import java.util.function.Function;
  * rebuild's survivors that never heard of that term were not needed for it, whatever made that so:
  * a new host, other tags or other rules.
  *
- * <p>A cluster saves on while its witnesses are off. So a witness vouches for it only if it has
- * been told during its present watch: the time for which its leader has led without a break. Nor do
- * the survivors believe one that they knew to be out of reach, unless it has heard that the lost
- * hosts took that back.
+ * <p>A cluster saves on while its witnesses are off or out of reach. So what they have heard can
+ * overrule an operator's word that nothing has changed, but their silence never stands in for it.
  */
 public final class Witnesses {
   private static final long GATHER_NANOS = Duration.ofMillis(100).toNanos();
@@ -38,46 +36,33 @@ public final class Witnesses {
   /**
    * What the other clusters remember.
    *
-   * @param vouches some cluster that answered has kept track
    * @param awaitsMore the silent ones could have given this cluster its standing by themselves
    */
-  public record Testimony(List<Long> byTable, boolean vouches, boolean awaitsMore) {
+  public record Testimony(List<Long> byTable, boolean awaitsMore) {
     public long latestSavingTerm(int table) {
       return WitnessMachine.latest(byTable, table);
     }
   }
 
   /** A witness that was rebuilt must be told again, and a rebuild makes a version. */
-  private record Told(long version, long watch, long reachedAt, List<Long> byTable) {}
-
-  /** A witness's last answer to a request for standing. */
-  private record Contact(long watch, long atNanos) {}
+  private record Told(long version, List<Long> byTable) {}
 
   private final Parts parts;
-  private final UnreachedMachine unreached = new UnreachedMachine();
-  private final Function<Unreached, Async<Unreached>> commitUnreached;
   private final WitnessMachine machine = new WitnessMachine();
   private final Function<SavingTerms, Async<SavingTerms>> commit;
   private final Coalesced tell;
   private final List<Long> latest = new ArrayList<>();
   private final Map<Long, Told> told = new HashMap<>();
   private final Set<Long> telling = new HashSet<>();
-  private final Map<Long, Contact> contacts = new HashMap<>();
-
-  /** The clusters that have told this one on its present watch, each with its `reached_at`. */
-  private final Map<Long, Long> heardOnThisWatch = new HashMap<>();
-
-  private long watch;
-  private long watchLapsesNanos;
 
   Witnesses(Parts parts) {
     this.parts = parts;
-    watchLapsesNanos = parts.nowNanos();
     var none = SavingTerms.getDefaultInstance();
     commit =
         parts.controller().register("witness", machine, none, none, Witnessed.getDefaultInstance());
     var nobody = Unreached.getDefaultInstance();
-    commitUnreached = parts.controller().register("unreached", unreached, nobody, nobody, nobody);
+    var _ =
+        parts.controller().register("unreached", new UnreachedMachine(), nobody, nobody, nobody);
     tell = new Coalesced(parts.scheduler(), GATHER_NANOS, this::review);
     parts
         .calls()
@@ -106,11 +91,6 @@ public final class Witnesses {
             .map(
                 seat ->
                     call(seat, WitnessRequest.newBuilder())
-                        .map(
-                            said ->
-                                unreached.includes(seat.getClusterId(), said.getReachedAt())
-                                    ? unsure(said)
-                                    : said)
                         .map(Optional::of)
                         .recover(silence -> Async.of(Optional.empty())))
             .toList();
@@ -123,84 +103,7 @@ public final class Witnesses {
     boolean awaitsMore = silent > 0 && silent + 1 >= (Seats.joined(configuration).size() + 1) / 2;
     return new Testimony(
         heard.stream().map(SavingTerms::getLatestList).reduce(List.of(), WitnessMachine::later),
-        !heard.stream().allMatch(SavingTerms::getUnsure),
         awaitsMore);
-  }
-
-  /** On the leader, at each renewal of standing. */
-  void tick() {
-    keepWatch();
-    if (isRetired()) {
-      told.clear();
-    }
-    review();
-  }
-
-  /** It may still have records, but asks for no standing. So it keeps in touch by telling. */
-  private boolean isRetired() {
-    Configuration configuration = parts.held().get();
-    return Seats.of(configuration, parts.clusterId()) == null
-        && configuration.getSeatsList().stream()
-            .anyMatch(seat -> seat.getClusterId() == parts.clusterId());
-  }
-
-  /** On the leader: names its present watch. */
-  long watch() {
-    keepWatch();
-    return watch;
-  }
-
-  /** A witness has named its watch. */
-  void heardOfWatch(long witness, long its) {
-    Contact last = contacts.put(witness, new Contact(its, parts.nowNanos()));
-    if (last == null || last.watch() != its || unreached.includes(witness)) {
-      tell.request();
-    }
-  }
-
-  /** A host that has not led for a while, or has stood still, may have missed news. */
-  private void keepWatch() {
-    long now = parts.nowNanos();
-    if (now - watchLapsesNanos >= 0) {
-      watch = now;
-      heardOnThisWatch.clear();
-    }
-    watchLapsesNanos = now + breakNanos();
-  }
-
-  /** A silence longer than this is a break. */
-  private long breakNanos() {
-    return parts.renewalNanos() + parts.settings().hostLease().toNanos();
-  }
-
-  private void noteUnreached() {
-    var now = Unreached.newBuilder();
-    parts.witnesses(parts.held().get()).stream()
-        .map(Seat::getClusterId)
-        .filter(this::isUnreached)
-        .forEach(now::addClusterIds);
-    if (!now.getClusterIdsList().equals(unreached.snapshot().getClusterIdsList())) {
-      commitUnreached.apply(now.build()).whenDone(logged -> tell.request(), triedAtNextTick -> {});
-    }
-  }
-
-  private boolean isUnreached(long witness) {
-    Contact last = contacts.get(witness);
-    long since = parts.nowNanos() - breakNanos();
-    if (last != null && last.atNanos() - since > 0) {
-      return unreached.includes(witness) && !due(witness).equals(told.get(witness));
-    }
-    // A new leader has yet to find out.
-    return unreached.includes(witness) || since - watch > 0;
-  }
-
-  private Told due(long witness) {
-    Contact last = contacts.get(witness);
-    return new Told(
-        parts.held().version(),
-        last == null ? 0 : last.watch(),
-        unreached.reachedAt(witness),
-        List.copyOf(latest));
   }
 
   private boolean mayTell() {
@@ -209,33 +112,26 @@ public final class Witnesses {
         && parts.controller().rebuild().pending() == null;
   }
 
-  /**
-   * On the leader: tells each witness what it has yet to acknowledge, and logs who is out of reach.
-   */
-  private void review() {
+  /** On the leader: tells each witness what it has yet to acknowledge. */
+  void review() {
     if (!mayTell()) {
       return;
     }
-    keepWatch();
+    var now = new Told(parts.held().version(), List.copyOf(latest));
     var news = SavingTerms.newBuilder().setClusterId(parts.clusterId()).addAllLatest(latest);
     for (Seat seat : parts.witnesses(parts.held().get())) {
       long witness = seat.getClusterId();
-      Told now = due(witness);
       if (!now.equals(told.get(witness)) && telling.add(witness)) {
-        call(seat, WitnessRequest.newBuilder().setNews(news).setReachedAt(now.reachedAt()))
+        call(seat, WitnessRequest.newBuilder().setNews(news))
             .whenDone(
                 kept -> {
                   telling.remove(witness);
                   told.put(witness, now);
-                  if (isRetired()) {
-                    contacts.put(witness, new Contact(now.watch(), parts.nowNanos()));
-                  }
                   tell.request();
                 },
                 triedAtNextTick -> telling.remove(witness));
       }
     }
-    noteUnreached();
   }
 
   private Async<SavingTerms> call(Seat seat, WitnessRequest.Builder request) {
@@ -244,24 +140,9 @@ public final class Witnesses {
   }
 
   private Async<SavingTerms> answer(WitnessRequest request) {
-    keepWatch();
-    long from = request.getFrom();
-    if (request.hasNews()) {
-      return keep(request.getNews())
-          .map(
-              kept -> {
-                heardOnThisWatch.merge(from, request.getReachedAt(), Math::max);
-                return kept;
-              });
-    }
-    SavingTerms kept = machine.of(from);
-    Long reachedAt = heardOnThisWatch.get(from);
-    return Async.of(
-        reachedAt == null ? unsure(kept) : kept.toBuilder().setReachedAt(reachedAt).build());
-  }
-
-  private static SavingTerms unsure(SavingTerms terms) {
-    return terms.toBuilder().setUnsure(true).build();
+    return request.hasNews()
+        ? keep(request.getNews())
+        : Async.of(machine.of(request.getFrom()).toBuilder().setUnsure(true).build());
   }
 
   private Async<SavingTerms> keep(SavingTerms news) {

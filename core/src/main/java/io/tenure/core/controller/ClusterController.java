@@ -22,6 +22,7 @@ import io.tenure.core.wire.ControlImage;
 import io.tenure.core.wire.LeastRelease;
 import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.RosterCommand;
+import io.tenure.core.wire.RosterHost;
 import io.tenure.core.wire.RosterResult;
 import io.tenure.core.wire.RosterSnapshot;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,8 @@ public final class ClusterController implements Controller {
    * @param lost hosts on the roster that do not answer
    * @param rebuild whether the controller has no leader, and so is rebuilt
    * @param source the host whose knowledge the cluster goes on from
+   * @param tags by host, as the source last knew them
+   * @param facts absent, as {@code tags} is, in the answer of a host before 0.4.0
    * @param coldStart what an operator must decide, if the cluster waits for word of its disks
    */
   public record RecoveryPlan(
@@ -56,9 +60,11 @@ public final class ClusterController implements Controller {
       List<String> lost,
       boolean rebuild,
       String source,
+      Map<String, Map<String, String>> tags,
+      @Nullable RebuildFacts facts,
       @Nullable String coldStart) {
     public RecoveryPlan withColdStart(@Nullable String question) {
-      return new RecoveryPlan(cluster, survivors, lost, rebuild, source, question);
+      return new RecoveryPlan(cluster, survivors, lost, rebuild, source, tags, facts, question);
     }
   }
 
@@ -117,6 +123,7 @@ public final class ClusterController implements Controller {
   private final Recovery recovery;
   private final RebuildMachine rebuild = new RebuildMachine();
   private final Function<PendingRebuild, Async<PendingRebuild>> noteRebuild;
+  private Supplier<RebuildFacts> rebuildFacts = () -> RebuildFacts.NONE;
 
   /**
    * Throws a refusal if the disk is another host's, or of an unknown format.
@@ -186,7 +193,16 @@ public final class ClusterController implements Controller {
     census = new Census(ports, messenger, identity, contacts, consensus, roster, link);
     var founder = new Founder(ports, identity, consensus, roster, census);
     formation = new Formation(ports, messenger, identity, contacts, roster, census, founder);
-    recovery = new Recovery(ports, messenger, identity, consensus, proposer, census, founder);
+    recovery =
+        new Recovery(
+            ports,
+            messenger,
+            identity,
+            consensus,
+            proposer,
+            census,
+            founder,
+            () -> rebuildFacts.get());
   }
 
   /**
@@ -221,6 +237,11 @@ public final class ClusterController implements Controller {
   }
 
   @Override
+  public void reportRebuildFacts(Supplier<RebuildFacts> facts) {
+    rebuildFacts = facts;
+  }
+
+  @Override
   public RebuildMachine rebuild() {
     return rebuild;
   }
@@ -235,6 +256,12 @@ public final class ClusterController implements Controller {
   public Async<Done> distrustRebuild(long era) {
     var outdated = PendingRebuild.newBuilder().setEra(era).setRolledBack(true).build();
     return noteRebuild.apply(outdated).map(_ -> Done.DONE);
+  }
+
+  @Override
+  public Async<Done> noteSwitchedOff(long era) {
+    var off = PendingRebuild.newBuilder().setEra(era).setSinceSwitchedOff(true).build();
+    return noteRebuild.apply(off).map(_ -> Done.DONE);
   }
 
   @Override
@@ -361,6 +388,9 @@ public final class ClusterController implements Controller {
         List.copyOf(reply.getLostList()),
         reply.getRebuild(),
         reply.getSource(),
+        reply.getHostsList().stream()
+            .collect(Collectors.toMap(RosterHost::getName, RosterHost::getTagsMap)),
+        rebuildFacts.get(),
         null);
   }
 

@@ -71,6 +71,9 @@ public interface Controller {
    */
   void reportUnsureTables(Supplier<List<Integer>> tables);
 
+  /** Gives what {@code cluster recover} shows beside the roster. */
+  void reportRebuildFacts(Supplier<RebuildFacts> facts);
+
   RebuildMachine rebuild();
 
   /** On the leader: lets the shards open, and sessions begin, after the rebuild of that era. */
@@ -78,6 +81,9 @@ public interface Controller {
 
   /** On the leader: notes that the survivors of that rebuild are from an earlier day. */
   Async<Done> distrustRebuild(long era);
+
+  /** Notes an operator's word that the hosts which that rebuild lost are off. */
+  Async<Done> noteSwitchedOff(long era);
 
   /** That of the state that this host has applied. Founding and each rebuild begin one. */
   long era();

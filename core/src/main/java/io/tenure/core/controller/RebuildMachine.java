@@ -1,6 +1,7 @@
 package io.tenure.core.controller;
 
 import io.tenure.core.port.Release;
+import io.tenure.core.wire.ClusterRecoverRequest;
 import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.HostReport;
 import io.tenure.core.wire.PendingRebuild;
@@ -27,7 +28,8 @@ public final class RebuildMachine
 
   RebuildMachine() {}
 
-  static ControlCommand begin(long era, List<RosterHost> lost, List<HostReport> survivors) {
+  static ControlCommand begin(
+      long era, ClusterRecoverRequest words, List<RosterHost> lost, List<HostReport> survivors) {
     List<Integer> unsure =
         survivors.stream().flatMap(host -> host.getUnsureTablesList().stream()).distinct().toList();
     return ControlCommand.newBuilder()
@@ -36,7 +38,8 @@ public final class RebuildMachine
             PendingRebuild.newBuilder()
                 .setEra(era)
                 .addAllLost(lost)
-                .setRestarted(survivors.stream().noneMatch(HostReport::getAdmitted))
+                .setUnchanged(words.getUnchanged() || lost.isEmpty())
+                .setSwitchedOff(words.getSwitchedOff() || lost.isEmpty())
                 .addAllUnsureTables(unsure)
                 .build()
                 .toByteString())
@@ -74,6 +77,11 @@ public final class RebuildMachine
           command.getEra() == state.getEra()
               ? state.toBuilder().setRolledBack(true).build()
               : state;
+    } else if (command.getSinceSwitchedOff()) {
+      state =
+          command.getEra() == state.getEra()
+              ? state.toBuilder().setSwitchedOff(true).build()
+              : state;
     } else if (pending() != null) {
       // No shard has opened since the last rebuild, so its doubts stand too.
       state =
@@ -83,6 +91,8 @@ public final class RebuildMachine
               .addAllLost(command.getLostList())
               .addAllUnsureTables(command.getUnsureTablesList())
               .setRestarted(state.getRestarted() || command.getRestarted())
+              .setUnchanged(state.getUnchanged() && command.getUnchanged())
+              .setSwitchedOff(state.getSwitchedOff() && command.getSwitchedOff())
               .build();
     } else {
       state =

@@ -23,6 +23,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,7 @@ final class Recovery {
   private final Proposer proposer;
   private final Census census;
   private final Founder founder;
+  private final Supplier<RebuildFacts> facts;
 
   Recovery(
       Ports ports,
@@ -53,7 +55,8 @@ final class Recovery {
       Consensus consensus,
       Proposer proposer,
       Census census,
-      Founder founder) {
+      Founder founder,
+      Supplier<RebuildFacts> facts) {
     this.ports = ports;
     this.messenger = messenger;
     this.identity = identity;
@@ -61,6 +64,7 @@ final class Recovery {
     this.proposer = proposer;
     this.census = census;
     this.founder = founder;
+    this.facts = facts;
     var once = new Once<ClusterRecoverReply>();
     messenger.serve(
         ClusterRecoverRequest.class,
@@ -129,9 +133,12 @@ final class Recovery {
                 return Async.of(plan);
               }
               requireAgreed(request, plan);
-              return plan.getRebuild()
-                  ? rebuild(request, hints, founder.eraAfter(latestEra(found)))
-                  : strikeOff(request, plan);
+              if (!plan.getRebuild()) {
+                return strikeOff(request, plan);
+              }
+              requireAbleTo(request, found);
+              requireNoSecondCluster(request, withoutDisks(plan, found));
+              return rebuild(request, hints, founder.eraAfter(latestEra(found)));
             });
   }
 
@@ -148,9 +155,11 @@ final class Recovery {
             .addAllSurvivors(survivors)
             .setRebuild(rebuild)
             .setSource(ports.self().name());
+    RosterMachine roster = roster();
+    roster.hosts().forEach(host -> plan.addHosts(roster.stored(host.peer().name())));
     // The survivors may have been away when a host was added, so an operator may name more.
     Stream.concat(
-            roster().hosts().stream().map(host -> host.peer().name()),
+            roster.hosts().stream().map(host -> host.peer().name()),
             rebuild ? request.getLostList().stream() : Stream.empty())
         .distinct()
         .filter(name -> !survivors.contains(name))
@@ -162,19 +171,18 @@ final class Recovery {
     return RosterMachine.replay(ports.self(), consensus.everything());
   }
 
-  /** An earlier release would serve whatever its disk has, or take no notice of a gathering. */
+  /** An earlier release would take no notice of the operator's options. */
   private static void requireAbleTo(ClusterRecoverRequest request, Census.Result found) {
-    Release needed = request.getGather() ? Release.V0_4 : Release.V0_3_1;
     List<String> older =
         found.hosts().stream()
-            .filter(host -> !new Release(host.getRelease()).atLeast(needed))
+            .filter(host -> !new Release(host.getRelease()).atLeast(Release.V0_4))
             .map(HostReport::getName)
             .toList();
     if ((request.getRebuild() || request.getGather()) && !older.isEmpty()) {
       throw new Refusal(
           ErrorCode.CHANGE_PENDING,
           "a rebuild needs every running host on release %s or later; restart %s with it first"
-              .formatted(needed, String.join(", ", older)));
+              .formatted(Release.V0_4, String.join(", ", older)));
     }
   }
 
@@ -207,6 +215,16 @@ final class Recovery {
           ErrorCode.CONFLICT,
           "gathering needs every host, and gives none up; start %1$s, or first run `cluster recover --lose %1$s`"
               .formatted(String.join(",", plan.getLostList())));
+    }
+  }
+
+  private void requireNoSecondCluster(ClusterRecoverRequest request, List<RosterHost> lost) {
+    if (!request.getSwitchedOff() && !lost.isEmpty() && facts.get().standsAlone()) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          ("nothing was changed. In a group of one or two clusters, lost hosts that are only cut off would serve"
+                  + " for ever as a second cluster. Make sure that the machines with the old disks of %s are off, and repeat this with --switched-off")
+              .formatted(String.join(", ", lost.stream().map(RosterHost::getName).toList())));
     }
   }
 
@@ -248,9 +266,10 @@ final class Recovery {
                       identity.clusterId(),
                       founding(era),
                       ControlBatch.newBuilder()
-                          .addCommands(ReleaseFloor.command(Release.V0_3_1))
+                          .addCommands(ReleaseFloor.command(Release.V0_4))
                           .addCommands(
-                              RebuildMachine.begin(era, withoutDisks(plan, fenced), fenced.hosts()))
+                              RebuildMachine.begin(
+                                  era, request, withoutDisks(plan, fenced), fenced.hosts()))
                           .addCommands(lose(plan.getLostList())),
                       fenced)
                   .map(done -> plan);

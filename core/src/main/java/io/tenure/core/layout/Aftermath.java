@@ -5,6 +5,7 @@ import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.Witnesses;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.Rebuilds;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
@@ -16,6 +17,7 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.ShardLoss;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,7 @@ public final class Aftermath {
   private final GroupMember group;
   private final ShardMap map;
   private final Sessions sessions;
+  private final RebuildQuestions questions;
   private final Coalesced review;
   private Async<?> step = Async.DONE;
   private String obstacle = "";
@@ -57,11 +61,17 @@ public final class Aftermath {
     this.group = group;
     this.map = map;
     this.sessions = sessions;
+    questions = new RebuildQuestions(cluster, controller, group, map);
+    controller.reportRebuildFacts(questions::facts);
     review = new Coalesced(ports.scheduler(), REVIEW_NANOS, this::review);
     controller.rebuild().onChange(this::wake);
     controller.onLeadership(this::wake);
     group.onChange(this::wake);
     map.onChange(shards -> shards.forEach(this::tellWitnesses));
+  }
+
+  public RebuildQuestions questions() {
+    return questions;
   }
 
   /** Why the cluster serves nothing yet, for an operator; null unless that is due to a rebuild. */
@@ -131,7 +141,10 @@ public final class Aftermath {
         map.states().size() >= (configuration.getClassesCount() + 1) * controller.shardCount();
     // A grant may be forgotten, so no record says whose lease to wait for.
     return allPlaced && !sessions.mayHaveOwners(_ -> false)
-        ? controller.endRebuild(pending.getEra())
+        ? group
+            .otherEras()
+            .requireOutwaited(pending)
+            .then(_ -> controller.endRebuild(pending.getEra()))
         : Async.DONE;
   }
 
@@ -150,7 +163,11 @@ public final class Aftermath {
     if (!pending.getRolledBack() && missedALoss(pending, base)) {
       return controller.distrustRebuild(pending.getEra());
     }
-    return group.witnesses().hear().then(others -> record(pending, base, others));
+    return group
+        .otherEras()
+        .requireNoStanding(pending)
+        .then(_ -> group.witnesses().hear())
+        .then(others -> record(pending, base, others));
   }
 
   /** Whether the cluster was rebuilt, or gave shards up, and these survivors never heard of it. */
@@ -174,18 +191,17 @@ public final class Aftermath {
     long knownTerm =
         map.states().stream().mapToLong(state -> state.getOpen().getNumber()).max().orElse(0);
     Rebuild.Builder facts =
-        Rebuild.newBuilder()
-            .setClusterId(controller.clusterId())
-            .setControllerEra(pending.getEra())
-            // The last version that they knew may not have reached every primary.
-            .setKnownVersion(Math.max(0, pending.getKnownVersion() - 1))
-            .addAllPartialTables(partialTables(pending));
-    if (base.getSeatsList().stream()
-        .anyMatch(seat -> seat.getClusterId() == facts.getClusterId())) {
-      facts.addAllOlderTables(
-          OlderTables.of(cluster, pending, base.getClassesList(), knownTerm, others));
-    }
-    var change = new Change.Rebuilt(cluster, controller.shardCount(), facts.build());
+        Seats.everJoined(base, controller.clusterId())
+            ? OlderTables.of(cluster, pending, base.getClassesList(), knownTerm, others)
+            : Rebuild.newBuilder();
+    facts
+        .setClusterId(controller.clusterId())
+        .setControllerEra(pending.getEra())
+        // The last version that they knew may not have reached every primary.
+        .setKnownVersion(Math.max(0, pending.getKnownVersion() - 1))
+        .addAllPartialTables(partialTables(pending));
+    var change =
+        new Change.Rebuilt(cluster, controller.shardCount(), facts.build(), stillDoubted());
     return group
         .operator()
         .change(new ChangeRequest(change, base.getVersion(), "", "cluster recover", false));
@@ -203,7 +219,7 @@ public final class Aftermath {
         .toList();
   }
 
-  /** The shards whose older copies an operator has since agreed to. */
+  /** The shards whose doubt an operator has since ended. */
   private List<ShardRebuilt> kept() {
     long version = group.configuration().getVersion();
     return orders(
@@ -220,10 +236,25 @@ public final class Aftermath {
                 ShardRebuilt.newBuilder()
                     .setShard(ShardId.of(state.getPlacement()).packed())
                     .setVersion(version)
-                    .setMayBeOlder(
-                        isDoubted(table(state), state.getMayBeOlder() ? 0 : state.getGivenUpIn()))
+                    .setMayBeOlder(isDoubted(state))
                     .build())
         .toList();
+  }
+
+  private List<Integer> stillDoubted() {
+    // The survivors may never have heard of a class, and then nothing has ended its doubt.
+    return group.configuration().getClassesList().stream()
+        .map(ObjectClass::getTable)
+        .filter(
+            table ->
+                IntStream.range(0, controller.shardCount())
+                    .mapToObj(index -> map.state(new ShardId(table, index)))
+                    .anyMatch(state -> state == null || isDoubted(state)))
+        .toList();
+  }
+
+  private boolean isDoubted(ShardState state) {
+    return isDoubted(table(state), state.getMayBeOlder() ? 0 : state.getGivenUpIn());
   }
 
   private boolean isDoubted(int table, long sinceVersion) {

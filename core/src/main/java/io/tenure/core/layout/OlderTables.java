@@ -7,6 +7,7 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.PendingRebuild;
+import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.RosterHost;
 import io.tenure.placement.Placer;
 import io.tenure.placement.Policy;
@@ -20,38 +21,51 @@ import java.util.stream.Stream;
 /**
  * The classes of which a rebuild's survivors may lack acknowledged writes. No survivor can tell
  * whether the lost hosts worked on without it. So it counts whether they could have, as far as it
- * knows them, and whether the other clusters have heard that they did.
+ * knows them, and whether the other clusters have heard that they did. Every other class rests on
+ * the operator's word that hosts, tags and rules were still as the survivors knew them.
  */
 final class OlderTables {
   private OlderTables() {}
 
   /**
-   * Their rules count both as the survivors knew them and as they are in {@code classes}.
+   * A rebuild's record of them. Their rules count both as the survivors knew them and as they are
+   * in {@code classes}.
    *
    * @param knownTerm the latest that the survivors know to have opened, of any shard
    */
-  static List<Integer> of(
+  static Rebuild.Builder of(
       String cluster,
       PendingRebuild rebuild,
       List<ObjectClass> classes,
       long knownTerm,
       Witnesses.Testimony others) {
-    // While the survivors were down, hosts, tags and rules may all have changed.
-    boolean unaccounted = rebuild.getRestarted() && rebuild.getLostCount() > 0 && !others.vouches();
     var lost = new TreeMap<String, RosterHost>();
     rebuild.getLostList().forEach(host -> lost.putIfAbsent(host.getName(), host));
-    return Stream.concat(rebuild.getKnownClassesList().stream(), classes.stream())
-        .filter(
-            type ->
-                rebuild.getRolledBack()
-                    || unaccounted
-                    || rebuild.getUnsureTablesList().contains(type.getTable())
-                    || others.latestSavingTerm(type.getTable()) > knownTerm
-                    || couldCommitAlone(cluster, lost.values(), Tables.Table.of(type).policy()))
-        .map(ObjectClass::getTable)
-        .distinct()
-        .sorted()
-        .toList();
+    List<Integer> doubted =
+        Stream.concat(rebuild.getKnownClassesList().stream(), classes.stream())
+            .filter(
+                type ->
+                    rebuild.getRolledBack()
+                        || rebuild.getUnsureTablesList().contains(type.getTable())
+                        || others.latestSavingTerm(type.getTable()) > knownTerm
+                        || couldCommitAlone(cluster, lost.values(), Tables.Table.of(type).policy()))
+            .map(ObjectClass::getTable)
+            .distinct()
+            .sorted()
+            .toList();
+    Rebuild.Builder record = Rebuild.newBuilder().addAllOlderTables(doubted);
+    if (lost.isEmpty()) {
+      return record;
+    }
+    List<Integer> rest =
+        classes.stream()
+            .map(ObjectClass::getTable)
+            .filter(table -> !doubted.contains(table))
+            .toList();
+    return record
+        .setUnchanged(rebuild.getUnchanged())
+        .addAllOlderTables(rebuild.getUnchanged() ? List.of() : rest)
+        .addAllSoundIfUnchanged(rest);
   }
 
   private static boolean couldCommitAlone(

@@ -23,7 +23,8 @@ public record Outage(ShardId shard, boolean lost, String reason) {
     }
     if (state.getLost() && state.getMayBeOlder()) {
       return "it is LOST: the hosts that a rebuild gave up may have saved writes that no surviving"
-          + " disk has. See `tenure cluster recover --keep-older` and `tenure config give-up`";
+          + " disk has. `tenure cluster recover` shows whether --unchanged opens it, or whether it takes"
+          + " --keep-older or `tenure config give-up`";
     }
     if (state.getLost()) {
       return "it is LOST: no surviving disk has all its writes, which were on "

@@ -4,11 +4,13 @@ import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.core.Node;
+import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.ColdStart;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.controller.RecoveryOption;
+import io.tenure.core.layout.RebuildQuestions;
 import io.tenure.core.rpc.Async;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
@@ -50,8 +52,15 @@ public final class ClusterRoutes implements RouteSet {
   /** The body of a call that only gives an operator's word. */
   public record Consent() {}
 
-  /** The answer to {@code POST /v1/cluster/keep-older}: the configuration that says so. */
-  public record Kept(long version, String summary) {}
+  /**
+   * The answer to {@code POST /v1/cluster/keep-older} or {@code unchanged}: the configuration that
+   * says so.
+   */
+  public record Kept(long version, String summary) {
+    private static Kept of(ChangeOutcome outcome) {
+      return new Kept(outcome.configuration().getVersion(), outcome.summary());
+    }
+  }
 
   /** The answer to {@code POST /v1/cluster/ignore-silent}: those that did not answer. */
   public record Ignored(List<String> clusters) {}
@@ -80,6 +89,17 @@ public final class ClusterRoutes implements RouteSet {
         Role.OPERATOR,
         Recover.class,
         (call, body) -> controller.recover(body.lost(), body.rebuild(), body.options()));
+    RebuildQuestions questions = node.aftermath().questions();
+    router.post(
+        "/v1/cluster/switched-off",
+        Role.OPERATOR,
+        Consent.class,
+        (call, body) -> questions.switchedOff().map(_ -> body));
+    router.post(
+        "/v1/cluster/unchanged",
+        Role.OPERATOR,
+        Consent.class,
+        (call, body) -> questions.unchanged(call.principal()).map(Kept::of));
     router.post(
         "/v1/cluster/keep-older",
         Role.OPERATOR,
@@ -105,6 +125,6 @@ public final class ClusterRoutes implements RouteSet {
     return node.group()
         .operator()
         .change(new ChangeRequest(change, null, "", author, false))
-        .map(outcome -> new Kept(outcome.configuration().getVersion(), outcome.summary()));
+        .map(Kept::of);
   }
 }

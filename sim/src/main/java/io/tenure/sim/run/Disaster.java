@@ -1,8 +1,12 @@
 package io.tenure.sim.run;
 
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
+
 import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.controller.RebuildMachine;
+import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Outage;
@@ -13,7 +17,6 @@ import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardRun;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.BrokenInvariant;
-import io.tenure.sim.group.ConfigurationWatch;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
@@ -74,7 +77,15 @@ final class Disaster {
       host.powerOff();
       host.disk().wipe();
     }
+    long lastVersion = group.configurations().latest().getVersion();
     group.configurations().forgetWhatOnlyTheyHad(lost);
+    // No operator changes hosts, tags or classes in a run that has a disaster.
+    boolean unchanged = group.configurations().latest().getVersion() == lastVersion;
+    boolean knowsThatYet = unchanged && !dice.oneIn(4);
+    RecoveryOption[] words =
+        knowsThatYet
+            ? new RecoveryOption[] {SWITCHED_OFF, UNCHANGED}
+            : new RecoveryOption[] {SWITCHED_OFF};
     comeBack.run();
     world.runFor(dice.millis(1000, 30_000));
     world.trace().note("an operator recovers " + cluster + " at " + survivor);
@@ -85,7 +96,7 @@ final class Disaster {
             () ->
                 controller
                     .planRecovery()
-                    .then(plan -> controller.recover(plan.lost(), plan.rebuild())));
+                    .then(plan -> controller.recover(plan.lost(), plan.rebuild(), words)));
     world.runUntil(Duration.ofMinutes(2), recovered::isDone);
     recovered.whenDone(
         plan -> world.count("operator_recover"),
@@ -98,17 +109,24 @@ final class Disaster {
       world.runFor(dice.millis(25_000, 60_000));
     }
     lost.forEach(Machine::start);
-    if (stayed && !plan.disturbsHosts()) {
+    if (stayed && knowsThatYet && !plan.disturbsHosts()) {
       // Nothing can be in doubt, and full service is due as after any other fault.
       world.count("fault_disaster_alone");
       return;
     }
     world.pollWithin(Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null);
-    // Amid faults the other clusters may have lost track, or the rack have missed news of a term.
+    if (unchanged && !knowsThatYet && isInDoubt()) {
+      world.count("operator_unchanged_late");
+      insist(
+          () ->
+              world.await(
+                  group.persist(() -> survivor.get().aftermath().questions().unchanged("test"))));
+    }
+    // Amid faults the rack may have missed news of a term.
     // And a power cut may have torn both a write and its mark on a survivor's disk.
     boolean torn = unsure.containsAll(doubtedTables());
     boolean amidFaults = !calm && plan.disturbsHosts();
-    if ((wasAlone(cluster) || amidFaults || mayBeReplacing || torn) && isInDoubt()) {
+    if ((!unchanged || amidFaults || mayBeReplacing || torn) && isInDoubt()) {
       world.count("operator_keep_older");
       var keep = new Change.KeepOlder(cluster, controller.clusterId());
       insist(() -> world.await(group.persist(() -> group.inject(survivor, keep))));
@@ -143,12 +161,6 @@ final class Disaster {
         }
       }
     }
-  }
-
-  /** With no other cluster joined, only the operator knows that the lost racks saved nothing. */
-  private boolean wasAlone(String cluster) {
-    return group.configurations().decided().stream()
-        .anyMatch(each -> ConfigurationWatch.joined(each).equals(List.of(cluster)));
   }
 
   private boolean isInDoubt() {

@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Holding;
@@ -99,7 +101,9 @@ class LostVouchingTest {
     survivor.start();
     stage.run(3);
     List<String> names = lost.stream().map(Machine::name).toList();
-    stage.await(stage.group.persist(() -> survivor.get().controller().recover(names, true)));
+    stage.await(
+        stage.group.persist(
+            () -> survivor.get().controller().recover(names, true, SWITCHED_OFF, UNCHANGED)));
     lost.forEach(Machine::start);
     stage.killClient("a");
     stage.run(40);

@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +13,7 @@ import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.catalog.Pages;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Outage;
@@ -38,7 +41,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One rack of cluster a is away while the others work on. They are destroyed, and it is rebuilt.
@@ -54,6 +56,8 @@ class RebuildTest {
 
   @SuppressWarnings("NullAway.Init")
   private Machine<Node> survivor;
+
+  private RecoveryOption[] words = {SWITCHED_OFF, UNCHANGED};
 
   @AfterEach
   void noPromiseIsBroken() {
@@ -86,7 +90,7 @@ class RebuildTest {
     IDS.forEach(id -> stage.put("a", "inventory", id, "sword of " + id));
     goAway();
     Holding forgotten = stage.hold("a", "inventory", "p0");
-    rebuildAlone();
+    rebuild();
 
     assertThat(stage.hold("a", "inventory", "p0").epoch()).isGreaterThan(forgotten.epoch());
     assertThat(forgotten.isOwned()).isFalse();
@@ -119,7 +123,7 @@ class RebuildTest {
     stage.run(45);
     List<Holding> told = new ArrayList<>();
     mints.forEach(mint -> mint.whenDone(told::add, refusal -> {}));
-    rebuildAlone();
+    rebuild();
 
     assertThat(stage.world.probe("shard_save_misplaced")).isPositive();
     assertThat(told).allMatch(each -> stage.get("a", "inventory", each.id()).isEmpty());
@@ -160,7 +164,10 @@ class RebuildTest {
     }
     destroyTheOthers();
     survivor.start();
+    somethingWasChanged();
     recoverWithout(known);
+    stage.run(10);
+    keepOlder();
 
     assertThat(IDS).map(id -> stage.shown("b", "inventory", id)).containsOnly("OWNED");
   }
@@ -274,7 +281,8 @@ class RebuildTest {
     destroyTheOthers();
     stage.run(3);
     stage.await(
-        stage.group.persist(() -> survivor.get().controller().recover(names(others()), true)));
+        stage.group.persist(
+            () -> survivor.get().controller().recover(names(others()), true, words)));
     stage.killClient("a");
     stage.client("a");
     stage.run(40);
@@ -375,7 +383,7 @@ class RebuildTest {
       claim("a", "inventory", id).whenDone(grant -> shown.put(id, Stage.text(grant)), _ -> {});
     }
     stage.run(45);
-    rebuildAlone();
+    rebuild();
 
     var after = new HashMap<String, String>();
     IDS.forEach(id -> after.put(id, stage.get("a", "inventory", id)));
@@ -607,7 +615,8 @@ class RebuildTest {
         IDS.stream().filter(each -> isOnSurvivor("inventory", each)).findAny().orElseThrow();
     goAway();
     long forgotten = stage.hold("a", "inventory", id).epoch();
-    rebuildAlone();
+    rebuild();
+    keepOlder();
     // The operator has agreed to go on without that creation.
     stage.group.history().clear();
     if (imported) {
@@ -647,6 +656,7 @@ class RebuildTest {
         new Change.ApplyClasses(
             List.of(new ClassSpec("mail", 3, true, List.of("at most 1 per rack")))));
     IDS.forEach(id -> stage.put("a", "mail", id, "letter"));
+    somethingWasChanged();
     rebuild();
 
     assertThat(stage.refusal(claim("a", "mail", "p0"))).isEqualTo(ErrorCode.UNAVAILABLE);
@@ -712,7 +722,7 @@ class RebuildTest {
     unjoined.heal();
     stage.run(3);
     List<String> lost = names(others().subList(0, 2));
-    stage.await(stage.group.persist(() -> survivor.get().controller().recover(lost, true)));
+    stage.await(stage.group.persist(() -> survivor.get().controller().recover(lost, true, words)));
     others().subList(0, 2).forEach(Machine::start);
     stage.killClient("a");
     stage.run(30);
@@ -781,21 +791,6 @@ class RebuildTest {
         .noneMatch(host -> host.get().group().active() || host.get().controller().leading())
         .allMatch(host -> host.get().controller().isLeftBehind());
     assertThat(survivor.get().group().active()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "second-cluster: hosts that were only cut off grant on, and cannot hear of the rebuild",
-      withExceptions = AssertionError.class)
-  void soDoThoseThatCannotHearOfIt() {
-    begin(3, "a");
-    stage.world.network().cut(others(), List.of(survivor));
-    stage.run(5);
-    stage.await(survivor.get().controller().recover(names(others()), true));
-    stage.run(40);
-
-    assertThat(others()).noneMatch(host -> host.get().group().active());
   }
 
   @Test
@@ -905,10 +900,8 @@ class RebuildTest {
     recover();
   }
 
-  /** A lone cluster's survivor that was down has nobody to vouch for it but the operator. */
-  private void rebuildAlone() {
-    rebuild();
-    keepOlder();
+  private void somethingWasChanged() {
+    words = new RecoveryOption[] {SWITCHED_OFF};
   }
 
   private void destroyTheOthers() {
@@ -925,7 +918,7 @@ class RebuildTest {
   private void recoverWithout(List<Machine<Node>> named) {
     stage.run(3);
     List<String> lost = names(named);
-    stage.await(stage.group.persist(() -> survivor.get().controller().recover(lost, true)));
+    stage.await(stage.group.persist(() -> survivor.get().controller().recover(lost, true, words)));
     named.forEach(Machine::start);
     stage.killClient("a");
     stage.run(20);

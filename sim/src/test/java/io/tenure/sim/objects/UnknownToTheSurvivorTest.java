@@ -1,12 +1,18 @@
 package io.tenure.sim.objects;
 
+import static io.tenure.core.controller.RecoveryOption.GATHER;
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.controller.RebuildFacts;
+import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
@@ -19,12 +25,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The tags, rules and history that a rebuild's survivor has may be old. */
 class UnknownToTheSurvivorTest {
   private static final ClassSpec TWO_REPLICAS = new ClassSpec("inventory", 2, false, List.of());
+
+  /** An operator's mistake, which what the other clusters have heard must overrule. */
+  private static final RecoveryOption WRONGLY_UNCHANGED = UNCHANGED;
 
   @Test
   void aHostThatChangedItsRack() {
@@ -41,7 +50,7 @@ class UnknownToTheSurvivorTest {
     stage.run(30);
     stage.put("a", "inventory", "p", "new");
 
-    rebuildFrom(stage, survivor);
+    rebuildFrom(stage, survivor, WRONGLY_UNCHANGED);
 
     assertThat(shown(stage)).isIn("new", "LOST", "UNAVAILABLE");
   }
@@ -62,7 +71,7 @@ class UnknownToTheSurvivorTest {
 
     destroyAllBut(stage, survivor);
     away.heal();
-    recover(stage, survivor);
+    recover(stage, survivor, WRONGLY_UNCHANGED);
 
     assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
     giveUp(stage, survivor);
@@ -81,7 +90,7 @@ class UnknownToTheSurvivorTest {
     stage.put("a", "inventory", "p", "new");
     apply(stage, SimGroup.INVENTORY);
 
-    rebuildFrom(stage, survivor);
+    rebuildFrom(stage, survivor, WRONGLY_UNCHANGED);
 
     assertThat(shown(stage)).isIn("new", "LOST", "UNAVAILABLE");
     assertThat(stage.get("a", "escrow", "p")).isEqualTo("untouched");
@@ -102,9 +111,6 @@ class UnknownToTheSurvivorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rebuild-without-witness: a lone cluster's survivor was cut off, and cannot know it",
-      withExceptions = AssertionError.class)
   void theSameWhileItRanOnCutOff() {
     var stage = Stage.of("a");
     Machine<Node> survivor = stage.group.host("a/h3");
@@ -138,7 +144,7 @@ class UnknownToTheSurvivorTest {
   }
 
   @Test
-  void aClusterThatWasOffVouchesAgainOnceItHasBeenTold() {
+  void aTrueWordIsBelievedThoughTheOtherClusterWasOff() {
     var stage = Stage.of("a", "b");
     stage.put("a", "inventory", "p", "sword");
     stage.group.hosts("b").forEach(Machine::powerOff);
@@ -146,13 +152,13 @@ class UnknownToTheSurvivorTest {
     stage.group.hosts("b").forEach(Machine::start);
     stage.run(10);
 
-    rebuildFrom(stage, stage.group.host("a/h3"));
+    rebuildFrom(stage, stage.group.host("a/h3"), UNCHANGED);
 
     assertThat(shown(stage)).isEqualTo("sword");
   }
 
   @Test
-  void soDoesOneWhoseCutEndedAfterTheSurvivorWentDown() {
+  void orWasCutOffUntilAfterTheSurvivorWentDown() {
     var stage = Stage.of("a", "b");
     Machine<Node> survivor = stage.group.host("a/h3");
     stage.put("a", "inventory", "p", "sword");
@@ -162,25 +168,19 @@ class UnknownToTheSurvivorTest {
     cut.heal();
     stage.run(10);
 
-    rebuildFrom(stage, survivor);
+    rebuildFrom(stage, survivor, UNCHANGED);
 
     assertThat(shown(stage)).isEqualTo("sword");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rebuild-doubts-sound-survivors: the other cluster had yet to be told everything",
-      withExceptions = AssertionError.class)
-  void andOneWhoseCutEndedJustBeforeTheLoss() {
-    assertThat(shown(lostAsALongCutEnds())).isEqualTo("sword");
+  void orUntilJustBeforeTheLoss() {
+    assertThat(shown(lostAsALongCutEnds(UNCHANGED))).isEqualTo("sword");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rebuild-doubts-sound-survivors: a restarted survivor cannot know what it missed",
-      withExceptions = AssertionError.class)
   void aLoneClustersSurvivorThatOnlyRestartedIsBelieved() {
-    assertThat(shown(lostWithNoWitness())).isEqualTo("sword");
+    assertThat(shown(lostWithNoWitness(UNCHANGED))).isEqualTo("sword");
   }
 
   @Test
@@ -193,39 +193,124 @@ class UnknownToTheSurvivorTest {
     }
   }
 
-  private static Stage lostAsALongCutEnds() {
+  @Test
+  void orUntilTheWordComesLateWhichUndoesNothing() {
+    for (Stage stage : List.of(lostAsALongCutEnds(), lostWithNoWitness())) {
+      assertThat(facts(stage).soundIfUnchanged()).containsExactly("escrow", "inventory");
+
+      sayUnchanged(stage);
+
+      assertThat(shown(stage)).isEqualTo("sword");
+      assertThat(stage.hold("a", "inventory", "fresh").grant().getCreated()).isTrue();
+      assertThat(facts(stage).awaitsUnchanged()).isFalse();
+      assertThatThrownBy(() -> sayUnchanged(stage)).hasMessageContaining("no rebuild of a waits");
+      stage.group.check();
+    }
+  }
+
+  @Test
+  void aLateWordIsOverruledLikeAnEarlyOne() {
+    var stage = Stage.of("a", "b");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    stage.put("a", "inventory", "p", "old");
+    saveWithout(stage, survivor);
+    rebuildFrom(stage, survivor);
+
+    sayUnchanged(stage);
+
+    assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
+    assertThat(facts(stage).mayBeOlder()).contains("inventory");
+  }
+
+  @Test
+  void aWordAboutOneRebuildEndsNoDoubtOfAnEarlierOne() {
+    var stage = Stage.of("a");
+    Machine<Node> survivor = stage.group.host("a/h3");
+    stage.put("a", "inventory", "p", "old");
+    saveWithout(stage, survivor);
+    rebuildFrom(stage, survivor);
+    rebuildFrom(stage, survivor);
+
+    sayUnchanged(stage);
+
+    assertThatThrownBy(() -> sayUnchanged(stage)).hasMessageContaining("no rebuild of a waits");
+    assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
+  }
+
+  @Test
+  void norIsItHeldUpByADoubtThatAGiveUpHasEnded() {
+    Stage stage = lostWithNoWitness();
+    Machine<Node> survivor = stage.group.host("a/h3");
+    giveUp(stage, survivor);
+    stage.awaitHandover("a");
+    // A rebuild does not count on its last version having reached every primary.
+    apply(stage, SimGroup.INVENTORY);
+    Holding minted = stage.await(stage.client("a").mint("inventory"));
+    stage.await(stage.client("a").write(minted, "shield"));
+    rebuildFrom(stage, survivor);
+
+    sayUnchanged(stage);
+
+    assertThat(stage.get("a", "inventory", minted.id())).isEqualTo("shield");
+  }
+
+  @Test
+  void norByAGathering() {
+    Stage stage = lostWithNoWitness();
+    stage.await(stage.group.node("a").controller().recover(List.of(), false, GATHER));
+    stage.killClient("a");
+    stage.run(40);
+    assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
+
+    sayUnchanged(stage);
+
+    assertThat(shown(stage)).isEqualTo("sword");
+  }
+
+  private static void sayUnchanged(Stage stage) {
+    stage.await(
+        stage.group.persist(() -> stage.group.node("a").aftermath().questions().unchanged("test")));
+    stage.run(5);
+  }
+
+  private static RebuildFacts facts(Stage stage) {
+    return Objects.requireNonNull(
+        stage.await(stage.group.node("a").controller().planRecovery()).facts());
+  }
+
+  private static Stage lostAsALongCutEnds(RecoveryOption... words) {
     var stage = Stage.of("a", "b");
     stage.put("a", "inventory", "p", "sword");
     SimNetwork.Fault cut = stage.group.isolate(stage.group.site("b"));
     stage.run(20);
     cut.heal();
     stage.world.runFor(Duration.ofMillis(50));
-    rebuildFrom(stage, stage.group.host("a/h3"));
+    rebuildFrom(stage, stage.group.host("a/h3"), words);
     return stage;
   }
 
-  private static Stage lostWithNoWitness() {
+  private static Stage lostWithNoWitness(RecoveryOption... words) {
     var stage = Stage.of("a");
     stage.put("a", "inventory", "p", "sword");
-    rebuildFrom(stage, stage.group.host("a/h3"));
+    rebuildFrom(stage, stage.group.host("a/h3"), words);
     return stage;
   }
 
   @Test
-  void theOthersKeepTrackOfARetiredClusterToo() {
+  void aRetiredClustersSurvivorIsBelievedToo() {
     var stage = Stage.of("a", "b", "c");
     Machine<Node> survivor = stage.group.host("a/h3");
     stage.retire("b", "a", "b");
     stage.run(30);
 
-    rebuildFrom(stage, survivor);
+    rebuildFrom(stage, survivor, UNCHANGED);
 
     assertThat(stage.group.configurations().latest().getRebuilds(0).getOlderTablesList()).isEmpty();
     assertThat(survivor.get().shards().unavailable()).isEmpty();
   }
 
   @Test
-  void andTellsOfAChangeDuringThatCut() {
+  void aChangeDuringACutThatEnded() {
     var stage = Stage.of("a", "b");
     Machine<Node> survivor = stage.group.host("a/h3");
     stage.put("a", "inventory", "p", "old");
@@ -235,7 +320,7 @@ class UnknownToTheSurvivorTest {
     cut.heal();
     stage.run(10);
 
-    rebuildFrom(stage, survivor);
+    rebuildFrom(stage, survivor, WRONGLY_UNCHANGED);
 
     assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
   }
@@ -257,9 +342,6 @@ class UnknownToTheSurvivorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rebuild-believes-cut-off-witness: to the other cluster, a cut looks like the loss",
-      withExceptions = AssertionError.class)
   void aChangeDuringACutThatItDidNotKnowOf() {
     var stage = Stage.of("a", "b");
     Machine<Node> survivor = stage.group.host("a/h3");
@@ -282,17 +364,17 @@ class UnknownToTheSurvivorTest {
     stage.put("a", "escrow", "p", "old");
     lost.powerOff();
     SimDisk.Snapshot firstDisk = lost.disk().snapshot();
-    rebuildFrom(stage, stage.group.host("a/h3"));
+    rebuildFrom(stage, stage.group.host("a/h3"), UNCHANGED);
     stage.put("a", "inventory", "p", "new");
     stage.put("a", "escrow", "p", "new");
     stage.awaitHandover("a");
 
     lost.powerOff();
     lost.disk().restore(firstDisk);
-    rebuildFrom(stage, lost);
+    rebuildFrom(stage, lost, WRONGLY_UNCHANGED);
     // Eras are random in part, and of two from one disk the lower stops and asks for another.
     if (lost.get().controller().isLeftBehind()) {
-      rebuildFrom(stage, lost);
+      rebuildFrom(stage, lost, WRONGLY_UNCHANGED);
     }
 
     assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
@@ -316,7 +398,7 @@ class UnknownToTheSurvivorTest {
     stage.run(5);
     giveUp(stage, working);
 
-    rebuildFrom(stage, lost);
+    rebuildFrom(stage, lost, WRONGLY_UNCHANGED);
 
     assertThat(lost.get().aftermath().problem()).isNull();
     assertThat(lost.get().shards().unavailable())
@@ -330,7 +412,7 @@ class UnknownToTheSurvivorTest {
     stage.put("a", "inventory", "p", "new");
     stage.group.site("c").forEach(Machine::powerOff);
     Machine<Node> survivor = stage.group.host("a/h3");
-    rebuildFrom(stage, survivor);
+    rebuildFrom(stage, survivor, UNCHANGED);
     assertThat(stage.group.hosts("a").stream().map(host -> host.get().aftermath().problem()))
         .anyMatch(problem -> problem.contains("[c]") && problem.contains("--ignore-silent"));
 
@@ -363,11 +445,11 @@ class UnknownToTheSurvivorTest {
   }
 
   /** Destroys the other hosts, restarts the survivor, and starts empty ones in their place. */
-  private static void rebuildFrom(Stage stage, Machine<Node> survivor) {
+  private static void rebuildFrom(Stage stage, Machine<Node> survivor, RecoveryOption... words) {
     survivor.powerOff();
     destroyAllBut(stage, survivor);
     survivor.start();
-    recover(stage, survivor);
+    recover(stage, survivor, words);
   }
 
   private static void destroyAllBut(Stage stage, Machine<Node> survivor) {
@@ -379,12 +461,17 @@ class UnknownToTheSurvivorTest {
   }
 
   /** The operator names only the hosts that the survivor misses. */
-  private static void recover(Stage stage, Machine<Node> survivor) {
+  private static void recover(Stage stage, Machine<Node> survivor, RecoveryOption... words) {
+    RecoveryOption[] all =
+        Stream.concat(Stream.of(SWITCHED_OFF), Stream.of(words)).toArray(RecoveryOption[]::new);
     stage.run(3);
     var controller = survivor.get().controller();
     stage.await(
         stage.group.persist(
-            () -> controller.planRecovery().then(plan -> controller.recover(plan.lost(), true))));
+            () ->
+                controller
+                    .planRecovery()
+                    .then(plan -> controller.recover(plan.lost(), true, all))));
     allBut(stage, survivor).stream().limit(2).forEach(Machine::start);
     stage.killClient("a");
     stage.client("a");

@@ -70,13 +70,23 @@ public sealed interface Change {
    * Says that a cluster's controller was rebuilt. Its leader asks for this by itself.
    *
    * @param facts all but the version
+   * @param stillDoubted the tables with a shard that an earlier rebuild has left in doubt
    */
-  record Rebuilt(String cluster, int shardCount, Rebuild facts) implements Change {
+  record Rebuilt(String cluster, int shardCount, Rebuild facts, List<Integer> stillDoubted)
+      implements Change {
     @Override
     public List<String> clusters() {
       return List.of(cluster);
     }
   }
+
+  /**
+   * An operator's word that no host, tag or configuration changed while the survivors of a
+   * cluster's last rebuild were away.
+   *
+   * @param controllerEra the cluster's present one
+   */
+  record Unchanged(String cluster, long clusterId, long controllerEra) implements Change {}
 
   /** Has a rebuilt cluster go on from the only copies that it has, though they may be older. */
   record KeepOlder(String cluster, long clusterId) implements Change {}

@@ -135,6 +135,7 @@ public final class NextConfiguration {
       case Change.ApplyClasses(var classes) -> Classes.apply(next, classes);
       case Change.GiveUp shards -> GivingUp.apply(next, shards);
       case Change.Rebuilt rebuilt -> Rebuilding.apply(next, rebuilt, world);
+      case Change.Unchanged word -> Rebuilding.unchanged(next, word);
       case Change.KeepOlder kept -> Rebuilding.keepOlder(next, kept);
       case Change.BeginRestore restore -> Restoring.begin(next, restore);
       case Change.EndRestore _ -> Restoring.end(next);

@@ -9,6 +9,7 @@ import io.tenure.core.wire.Rebuild;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The changes that follow {@code cluster recover --rebuild}. {@link Rebuilds} reads them. */
@@ -31,18 +32,37 @@ final class Rebuilding {
         next,
         new Change.GiveUp(change.cluster(), facts.getClusterId(), change.shardCount(), directory));
     GivingUp.replaceSeat(next, facts.getClusterId());
+    // Doubts that a give-up has ended must not outlast an operator's word about this rebuild.
+    rebuildsOf(next, facts.getClusterId())
+        .forEach(earlier -> doubtOnly(earlier, change.stillDoubted()::contains));
     next.addRebuilds(facts.toBuilder().setVersion(next.getVersion()));
     return "rebuild " + change.cluster();
+  }
+
+  static String unchanged(Configuration.Builder next, Change.Unchanged word) {
+    // The word would otherwise be taken for one about the rebuild before.
+    if (Rebuilds.begunIn(next, word.clusterId(), word.controllerEra()) == null) {
+      throw invalid(
+          "%s has not been rebuilt, or that is not yet on record; see `tenure status`, and try again",
+          word.cluster());
+    }
+    Rebuild asked = Rebuilds.awaitingUnchanged(next, word.clusterId());
+    if (asked == null) {
+      throw invalid(
+          "no rebuild of %s waits for --unchanged; `tenure cluster recover` shows what is in doubt",
+          word.cluster());
+    }
+    doubtOnly(
+        next.getRebuildsBuilder(next.getRebuildsList().indexOf(asked)).setUnchanged(true),
+        table -> !asked.getSoundIfUnchangedList().contains(table));
+    return "confirm that %s was unchanged".formatted(word.cluster());
   }
 
   /**
    * Where other clusters have copies of all, those are the later, so the table is left to give up.
    */
   static String keepOlder(Configuration.Builder next, Change.KeepOlder change) {
-    List<Rebuild.Builder> rebuilds =
-        next.getRebuildsBuilderList().stream()
-            .filter(rebuild -> rebuild.getClusterId() == change.clusterId())
-            .toList();
+    List<Rebuild.Builder> rebuilds = rebuildsOf(next, change.clusterId());
     if (rebuilds.isEmpty()) {
       throw invalid("no rebuild of %s is on record, so it has no older copies", change.cluster());
     }
@@ -59,6 +79,17 @@ final class Rebuilding {
       }
     }
     return "keep the older copies of " + change.cluster();
+  }
+
+  private static List<Rebuild.Builder> rebuildsOf(Configuration.Builder next, long cluster) {
+    return next.getRebuildsBuilderList().stream()
+        .filter(rebuild -> rebuild.getClusterId() == cluster)
+        .toList();
+  }
+
+  private static void doubtOnly(Rebuild.Builder rebuild, Predicate<Integer> tables) {
+    List<Integer> left = rebuild.getOlderTablesList().stream().filter(tables).toList();
+    rebuild.clearOlderTables().addAllOlderTables(left);
   }
 
   /** None if all that the cluster had of the table has been handed over without it. */

@@ -21,6 +21,19 @@ public final class Rebuilds {
         .orElse(null);
   }
 
+  /**
+   * The cluster's last rebuild that lost disks, unless an operator has said that nothing had
+   * changed before it. That word is never taken to be about an earlier one.
+   */
+  public static @Nullable Rebuild awaitingUnchanged(
+      ConfigurationOrBuilder configuration, long cluster) {
+    return configuration.getRebuildsList().reversed().stream()
+        .filter(each -> each.getClusterId() == cluster && each.hasUnchanged())
+        .findFirst()
+        .filter(last -> !last.getUnchanged())
+        .orElse(null);
+  }
+
   /** The first that may have made a list's member forget something; null if there is none. */
   public static @Nullable Rebuild of(ConfigurationOrBuilder configuration, int member) {
     for (Rebuild rebuild : configuration.getRebuildsList()) {

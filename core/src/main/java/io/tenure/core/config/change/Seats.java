@@ -5,6 +5,7 @@ import io.tenure.core.wire.Seat;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Questions about a configuration's seats. */
@@ -23,6 +24,23 @@ public final class Seats {
         .toList();
   }
 
+  /**
+   * Whether, in that version or a later one, the cluster and those that back it were half of the
+   * joined ones, which is enough for its standing. In a group of one or two it needs no backer.
+   */
+  public static boolean couldStand(
+      ConfigurationOrBuilder configuration, long cluster, Collection<Long> backers, long version) {
+    return configuration.getSeatsList().stream()
+        .flatMap(seat -> Stream.of(seat.getJoinedVersion(), seat.getRemovedVersion()))
+        .map(changed -> Math.max(changed, version))
+        .distinct()
+        .map(each -> joinedIn(configuration, each))
+        .map(seats -> seats.stream().map(Seat::getClusterId).toList())
+        .filter(joined -> joined.contains(cluster))
+        .anyMatch(
+            joined -> 2 * (1 + joined.stream().filter(backers::contains).count()) >= joined.size());
+  }
+
   /** The cluster's seat, if it is joined. */
   public static @Nullable Seat of(ConfigurationOrBuilder configuration, long cluster) {
     for (Seat seat : configuration.getSeatsList()) {
@@ -31,6 +49,10 @@ public final class Seats {
       }
     }
     return null;
+  }
+
+  public static boolean everJoined(ConfigurationOrBuilder configuration, long cluster) {
+    return configuration.getSeatsList().stream().anyMatch(seat -> seat.getClusterId() == cluster);
   }
 
   /** Every joining, in order: the seats, but for those that only keep places in the directory. */
