@@ -36,8 +36,8 @@ class SplitOverARackTest {
   private static final List<String> IDS = IntStream.range(0, 32).mapToObj(n -> "p" + n).toList();
   private static final List<String> LOST = List.of("h2", "h3");
 
-  private final World world = new World(1);
-  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private World world = new World(1);
+  private SimGroup group = new SimGroup(world, Settings.DEFAULTS);
   private SimClient game;
   private boolean rebuilt;
   private Runnable whileOff = () -> {};
@@ -93,8 +93,20 @@ class SplitOverARackTest {
     assertThat(grantedAfterARebuild()).hasSameSizeAs(IDS).containsOnly("sword");
   }
 
+  /** Whether a power cut tears a write is up to the seed. */
   @Test
   void andIfTheRackMatesLastWriteWasTorn() {
+    long torn = 0;
+    for (int seed = 1; seed <= 8; seed++) {
+      world = new World(seed);
+      group = new SimGroup(world, Settings.DEFAULTS);
+      everyWriteOutlastsAPowerCutInOne();
+      torn += world.probe("store_torn_write");
+    }
+    assertThat(torn).isPositive();
+  }
+
+  private void everyWriteOutlastsAPowerCutInOne() {
     String large = "s".repeat(20_000);
     build(large);
     withholdPagesAfter(0);
@@ -109,7 +121,6 @@ class SplitOverARackTest {
 
     List<String> granted = grantedAfterARebuild();
 
-    assertThat(world.probe("store_torn_write")).isPositive();
     assertThat(granted).map(large::equals).hasSameSizeAs(IDS).containsOnly(true);
   }
 
