@@ -128,7 +128,7 @@ final class LogReplica implements Store.Replica {
 
   @Override
   public void discard(ByteString meta, long through) {
-    observer.discarding(this);
+    observer.discarding(this, through);
     write(Op.DISCARD, through, meta);
     observer.metaChanged(this);
   }
@@ -214,7 +214,7 @@ final class LogReplica implements Store.Replica {
   @Override
   public void drop() {
     if (isOnDisk()) {
-      observer.discarding(this);
+      observer.discarding(this, Long.MAX_VALUE);
       write(Op.DROP, 0, ByteString.EMPTY);
     }
     if (!dropped) {

@@ -6,6 +6,6 @@ public interface ReplicaObserver {
 
   default void metaChanged(Store.Replica replica) {}
 
-  /** It is about to be dropped, or to discard its records up to some position. */
-  default void discarding(Store.Replica replica) {}
+  /** It is about to lose its records up to a position, which is {@code MAX_VALUE} for a drop. */
+  default void discarding(Store.Replica replica, long through) {}
 }

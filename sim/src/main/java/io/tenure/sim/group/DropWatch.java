@@ -48,17 +48,17 @@ final class DropWatch {
               }
 
               @Override
-              public void discarding(Store.Replica copy) {
+              public void discarding(Store.Replica copy, long through) {
                 // What such a disk throws away is not the copy that the others count on.
                 if (!host.disk().tampered()) {
                   holders(host, copy).remove(host);
-                  check(host, node, copy);
+                  check(host, node, copy, termAt(parse(copy.meta()), through));
                 }
               }
             });
   }
 
-  private void check(Machine<Node> host, Node node, Store.Replica copy) {
+  private void check(Machine<Node> host, Node node, Store.Replica copy, long term) {
     ShardId shard = ShardId.unpack(copy.id());
     List<ObjectClass> forms =
         group.configurations().decided().stream()
@@ -69,7 +69,6 @@ final class DropWatch {
       return;
     }
     group.world().count("dropped_copy_checked");
-    long term = parse(copy.meta()).getTerm();
     List<Machine<Node>> left =
         holders(host, copy).entrySet().stream()
             .filter(holder -> holder.getValue() >= term)
@@ -91,6 +90,15 @@ final class DropWatch {
                   racks,
                   left.stream().map(Machine::toString).sorted().toList()));
     }
+  }
+
+  /** The latest term whose writes the copy may have, up to that position. */
+  private static long termAt(ReplicaMeta meta, long position) {
+    return meta.getHistoryList().stream()
+        .filter(span -> span.getFirst() <= position)
+        .mapToLong(span -> Math.min(span.getTerm(), meta.getTerm()))
+        .max()
+        .orElse(0);
   }
 
   /**
