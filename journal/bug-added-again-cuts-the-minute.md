@@ -13,4 +13,4 @@ No lease is longer than before. The heir outwaits the same bound and the same re
 
 **Cost.** A host keeps a few words for each seat that its cluster has had since the process started.
 
-**Tests.** `MinuteToSaveTest.andTheClustersBeingAddedAgain`, and the two cases after it. All three failed before. Each also cuts the owner off, and checks that it has stopped by the next grant.
+**Tests.** `MinuteToSaveTest.andTheClustersBeingAddedAgain`, `orItIsRetiredOnceMore` and `evenIfEachOfItsHostsThenRestarts`, which then [passed by luck](bug-retired-restarts-evict.md). All three failed before. Each also cuts the owner off, and checks that it has stopped by the next grant.

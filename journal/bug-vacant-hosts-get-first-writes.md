@@ -1,11 +1,16 @@
-# A class's first writes reach hosts that its rules exclude
+# A class's first writes reached hosts that its rules exclude
 
-**Open.** It is a cost of [vacant shards](bug-small-cluster-stops-backups.md), and the model that made them listed it.
+It was a cost of [vacant shards](bug-small-cluster-stops-backups.md), and the model that made them listed it.
 
-**How it showed.** In the simulator, a cluster gained its first hosts that met a class's rule, while repair was paused. The first state that was saved was on the disks of all three excluded hosts too. Without the pause that lasts only until the new hosts have copied the shard's marks.
+**How it showed.** In the simulator, a cluster gained its first hosts that met a class's rule, while repair was paused. The first state that was saved was on the disks of all three excluded hosts too. Without the pause that lasted only until the new hosts had copied the shard's marks.
 
-**Cause.** The excluded hosts have the only complete replicas, so they stay as leaving members, as after any change of rules. Leaving members get every write, though they do not count toward its acknowledgement.
+**Cause.** The excluded hosts had the only complete replicas, so they stayed as leaving members, which get every write.
 
-**Not tried.** Refusing saves until they have left. The shard would have to remember that it was vacant after the planner has dropped the mark, and a paused repair would become an outage.
+**Fix.** No primary saves [beside an excluded member](bug-excluded-host-gets-new-states.md). That alone would make a paused repair an outage for the new class, which is why the bug had been left.
+So `TablePlan` keeps the shard vacant, and refusing saves, until only placed hosts are members. `Gatekeeper` lets a vacant shard's copy ignore the pause and the throttle, since it is a few marks.
 
-**Test.** `UnopenedShardTest.noStateReachesAHostThatItsRulesExclude`, which is expected to fail.
+**Not taken.** Leaving such a class with no replicas: that stopped backups, retirements and rebuilds. Letting any small copy ignore a pause: it needs no mark, but a pause would then stop nothing in a small cluster.
+
+**Cost.** The first save waits for one more plan and term. Vacant shards also follow a drain while repair is paused.
+
+**Test.** `UnopenedShardTest.noStateReachesAHostThatItsRulesExclude`. It also demands that the first save succeeds under the pause.

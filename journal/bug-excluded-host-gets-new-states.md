@@ -1,0 +1,32 @@
+# A host that a new rule excluded went on getting states
+
+**How it showed.** On real hosts in racks r1, r2, r3 and r3, repair was paused and `host != h3` applied. Of 32 objects created 15 s later, 16 had their states in h3's log. With the fix none has, and all 32 are saved.
+
+**Cause.** h3 stayed as a leaving member until its successor was complete. A leaving member is sent every write, but the primary held only the counted members against the rules.
+That is right for a spread, which a move within a rack would always break. It is wrong for a rule that excludes a host wherever the others are.
+
+**Fix.** One rule gives the safety, and two keep saves going.
+
+| Where | Rule |
+|---|---|
+| `TermJudge` | A primary refuses saves while any member is excluded, leaving or not. It needs no word from the planner |
+| `TablePlan` | An excluded host is spared, as one with a full disk is. So it goes as soon as any other member is complete, and its disk is kept until the shard settles |
+| `Succession` | A spared primary gives way to any complete member. Otherwise it led until the planner's own choice was complete, which under a pause is never |
+
+| Not taken | Why |
+|---|---|
+| Only spare the host | Where every copy is excluded, as with one replica or a new `disk = ssd`, the last ones stay and get the states |
+| Only refuse | Each shard of that host would refuse saves until it was copied, though two allowed copies are complete |
+| Let an empty, allowed host lead at once | It serves nothing until it has fetched everything, so reads and releases would wait too |
+| Send the excluded member heads without states | Such a member is neither complete nor filling, and could not lead. That is a third kind of replica for one rare case |
+| Let these copies ignore a pause | They may be most of a cluster's data, and an operator pauses for a reason |
+
+Those were judged by reading. The first two are what the planted bugs `excluded-leaver-gets-states` and `excluded-host-is-not-spared` leave.
+
+**Cost.** A shard whose complete copies are all excluded saves nothing until one has moved. `status` and the refusal say so. `class apply` warns of it, and needs `--force` while repair is paused.
+Applying the rule with `prefer` first avoids the wait. Any other shard has fewer complete members while it is copied, as after a host's death.
+A primary of 0.3.1 still sends states to an excluded member, and a leader of 0.3.1 spares none, so newer primaries refuse until the copy ends.
+
+**A wrong guess.** A host that restarts with an excluded tag looked like a third way in. Its test passed before the fix, on three seeds.
+
+**Tests.** `ExcludedHostsTest`: four of its cases failed before, each on all three seeds. `ExclusionFaultsTest` changes the rule twelve times among pauses and power cuts; 150 seeds passed (`-Dexclusion.seeds=150`).
