@@ -140,9 +140,7 @@ public final class Importer {
       return false;
     }
     batch.change(
-        record,
-        Restorer.fresh(record.beforeCreation(), item.getHead().getVersion()),
-        item.getBody());
+        record, Restorer.fresh(record.head(), item.getHead().getVersion()), item.getBody());
     return true;
   }
 

@@ -147,7 +147,7 @@ public final class Restorer {
     requireOpen(fence);
     if (isUnused(record)) {
       return record
-          .change(fresh(record.beforeCreation(), contents.getVersion()), contents.getState())
+          .change(fresh(record.head(), contents.getVersion()), contents.getState())
           .map(done -> RestoreOutcome.RESTORE_CREATED);
     }
     return hasState(record, contents.getState())

@@ -124,7 +124,7 @@ record Home(
     }
     return head.getKind() == Head.Kind.HELD
         ? grants.grant(record, claim, ifOwned)
-        : grants.create(record, record.beforeCreation(), claim);
+        : grants.create(record, head, claim);
   }
 
   private Async<Grant.Builder> install(SeatRecord record, Activate claim, Transfer transfer) {

@@ -53,7 +53,7 @@ public final class LostEntries implements Directory.Finder {
                         + " object, is retired and dark; bring it back, or abandon it")
                     .formatted(configView.seat(blank.seat()).getCluster()));
       }
-      if (configView.losses().missing(table, blank.seat(), id).atSeat().isWrittenOff()) {
+      if (configView.losses().mayHaveTaken(table, blank.seat(), id)) {
         seat = Math.max(seat, blank.seat());
       }
     }

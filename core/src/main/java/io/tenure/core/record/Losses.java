@@ -49,8 +49,7 @@ public final class Losses {
 
   /** Whether the seat may have had, and lost, a name whose entry was lost in that version. */
   private boolean lostWithItsEntry(int table, int seat, String id, long entryLostIn) {
-    return configView.seat(seat).getJoinedVersion() < entryLostIn
-        && missing(table, seat, id).atSeat().isWrittenOff();
+    return configView.seat(seat).getJoinedVersion() < entryLostIn && mayHaveTaken(table, seat, id);
   }
 
   /** Whether having no record here means that the id was lost in another group. */

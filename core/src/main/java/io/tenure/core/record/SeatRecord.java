@@ -1,14 +1,12 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
-import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -135,17 +133,6 @@ public final class SeatRecord {
   /** Whether the seat may have lost records of the name, so that an absence proves nothing. */
   public boolean afterLoss() {
     return configView.losses().mayHaveTaken(served.table(), seat(), id());
-  }
-
-  /**
-   * The tombstone or blank that a new object follows. Once older copies were kept, a name that
-   * nobody knows of may have had epochs, though only in an earlier era.
-   */
-  public Head beforeCreation() {
-    Configuration configuration = configView.group().configuration();
-    return head().getKind() == Head.Kind.NONE && Rebuilds.keptAny(configuration, served.table())
-        ? head().toBuilder().setGeneration(Epochs.generationOfEra(configuration.getEra())).build()
-        : head();
   }
 
   public ListChain chain() {

@@ -29,8 +29,10 @@ import io.tenure.core.wire.WitnessRequest;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.Keeper;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -607,28 +609,46 @@ class RebuildTest {
     assertThat(IDS).allMatch(id -> stage.get("a", "escrow", id).equals("new"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aNameThatTheKeptCopiesLackRepeatsNoEpoch(boolean imported) {
+  @Test
+  void aNameThatTheKeptCopiesLackIsLostAndRepeatsNoEpoch() {
+    Holding forgotten = createUnknownToALoneSurvivor();
+    String id = forgotten.id();
+    Claim create = Claim.FAIL.orCreate();
+
+    assertThat(stage.shown("a", "inventory", id)).isEqualTo("LOST");
+    assertThat(stage.refusal(stage.client("a").activate("inventory", id, create)))
+        .isEqualTo(ErrorCode.LOST);
+    Holding again =
+        stage.await(stage.client("a").activate("inventory", id, create.acceptingLoss()));
+    assertThat(again.epoch()).isGreaterThan(forgotten.epoch());
+  }
+
+  @Test
+  void norIsItNewToAnImportOrInAnotherGroup() {
+    String id = createUnknownToALoneSurvivor().id();
+    giveUp();
+    stage.awaitHandover("a");
+    var other = new Stage(new World(2), 3, List.of("a"));
+
+    assertThat(stage.await(Imports.load(stage.group.node("a"), "inventory", List.of(id))))
+        .containsExactly(RestoreOutcome.RESTORE_KEPT);
+    new Keeper(other.group, () -> other.group.host("a/h1"), Keeper.PATIENCE)
+        .restore(new Keeper(stage.group, () -> survivor, Keeper.PATIENCE).backup());
+    other.run(2);
+
+    assertThat(other.shown("a", "inventory", id)).isEqualTo("LOST");
+  }
+
+  private Holding createUnknownToALoneSurvivor() {
     begin(4, "a");
     String id =
         IDS.stream().filter(each -> isOnSurvivor("inventory", each)).findAny().orElseThrow();
     goAway();
-    long forgotten = stage.hold("a", "inventory", id).epoch();
+    Holding created = stage.hold("a", "inventory", id);
+    stage.await(stage.client("a").write(created, "sword"));
     rebuild();
     keepOlder();
-    // The operator has agreed to go on without that creation.
-    stage.group.history().clear();
-    if (imported) {
-      giveUp();
-      stage.awaitHandover("a");
-      assertThat(stage.await(Imports.load(stage.group.node("a"), "inventory", List.of(id))))
-          .containsExactly(RestoreOutcome.RESTORE_CREATED);
-    }
-
-    assertThat(stage.hold("a", "inventory", id).epoch()).isGreaterThan(forgotten);
-    // The history knows of no import.
-    stage.group.history().clear();
+    return created;
   }
 
   /** The survivor never stopped and has no other cluster to ask, so only the rules can tell. */
