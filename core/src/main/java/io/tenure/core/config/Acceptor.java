@@ -2,6 +2,7 @@ package io.tenure.core.config;
 
 import io.tenure.core.config.change.Gate;
 import io.tenure.core.gossip.Folding;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -42,6 +43,7 @@ final class Acceptor {
     machine =
         new VoteMachine(
             parts::clusterId,
+            () -> parts.controller().clusterRuns(Release.V0_4),
             () -> parts.scheduler().soon(this::machineChanged),
             () -> consentedNanos = parts.nowNanos());
     commit =

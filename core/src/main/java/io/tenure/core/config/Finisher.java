@@ -1,6 +1,7 @@
 package io.tenure.core.config;
 
 import io.tenure.core.Settings;
+import io.tenure.core.gossip.Lineage;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.core.wire.VoteState;
@@ -59,7 +60,7 @@ final class Finisher {
     if (state.hasVote()) {
       return state.getVote().getValue();
     }
-    return heard.getVersion() == state.getConfiguration().getVersion() + 1 ? heard : null;
+    return Lineage.previous(heard) == state.getConfiguration().getVersion() ? heard : null;
   }
 
   private void finish(long version) {

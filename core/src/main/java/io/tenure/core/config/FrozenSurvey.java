@@ -22,6 +22,7 @@ final class FrozenSurvey implements Surroundings {
   private final Cards cards;
   private final DrainedFacts facts;
   private final boolean upgraded;
+  private final boolean mayHaveForgottenVersions;
   private final Map<String, Async<Long>> ids = new HashMap<>();
   private final Map<Long, Long> heldForNanos = new HashMap<>();
 
@@ -31,6 +32,7 @@ final class FrozenSurvey implements Surroundings {
     cards = survey.knowledge().cards().copy();
     facts = survey.knowledge().facts().copy();
     upgraded = survey.isUpgraded();
+    mayHaveForgottenVersions = survey.mayHaveForgottenVersions();
     named.forEach(name -> ids.put(name, Async.attempt(() -> Async.of(survey.identify(name)))));
     for (Seat seat : survey.knowledge().held().get().getSeatsList()) {
       heldForNanos.computeIfAbsent(seat.getRemovedVersion(), survey::heldForNanos);
@@ -75,6 +77,11 @@ final class FrozenSurvey implements Surroundings {
   @Override
   public Release release(long cluster) {
     return cards.release(cluster);
+  }
+
+  @Override
+  public boolean mayHaveForgottenVersions() {
+    return mayHaveForgottenVersions;
   }
 
   @Override

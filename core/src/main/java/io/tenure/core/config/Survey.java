@@ -133,6 +133,18 @@ record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caugh
   }
 
   @Override
+  public boolean mayHaveForgottenVersions() {
+    List<Seat> joined = Seats.joined(knowledge.held().get());
+    long remember =
+        joined.stream()
+            .map(seat -> replies.get(seat.getClusterId()))
+            .filter(reply -> reply != null && !reply.getMayHaveForgotten())
+            .count();
+    // Any half has a member of every majority.
+    return 2 * remember < joined.size();
+  }
+
+  @Override
   public boolean finished(ListChain chain, KeeperList list) {
     return knowledge.facts().finished(chain, list);
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.config.change.Handovers;
+import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.gossip.Contacts;
@@ -13,6 +14,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.SurveyReply;
 import io.tenure.core.wire.SurveyRequest;
@@ -224,11 +226,19 @@ final class Surveyor {
                 request.getWithoutEvidence()
                     ? SurveyReply.Evidence.newBuilder()
                     : evidence(configuration))
+            .setMayHaveForgotten(mayHaveForgotten(configuration))
             .setHoldsVote(acceptor.state().hasVote())
             .setAbstains(acceptor.abstains())
             .setColdStart(coldStart.needsBoth(configuration))
             .setHasStanding(seat != null && standing.leftNanos(seat.getId(), parts.nowNanos()) > 0)
             .build());
+  }
+
+  private boolean mayHaveForgotten(Configuration configuration) {
+    PendingRebuild pending = parts.controller().rebuild().pending();
+    return pending != null
+        && (pending.getRolledBack() || !pending.getUnchanged())
+        && Rebuilds.begunIn(configuration, parts.clusterId(), pending.getEra()) == null;
   }
 
   private SurveyReply.Evidence.Builder evidence(Configuration configuration) {

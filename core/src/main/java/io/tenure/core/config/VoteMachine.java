@@ -2,6 +2,7 @@ package io.tenure.core.config;
 
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.StateMachine;
+import io.tenure.core.gossip.Lineage;
 import io.tenure.core.wire.ConfigBallot;
 import io.tenure.core.wire.ConfigVote;
 import io.tenure.core.wire.Configuration;
@@ -11,6 +12,7 @@ import io.tenure.core.wire.VoteCommand;
 import io.tenure.core.wire.VoteState;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,13 +24,16 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
       Comparator.comparingLong(ConfigBallot::getRound).thenComparingLong(ConfigBallot::getAttempt);
 
   private final LongSupplier clusterId;
+  private final BooleanSupplier maySkip;
   private final Runnable onChange;
   private final Runnable onConsent;
   private VoteState state = VoteState.getDefaultInstance();
 
   /** The second listener is told each time that the cluster consents to a founding. */
-  VoteMachine(LongSupplier clusterId, Runnable onChange, Runnable onConsent) {
+  VoteMachine(
+      LongSupplier clusterId, BooleanSupplier maySkip, Runnable onChange, Runnable onConsent) {
     this.clusterId = clusterId;
+    this.maySkip = maySkip;
     this.onConsent = onConsent;
     this.onChange = onChange;
   }
@@ -130,7 +135,9 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
 
   private Outcome accept(ConfigVote vote) {
     Configuration value = vote.getValue();
-    Outcome outcome = admit(value.getGroup(), value.getVersion(), vote.getBallot());
+    // Release 0.3.1 votes for no value that skips numbers, and all hosts must decide alike.
+    long inPlaceOf = maySkip.getAsBoolean() ? Lineage.previous(value) + 1 : value.getVersion();
+    Outcome outcome = admit(value.getGroup(), inPlaceOf, vote.getBallot());
     if (outcome == Outcome.AGREED) {
       state = state.toBuilder().setPromised(vote.getBallot()).setVote(vote).build();
     }

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -224,7 +225,9 @@ public final class Aftermath {
     long version = group.configuration().getVersion();
     return orders(
         state ->
-            state.getMayBeOlder() && state.getGivenUpIn() < version && !isDoubted(table(state), 0));
+            state.getMayBeOlder()
+                && state.getGivenUpIn() < version
+                && (!isDoubted(state) || (state.getMayBeGivenUp() && !mayBeGivenUp(state))));
   }
 
   private List<ShardRebuilt> orders(Predicate<ShardState> due) {
@@ -237,6 +240,7 @@ public final class Aftermath {
                     .setShard(ShardId.of(state.getPlacement()).packed())
                     .setVersion(version)
                     .setMayBeOlder(isDoubted(state))
+                    .setMayBeGivenUp(mayBeGivenUp(state))
                     .build())
         .toList();
   }
@@ -254,14 +258,21 @@ public final class Aftermath {
   }
 
   private boolean isDoubted(ShardState state) {
-    return isDoubted(table(state), state.getMayBeOlder() ? 0 : state.getGivenUpIn());
+    return doubting(state).findAny().isPresent();
   }
 
-  private boolean isDoubted(int table, long sinceVersion) {
+  private boolean mayBeGivenUp(ShardState state) {
+    // An earlier release's shard map would not note it, and all hosts must have the same.
+    return controller.clusterRuns(Release.V0_4)
+        && doubting(state)
+            .anyMatch(rebuild -> Rebuilds.mayHaveForgottenVersions(group.configuration(), rebuild));
+  }
+
+  private Stream<Rebuild> doubting(ShardState state) {
     return group.configuration().getRebuildsList().stream()
         .filter(rebuild -> rebuild.getClusterId() == controller.clusterId())
-        .filter(rebuild -> rebuild.getVersion() > sinceVersion)
-        .anyMatch(rebuild -> rebuild.getOlderTablesList().contains(table));
+        .filter(rebuild -> state.getMayBeOlder() || rebuild.getVersion() > state.getGivenUpIn())
+        .filter(rebuild -> rebuild.getOlderTablesList().contains(table(state)));
   }
 
   private static int table(ShardState state) {

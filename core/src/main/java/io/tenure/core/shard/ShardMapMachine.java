@@ -302,7 +302,10 @@ public final class ShardMapMachine
       // The members of the last term that it knows of were put back too, and vouch for nothing.
       noted.clearOpen().clearComplete();
     }
-    return noted.setMayBeOlder(order.getMayBeOlder()).build();
+    return noted
+        .setMayBeOlder(order.getMayBeOlder())
+        .setMayBeGivenUp(order.getMayBeGivenUp())
+        .build();
   }
 
   private static ShardState declined(ShardState state, TermProgress progress) {
@@ -329,7 +332,7 @@ public final class ShardMapMachine
         result.setEarlierSavingTerm(Terms.lastSaving(state));
       }
       result.setOpen(state.getNext()).clearNext().clearEarly().clearRecovering().clearDeclined();
-      result.clearMayBeOlder().clearFormer().addAllFormer(former);
+      result.clearMayBeOlder().clearMayBeGivenUp().clearFormer().addAllFormer(former);
     } else if (progress.getTerm() != state.getOpen().getNumber()) {
       return state;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.core.wire.ConfigBallot;
 import io.tenure.core.wire.ConfigVote;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.VersionGap;
 import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteAnswer.Outcome;
 import io.tenure.core.wire.VoteCommand;
@@ -12,10 +13,26 @@ import org.junit.jupiter.api.Test;
 
 /** A cluster that knows version 4, and votes on version 5. */
 class VoteMachineTest {
-  private final VoteMachine machine = new VoteMachine(() -> 0, () -> {}, () -> {});
+  private boolean upgraded;
+  private final VoteMachine machine = new VoteMachine(() -> 0, () -> upgraded, () -> {}, () -> {});
 
   VoteMachineTest() {
     learn(4);
+  }
+
+  @Test
+  void votesForAValueThatSkipsNumbersOnlyOnceEveryHostWould() {
+    Configuration base = machine.snapshot().getConfiguration();
+    var value =
+        base.toBuilder()
+            .setVersion(900)
+            .addGaps(VersionGap.newBuilder().setAfter(base.getVersion()).setNext(900));
+    var accept =
+        VoteCommand.newBuilder().setAccept(ConfigVote.newBuilder().setValue(value)).build();
+
+    assertThat(machine.apply(2, accept).getOutcome()).isEqualTo(Outcome.OTHER_VERSION);
+    upgraded = true;
+    assertThat(machine.apply(3, accept).getOutcome()).isEqualTo(Outcome.AGREED);
   }
 
   @Test

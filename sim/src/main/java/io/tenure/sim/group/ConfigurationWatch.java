@@ -1,19 +1,28 @@
 package io.tenure.sim.group;
 
 import io.tenure.core.Node;
+import io.tenure.core.gossip.Lineage;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
 import io.tenure.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** Holds every host to the promise that configuration only moves forward. */
 public final class ConfigurationWatch {
   private final List<Machine<Node>> hosts;
-  private final List<Configuration> decided =
-      new ArrayList<>(List.of(Configuration.getDefaultInstance()));
+  private final NavigableMap<Long, Configuration> decided =
+      new TreeMap<>(Map.of(0L, Configuration.getDefaultInstance()));
+
+  /** The numbers of versions that only destroyed hosts had. */
+  private final Set<Long> spent = new HashSet<>();
+
   private final Map<Machine<Node>, Long> reached = new HashMap<>();
   private final List<Machine<Node>> disowned = new ArrayList<>();
 
@@ -21,13 +30,13 @@ public final class ConfigurationWatch {
     this.hosts = hosts;
   }
 
-  /** Every version that any host has had, by number, from the empty version 0. */
+  /** Every version that any host has had, in order, from the empty version 0. */
   public List<Configuration> decided() {
-    return decided;
+    return List.copyOf(decided.values());
   }
 
   public Configuration latest() {
-    return decided.getLast();
+    return decided.lastEntry().getValue();
   }
 
   public static List<String> joined(Configuration configuration) {
@@ -39,12 +48,13 @@ public final class ConfigurationWatch {
 
   /**
    * Those hosts' disks are destroyed. In a group of one cluster they may take the last versions
-   * with them, whose numbers are then given out again.
+   * with them, whose numbers must not be given out again.
    */
   public void forgetWhatOnlyTheyHad(List<Machine<Node>> destroyed) {
     destroyed.forEach(reached::remove);
-    int left = (int) reached.values().stream().mapToLong(Long::longValue).max().orElse(0);
-    if (joined(decided.get(left)).size() == 1) {
+    long left = reached.values().stream().mapToLong(Long::longValue).max().orElse(0);
+    if (joined(decided.floorEntry(left).getValue()).size() == 1) {
+      spent.addAll(decided.tailMap(left, false).keySet());
       forgetAfter(left);
     }
   }
@@ -57,8 +67,8 @@ public final class ConfigurationWatch {
     forgetAfter(lastCommonVersion);
   }
 
-  private void forgetAfter(int version) {
-    decided.subList(version + 1, decided.size()).clear();
+  private void forgetAfter(long version) {
+    decided.tailMap(version, false).clear();
   }
 
   void saw(Machine<Node> host, Configuration held) {
@@ -71,10 +81,15 @@ public final class ConfigurationWatch {
       throw new BrokenInvariant(
           "CONFIGURATION_NEVER_REVERTS", host + " went from version " + before + " to " + version);
     }
-    if (version >= decided.size()) {
+    if (spent.contains(version)) {
+      throw new BrokenInvariant(
+          "CONFIGURATION_NEVER_FORKS",
+          host + " has version " + version + ", which lost hosts had given out");
+    }
+    if (version > decided.lastKey()) {
       checkSuccessor(host, held);
-      decided.add(held);
-    } else if (!decided.get((int) version).equals(held)) {
+      decided.put(version, held);
+    } else if (!held.equals(decided.get(version))) {
       throw new BrokenInvariant(
           "CONFIGURATION_NEVER_FORKS", host + " has another version " + version + ": " + held);
     }
@@ -82,7 +97,7 @@ public final class ConfigurationWatch {
 
   private void checkSuccessor(Machine<Node> host, Configuration next) {
     long previous = latest().getVersion();
-    if (next.getVersion() != previous + 1) {
+    if (Lineage.previous(next) != previous) {
       throw new BrokenInvariant(
           "CONFIGURATION_NEVER_FORKS",
           host + " has version " + next.getVersion() + ", and none had more than " + previous);

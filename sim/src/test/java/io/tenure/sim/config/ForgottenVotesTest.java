@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.config.change.Change;
+import io.tenure.core.controller.RecoveryOption;
+import io.tenure.core.wire.PastChange;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
@@ -12,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Everyone who voted for version 2 is rebuilt from a host that was away. Spare z has heard it. */
 class ForgottenVotesTest {
@@ -33,7 +34,7 @@ class ForgottenVotesTest {
   void anOperatorMaySayThatItIsOffForGood() {
     Rig rig = Rig.of("a", "z");
     rig.hosts("z").forEach(Machine::powerOff);
-    rebuildFrom(rig, away(rig, "a"));
+    rebuildFrom(rig, away(rig, "a"), RecoveryOption.UNCHANGED);
     rig.assertRefused("a", sameAgain("a"), ErrorCode.UNAVAILABLE, "nothing was changed");
 
     rig.world.await(rig.group("a").ignoreSilentClusters());
@@ -41,17 +42,19 @@ class ForgottenVotesTest {
     assertThat(rig.change("a", sameAgain("a")).getVersion()).isEqualTo(2);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "two-values-one-version: an operator's wrong word lets a version be decided twice",
-      withExceptions = AssertionError.class)
-  void notEvenAfterAnOperatorSaysSoWrongly() {
-    Rig rig = Rig.of("a", "z");
-    decideAndForget(rig, "a");
-    rig.world.await(rig.group("a").ignoreSilentClusters());
+  @ParameterizedTest
+  @CsvSource({"a,a,a", "ab,ab,b", "abc,ab,c"})
+  void itsNumberIsSkippedIfEveryoneWhoHeardOfItIsGone(String joined, String voters, String asked) {
+    Rig rig = Rig.of(joined, "z");
+    decideAndForget(rig, voters);
+    rig.hosts("z").forEach(Machine::powerOff);
+    Rig.names(voters).forEach(name -> rig.world.await(rig.group(name).ignoreSilentClusters()));
     rig.world.runFor(ofSeconds(25));
 
-    rig.assertRefused("a", sameAgain("a"), ErrorCode.UNAVAILABLE, "");
+    assertThat(rig.change(asked, sameAgain(joined)).getHistoryList())
+        .extracting(PastChange::getVersion)
+        .hasSize(2)
+        .doesNotContain(2L);
   }
 
   @Test
@@ -98,13 +101,15 @@ class ForgottenVotesTest {
     return hosts;
   }
 
-  private static void rebuildFrom(Rig rig, List<Machine<Rig.Host>> survivors) {
+  private static void rebuildFrom(
+      Rig rig, List<Machine<Rig.Host>> survivors, RecoveryOption... words) {
     survivors.forEach(survivor -> rig.hosts(survivor.cluster()).forEach(Machine::powerOff));
     survivors.forEach(Machine::start);
     rig.world.runFor(ofSeconds(5));
     for (Machine<Rig.Host> survivor : survivors) {
       var controller = survivor.get().controller();
-      rig.world.await(controller.recover(rig.world.await(controller.planRecovery()).lost(), true));
+      rig.world.await(
+          controller.recover(rig.world.await(controller.planRecovery()).lost(), true, words));
     }
     rig.world.runFor(ofSeconds(25));
   }

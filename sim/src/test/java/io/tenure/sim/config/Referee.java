@@ -3,6 +3,7 @@ package io.tenure.sim.config;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.config.GroupMember;
+import io.tenure.core.gossip.Lineage;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
 import io.tenure.sim.world.Machine;
@@ -32,6 +33,12 @@ final class Referee {
     return groups.containsKey(group) ? groups.get(group).lastKey() : -1;
   }
 
+  private long beforeLatest(long group) {
+    return groups.containsKey(group)
+        ? Lineage.previous(groups.get(group).lastEntry().getValue().configuration())
+        : -1;
+  }
+
   /** One value for each version, and no step back. */
   void follow(GroupMember member) {
     Configuration[] last = {member.configuration()};
@@ -55,7 +62,7 @@ final class Referee {
       GroupMember member = host.get().group();
       long group = member.configuration().getGroup();
       long own = member.settled() ? member.configuration().getVersion() : 0;
-      settled.merge(group, Math.max(own, latest(group) - 1), Math::max);
+      settled.merge(group, Math.max(own, beforeLatest(group)), Math::max);
     }
     for (Machine<Rig.Host> host : hosts) {
       GroupMember member = host.get().group();

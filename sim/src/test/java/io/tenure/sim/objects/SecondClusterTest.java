@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator takes hosts or clusters to be off for good, and they are only cut off. */
@@ -80,6 +81,21 @@ class SecondClusterTest {
     assertThat(old.isOwned()).isFalse();
   }
 
+  @Test
+  void aLateWordEndsThatWait() {
+    var stage = Stage.of("a", "b", "c");
+    Node survivor = cutOffWith(stage, List.of());
+    stage.await(survivor.controller().recover(DECLARED, true, UNCHANGED));
+    stage.run(30);
+    assertThat(survivor.aftermath().problem()).contains("for another");
+
+    DECLARED.forEach(name -> stage.group.host("a/" + name).powerOff());
+    stage.await(survivor.aftermath().questions().switchedOff());
+    stage.run(1);
+
+    assertThat(survivor.aftermath().problem()).isNull();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void whereNoWaitWouldDoTheRebuildIsRefused(int joined) {
@@ -118,8 +134,9 @@ class SecondClusterTest {
 
   /** Clusters a and c decide versions that b misses. Then a forgets them, and c is cut off. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aClusterWithVersionsThatWereDecidedAnewStopsAtFirstContact(int forgotten) {
+  @CsvSource({"1,false", "2,false", "1,true", "2,true"})
+  void aClusterWithVersionsThatWereDecidedAnewStopsAtFirstContact(
+      int forgotten, boolean wronglyUnchanged) {
     var stage = Stage.of("a", "b", "c");
     Machine<Node> survivor = stage.group.host("a/h3");
     survivor.powerOff();
@@ -135,11 +152,16 @@ class SecondClusterTest {
     unheard.heal();
     survivor.start();
     stage.run(3);
-    stage.await(survivor.get().controller().recover(DECLARED, true, SWITCHED_OFF));
+    var controller = survivor.get().controller();
+    stage.await(
+        wronglyUnchanged
+            ? controller.recover(DECLARED, true, SWITCHED_OFF, UNCHANGED)
+            : controller.recover(DECLARED, true, SWITCHED_OFF));
     stage.await(survivor.get().group().ignoreSilentClusters());
     stage.run(40);
     Configuration rebuilt = survivor.get().group().configuration();
     assertThat(rebuilt.getRebuildsCount()).isOne();
+    assertThat(rebuilt.getVersion() == 2).isEqualTo(wronglyUnchanged);
 
     silence.heal();
     stage.run(30);

@@ -385,7 +385,29 @@ class UnknownToTheSurvivorTest {
 
   @Test
   void aShardOfItsOwnThatWasGivenUpMeanwhile() {
-    var stage = Stage.of("a", "b");
+    isLostAfterAGiveUpThatItsOnlyMemberMissed(Stage.of("a", "b"), WRONGLY_UNCHANGED);
+  }
+
+  @Test
+  void evenIfNoClusterRemembersThatGiveUp() {
+    isLostAfterAGiveUpThatItsOnlyMemberMissed(Stage.of("a"));
+  }
+
+  @Test
+  void aShardOfItsOwnOpensOnTheWordThatThereWasNone() {
+    var stage = Stage.of("a");
+    apply(stage, new ClassSpec("mail", 1, false, List.of("host = h3")));
+    stage.put("a", "mail", "p", "letter");
+    rebuildFrom(stage, stage.group.host("a/h3"));
+    assertThat(stage.shown("a", "mail", "p")).isEqualTo("UNAVAILABLE");
+
+    sayUnchanged(stage);
+
+    assertThat(stage.shown("a", "mail", "p")).isEqualTo("letter");
+  }
+
+  private static void isLostAfterAGiveUpThatItsOnlyMemberMissed(
+      Stage stage, RecoveryOption... words) {
     apply(stage, new ClassSpec("mail", 1, false, List.of()));
     var shard = new ShardId(3, 0);
     ShardState state = Objects.requireNonNull(stage.group.node("a").shards().map().state(shard));
@@ -398,7 +420,7 @@ class UnknownToTheSurvivorTest {
     stage.run(5);
     giveUp(stage, working);
 
-    rebuildFrom(stage, lost, WRONGLY_UNCHANGED);
+    rebuildFrom(stage, lost, words);
 
     assertThat(lost.get().aftermath().problem()).isNull();
     assertThat(lost.get().shards().unavailable())

@@ -9,6 +9,7 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.PastChange;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.VersionGap;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +19,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Makes version n + 1 from version n, or refuses the change and says why. */
+/** Makes the next version from the present one, or refuses the change and says why. */
 public final class NextConfiguration {
   /** The summary of a version that differs from the last only in its comment. */
   public static final String NO_CHANGE = "no change";
@@ -29,14 +30,23 @@ public final class NextConfiguration {
   /** Every host holds the whole configuration, and gossip carries it in one message. */
   private static final int MAX_CLASS_BYTES = 256 << 10;
 
+  /** Far more versions than operators make while a rebuild's survivors are away. */
+  private static final long LEAST_SKIP = 1_000_000;
+
   private final Configuration current;
   private final Surroundings world;
   private final Configuration.Builder next;
 
-  private NextConfiguration(Configuration current, Surroundings world) {
+  private NextConfiguration(Configuration current, Surroundings world, long nowMillis) {
     this.current = current;
     this.world = world;
     next = current.toBuilder().setVersion(current.getVersion() + 1).clearChains().clearFolded();
+    if (world.mayHaveForgottenVersions()) {
+      // The clock also passes the numbers of an earlier rebuild that was itself forgotten.
+      next.setVersion(Math.max(current.getVersion() + LEAST_SKIP, nowMillis / 1_000));
+      next.addGaps(
+          VersionGap.newBuilder().setAfter(current.getVersion()).setNext(next.getVersion()));
+    }
     new ChainIndex(current)
         .all()
         .forEach(chain -> next.addChains(Chains.pruned(chain, Gone.in(current), world)));
@@ -53,7 +63,7 @@ public final class NextConfiguration {
    */
   public static Configuration of(
       Configuration current, Change change, Surroundings world, PastChange entry) {
-    var maker = new NextConfiguration(current, world);
+    var maker = new NextConfiguration(current, world, entry.getTimestampMs());
     String summary = maker.apply(change);
     Configuration made = maker.finish(entry.toBuilder().setSummary(summary));
     if (made.getClassesList().stream().mapToInt(ObjectClass::getSerializedSize).sum()

@@ -34,6 +34,17 @@ public final class Rebuilds {
         .orElse(null);
   }
 
+  /** Whether its lost hosts may have made versions that nobody has any more. */
+  public static boolean mayHaveForgottenVersions(
+      ConfigurationOrBuilder configuration, Rebuild rebuild) {
+    return !rebuild.getUnchanged()
+        && configuration.getGapsList().stream()
+            .anyMatch(
+                gap ->
+                    gap.getAfter() > rebuild.getKnownVersion()
+                        && gap.getNext() <= rebuild.getVersion());
+  }
+
   /** The first that may have made a list's member forget something; null if there is none. */
   public static @Nullable Rebuild of(ConfigurationOrBuilder configuration, int member) {
     for (Rebuild rebuild : configuration.getRebuildsList()) {

@@ -29,6 +29,11 @@ public interface Surroundings {
   /** The release that all the cluster's hosts are known to have reached. */
   Release release(long cluster);
 
+  /**
+   * Whether a majority of the joined clusters may have decided later versions that none recalls.
+   */
+  boolean mayHaveForgottenVersions();
+
   boolean finished(ListChain chain, KeeperList list);
 
   /** For how long this host has known of the version. */

@@ -5,10 +5,12 @@ import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.controller.Controller;
+import io.tenure.core.gossip.Lineage;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardMap;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.RuinedRecords;
 import io.tenure.core.wire.ShardState;
 import io.tenure.protocol.wire.ErrorCode;
@@ -55,17 +57,19 @@ public final class GiveUps {
                                 of(ShardState::getLost), after, comment, author, true)));
     return dryRun
         ? rehearsed
-        : rehearsed.then(planned -> decide(planned.configuration().getVersion(), comment, author));
+        : rehearsed.then(planned -> decide(planned.configuration(), comment, author));
   }
 
-  private Async<ChangeOutcome> decide(long version, String comment, String author) {
+  private Async<ChangeOutcome> decide(Configuration planned, String comment, String author) {
+    long version = planned.getVersion();
     return map.closeLostFor(version)
         .then(
             closed -> {
               Change change = of(state -> state.getClosedFor() >= version);
               return group
                   .operator()
-                  .change(new ChangeRequest(change, version - 1, comment, author, false));
+                  .change(
+                      new ChangeRequest(change, Lineage.previous(planned), comment, author, false));
             });
   }
 

@@ -191,9 +191,13 @@ final class Succession {
     return sound < 2 || state.getRecovering() || state.hasEarly() ? reached : willing;
   }
 
-  /** Lost hosts can have taken a shard over only through a member of one of its terms. */
+  /**
+   * Lost hosts can have taken a shard over only through a member of one of its terms, or by giving
+   * it up.
+   */
   private static boolean wasOnSurvivorsAlone(ShardState state, Map<String, DiskReport> answers) {
     return state.hasOpen()
+        && !state.getMayBeGivenUp()
         && Terms.hosts(state.getOpen()).stream()
             .map(answers::get)
             .allMatch(disk -> disk != null && disk.getTerm() == state.getOpen().getNumber());

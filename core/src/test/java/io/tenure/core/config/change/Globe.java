@@ -152,6 +152,11 @@ final class Globe implements Surroundings {
   }
 
   @Override
+  public boolean mayHaveForgottenVersions() {
+    return false;
+  }
+
+  @Override
   public boolean finished(ListChain chain, KeeperList list) {
     return facts.finished(chain, list);
   }
