@@ -12,8 +12,8 @@ A fork that follows a wrong word ends at first contact. No host adopts a configu
 lacks the other's rebuild stops. Before, the higher number won on every host, and equal numbers were never compared.
 
 **Why not the rest.** In one run nobody voted, and a spare is off. In another the voters forgot, and the spare that heard is only cut off.
-All who can be reached hold the same in both. So it comes down to the operator's word.
+All who can be reached hold the same in both. So it comes down to the operator's word. After a wrong one the two histories have [different numbers](bug-rebuild-reuses-version.md), unless `--unchanged` was wrong too.
 
 **Cost.** One more command for a lone cluster that has retired clusters behind it.
 
-**Tests.** `SecondClusterTest.aClusterWithVersionsThatWereDecidedAnew…`, and `ForgottenVotesTest`, whose `notEvenAfterAnOperatorSaysSoWrongly` is expected to fail.
+**Tests.** `SecondClusterTest.aClusterWithVersionsThatWereDecidedAnew…`, and `ForgottenVotesTest`.

@@ -6,7 +6,7 @@
 
 **Cause.** The two had one cluster id, and nothing told the rest of the group which was which.
 
-**Fix.** In part. The configuration names the controller's era that a rebuild began, and a host of an earlier one that hears so leaves its
+**First fix.** The configuration names the controller's era that a rebuild began, and a host of an earlier one that hears so leaves its
 controller and serves nothing. Classes that the lost hosts can save to alone are [lost](bug-recover-serves-older.md) on the rebuilt side, so both sides
 save only after a further command.
 
@@ -15,13 +15,13 @@ from another era for a wait of `standing`. That covers lost hosts that are heard
 
 **Wrong guess.** Holding back only the vote. In a group of three the other two recorded the rebuild without it.
 
-**Why not the rest.** What is left is hosts that reach nobody. To them, a minority and a network that are cut off look the same whether there is a rebuild or not, and their
-owners are promised `isolation-limit` if there is none. To everyone else they look like hosts that are off. From three clusters on, waiting that hour before
-`--keep-older` or `give-up` would end the double saves, at the price of an hour's outage after every true loss; in a smaller group no wait would.
+**What that left.** Hosts that reach nobody. To them a cut looks the same whether there is a rebuild or not, and their owners are promised `isolation-limit` if there is none.
+To everyone else they look like hosts that are off. This was first judged to need `--keep-older` or `give-up` as well. That was wrong: after a plain rebuild the old owner
+still says `isOwned()` and reads the old state, while the next one saves.
 
-**Cost.** A rebuilt cluster opens no sooner than 22 s after its lost hosts were last heard.
+**Second fix.** The operator says `--switched-off`, or the lost hosts are outwaited; where no wait would do, the rebuild is refused. [The two questions](rebuild-questions.md) has the design.
+The hour had been rejected as the price of every true loss. With the word it is the price only of not knowing.
 
-**Tests.** `SecondClusterTest`, and `RebuildTest.hostsThatWereOnlyCutOffStop…`. `soDoThoseThatCannotHearOfIt` is expected to fail.
+**Cost.** A rebuilt cluster opens no sooner than 22 s after its lost hosts were last heard, and 66 minutes later without the word.
 
-The audit's part `second-cluster` tries the fixed half on real hosts: it keeps the older copies only once the lost hosts are off. Doing so beside
-hosts that run on is the known issue `second-cluster`. The first script's control, in which the survivors save straight after the rebuild, is impossible now: they need `--keep-older` first.
+**Tests.** `SecondClusterTest`, and `RebuildTest.hostsThatWereOnlyCutOffStop…`. The audit's part `second-cluster` demands the refusal on real hosts.

@@ -1,4 +1,4 @@
-# Open: a witness that was cut off vouches for what it did not see
+# A witness that was cut off vouched for what it did not see
 
 **Found by** the tester of the rebuild's fixes, a model, by reading; then shown in the simulator.
 
@@ -10,7 +10,6 @@ In the second, one rack of three is promised to have every write, and the plain 
 
 **Attempt.** The [fix for absent witnesses](bug-rebuild-believes-absent-witness.md) covers a witness that was off, and a cut that the survivor saw.
 
-**What would close it.** Either every rebuild from restarted survivors needs `--keep-older`, or a cluster that is cut off may not save on a new host or under new tags. The first doubts the ordinary
-rebuild, after which `survive: cluster` classes must be given up. The second makes a dead rack an outage for as long as the other cluster of two is dark.
+**Fix.** No witness vouches any more. What it has heard can only overrule the operator's `--unchanged`. See [the two questions](rebuild-questions.md).
 
-**Test.** `UnknownToTheSurvivorTest.aChangeDuringACutThatItDidNotKnowOf`, expected to fail.
+**Test.** `UnknownToTheSurvivorTest.aChangeDuringACutThatItDidNotKnowOf`.

@@ -10,4 +10,6 @@
 
 **Cost.** One small call to each joined cluster for each renewal, as when it was joined.
 
-**Test.** `UnknownToTheSurvivorTest.theOthersKeepTrackOfARetiredClusterToo`.
+**Since replaced.** Witnesses no longer vouch, and this fix went with that. See [the two questions](rebuild-questions.md).
+
+**Test.** `UnknownToTheSurvivorTest.aRetiredClustersSurvivorIsBelievedToo`.

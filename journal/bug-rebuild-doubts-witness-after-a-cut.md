@@ -17,4 +17,6 @@ would have done, had they seen the entry. The leader also takes the entry back a
 
 **Cost.** One more call to each cluster when one goes dark or is back.
 
-**Tests.** `UnknownToTheSurvivorTest.soDoesOneWhoseCutEnded…`, and `andTellsOfAChangeDuringThatCut` against believing too much.
+**Since replaced.** Witnesses no longer vouch, and this fix went with that. See [the two questions](rebuild-questions.md).
+
+**Tests.** `UnknownToTheSurvivorTest.orWasCutOffUntilAfterTheSurvivorWentDown`, and `aChangeDuringACutThatEnded` against believing too much.

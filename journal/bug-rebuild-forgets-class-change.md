@@ -8,9 +8,11 @@
 
 **Fix.** If no other cluster has kept track, and every survivor has restarted since it last had a leader, every class may be older. The operator
 chooses `--keep-older` or `give-up`. The survivor's disk is the same whether or not anything changed, so nothing finer is possible.
-[Survivors that were only cut off](bug-rebuild-without-witness.md) stay open. The seeded runs keep their operators at work.
+[Survivors that were only cut off](bug-rebuild-without-witness.md) stayed open. The seeded runs keep their operators at work.
 
 **Cost.** One more command for a lone cluster whose survivors restarted, even after a plain loss of power. After it, deleted minted ids are `LOST` and not `NOT_FOUND`.
-The number of a version that only the lost hosts had is still given out again.
+The number of a version that only the lost hosts had was [still given out again](bug-rebuild-reuses-version.md).
+
+**Since replaced** by [asking the operator](rebuild-questions.md), whether or not the survivors restarted.
 
 **Test.** `UnknownToTheSurvivorTest.aClassThatWasGivenFewerReplicas`.

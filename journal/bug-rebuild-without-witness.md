@@ -1,6 +1,6 @@
-# Survivors that were cut off are believed where no other cluster can speak
+# Survivors that were cut off were believed where no other cluster could speak
 
-**Open.** Found by the model that fixed [the other forms](bug-rebuild-forgets-class-change.md), as what that fix leaves.
+**Found by** the model that fixed [the other forms](bug-rebuild-forgets-class-change.md), as what that fix leaves.
 
 **How it shows.** In a group of one, a rack is cut off and runs on. The others get a new host, a new rack or a relaxed class, save, and are destroyed. The
 rebuild serves the older states. In a larger group they must have been cut from every other cluster too.
@@ -8,7 +8,6 @@ rebuild serves the older states. In a larger group they must have been cut from 
 **Two runs.** In one, two racks lose power for good at 12:00. In the other they are cut from the third at 12:00, change and save, and lose power at 13:00.
 The third hears nothing from 12:00 on in both, and there is nobody else to ask. In the first it is promised to serve every write after `--rebuild`.
 
-**What would end it.** Asking for `--keep-older` in the first run too, which takes that promise back for every lone cluster. Or refusing saves under new
-hosts, racks or rules until the absent rack is back or declared lost, which blocks the remedies for a lost rack, and leaves a rebuild from a disk that was declared lost.
+**Fix.** Only the operator knows which run it was, so the rebuild asks. See [the two questions](rebuild-questions.md).
 
-**Test.** `UnknownToTheSurvivorTest.theSameWhileItRanOnCutOff`, which is expected to fail.
+**Test.** `UnknownToTheSurvivorTest.theSameWhileItRanOnCutOff`.
