@@ -1,7 +1,6 @@
 package io.tenure.core.config;
 
 import io.tenure.core.config.change.Gate;
-import io.tenure.core.gossip.Folding;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -176,8 +175,7 @@ final class Acceptor {
   /** Commits a decided version, unless such a commit is under way. */
   Async<Done> learn(Configuration decided) {
     if (learning == null || learning.isDone()) {
-      Configuration legible = Folding.spelledFor(parts.controller().leastRelease(), decided);
-      learning = commit(VoteCommand.newBuilder().setLearn(legible)).map(answer -> Done.DONE);
+      learning = commit(VoteCommand.newBuilder().setLearn(decided)).map(answer -> Done.DONE);
     }
     return learning;
   }

@@ -66,10 +66,9 @@ public final class GroupMember implements Group {
       Controller controller,
       Roster roster,
       List<Address> seedAddresses) {
-    knowledge = new Knowledge(ports, messenger, controller::leastRelease);
+    knowledge = new Knowledge(ports, messenger);
     release = new GroupRelease(knowledge);
-    messenger.route(
-        new Bypasses(ports, messenger, roster, () -> release.least().atLeast(Release.V0_3_1)));
+    messenger.route(new Bypasses(ports, messenger, roster));
     headway = new Headway(ports.scheduler(), knowledge);
     contacts = new Contacts(ports.scheduler(), messenger, knowledge.cards());
     var gossip = new Gossip(ports, settings, messenger, controller, roster, knowledge, contacts);

@@ -1,6 +1,7 @@
 package io.tenure.core.config;
 
 import io.tenure.core.config.change.Chains;
+import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.Knowledge;
 import io.tenure.core.port.Release;
@@ -9,11 +10,11 @@ import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
-import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,22 +57,18 @@ final class GroupRelease {
     }
   }
 
-  /** An earlier release would not tell the class's present owners that they need standing. */
-  static void requireAbleToProtect(Configuration base, Configuration next, Survey survey) {
-    for (ObjectClass before : base.getClassesList()) {
-      if (before.getSurvivesCluster()
-          || !next.getClasses(before.getTable() - 1).getSurvivesCluster()) {
-        continue;
-      }
-      List<Seat> older =
-          Seats.joined(base).stream()
-              .filter(seat -> !of(seat, survey.knowledge()).atLeast(Release.V0_3_1))
-              .toList();
-      if (!older.isEmpty()) {
-        throw new Refusal(
-            ErrorCode.CHANGE_PENDING,
-            "class %s can be protected once every host runs %s; finish upgrading %s first"
-                .formatted(before.getName(), Release.V0_3_1, Seats.listed(older)));
+  /**
+   * A cluster that is too old to be asked looks dark. While it is running, no change may rest on
+   * that.
+   */
+  static void requireNoneRefused(Configuration base, List<String> named, Survey survey) {
+    Set<Long> needed = Handovers.needed(base, survey::finished);
+    for (ClusterCard card : survey.knowledge().cards().all()) {
+      String why = survey.knowledge().cards().whyRefused(card.getId());
+      if (why != null
+          && survey.isHeard(card.getId())
+          && (needed.contains(card.getId()) || named.contains(card.getName()))) {
+        throw new Refusal(ErrorCode.CHANGE_PENDING, why);
       }
     }
   }
@@ -101,7 +98,6 @@ final class GroupRelease {
   }
 
   private static Release of(Seat seat, Knowledge knowledge) {
-    ClusterCard card = knowledge.cards().get(seat.getClusterId());
-    return card == null ? Release.V0_2 : new Release(card.getRelease());
+    return knowledge.cards().release(seat.getClusterId());
   }
 }

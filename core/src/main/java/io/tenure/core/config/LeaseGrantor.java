@@ -88,6 +88,9 @@ final class LeaseGrantor {
     if (!parts.controller().leading()) {
       throw new Refusal(ErrorCode.UNAVAILABLE, parts.ports().self() + " is not the leader");
     }
+    if (parts.ports().release().refuses(parts.controller().leastRelease())) {
+      throw new Refusal(ErrorCode.UNAVAILABLE, "the cluster has yet to finish its upgrade");
+    }
     return parts.controller().confirmLeadership();
   }
 

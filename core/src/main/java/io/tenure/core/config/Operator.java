@@ -132,6 +132,7 @@ public final class Operator {
       belonging.requireNoneAhead(request, survey);
     }
     requireLatest(request.after(), current, survey);
+    GroupRelease.requireNoneRefused(current, request.change().clusters(), survey);
     Configuration base =
         current.getVersion() > 0
             ? current
@@ -177,7 +178,6 @@ public final class Operator {
     requireSameTerms(next, survey);
     requireAbleToSkip(base, next, survey);
     GroupRelease.requireNoneOlder(base, next, survey);
-    GroupRelease.requireAbleToProtect(base, next, survey);
     Configuration grouped = base.toBuilder().setGroup(next.getGroup()).build();
     if (base.getVersion() == 0) {
       return founding

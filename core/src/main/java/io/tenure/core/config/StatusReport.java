@@ -82,8 +82,7 @@ final class StatusReport {
 
   private boolean isNeedless(Seat seat) {
     return handovers.safeToSwitchOff(seat.getClusterId())
-        && (!listed.contains(seat.getClusterId())
-            || survey.isReleasedForGood(seat.getClusterId(), asker));
+        && (!listed.contains(seat.getClusterId()) || survey.isReleasedForGood(seat.getClusterId()));
   }
 
   private List<String> lagging(boolean settled) {
@@ -114,13 +113,12 @@ final class StatusReport {
     var notes = new ArrayList<String>();
     if (holdsUpAHandover(id)) {
       notes.add(
-          "has lost records that were being handed over. If that does not end, upgrade every host and"
-              + " then make any change, such as 'tenure config inject' with the present list");
+          "has lost records that were being handed over. If that does not end, make"
+              + " any change, such as 'tenure config inject' with the present list");
     }
-    if (survey.isTooOldToVouch(id) && Seats.of(configuration, id) != null) {
-      notes.add(
-          "has hosts older than 0.3.1, so no class that it keeps is called protected, and only a"
-              + " joined cluster's upgraded host can say what is safe to switch off");
+    String refused = survey.knowledge().cards().whyRefused(id);
+    if (refused != null && !handovers.safeToSwitchOff(id)) {
+      notes.add("is left out: " + refused);
     }
     if (reply.getHoldsVote()) {
       notes.add("has voted on version " + (reply.getVersion() + 1) + " and awaits the outcome");

@@ -1,6 +1,5 @@
 package io.tenure.core.config;
 
-import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.config.change.Surroundings;
 import io.tenure.core.gossip.Knowledge;
@@ -69,40 +68,20 @@ record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caugh
   @Override
   public boolean saves(long cluster, int table) {
     SurveyReply reply = replies.get(cluster);
-    return reply != null
-        && !isTooOldToVouch(cluster)
-        && reply.getEvidence().getSavingTablesList().contains(table);
-  }
-
-  /** Whether it answered, but has hosts of a release that gives no evidence. */
-  boolean isTooOldToVouch(long cluster) {
-    return answers(cluster) && !release(cluster).atLeast(Release.V0_3_1);
+    return reply != null && reply.getEvidence().getSavingTablesList().contains(table);
   }
 
   /**
-   * Whether it is on disk that nothing needs this cluster, in half of the joined clusters that can
-   * say so and in one at least. Were that forgotten in a power cut, its lists would wait for it to
-   * sweep again.
-   *
-   * @param own the cluster of this host, whose disk speaks for it if its leader cannot
+   * Whether half of the joined clusters have it on disk that nothing needs this cluster. Were that
+   * forgotten in a power cut, its lists would wait for it to sweep again.
    */
-  boolean isReleasedForGood(long cluster, long own) {
-    Configuration configuration = knowledge.held().get();
-    List<Long> able =
-        Seats.joined(configuration).stream()
-            .map(Seat::getClusterId)
-            .filter(id -> id == own || !isTooOldToVouch(id))
-            .toList();
+  boolean isReleasedForGood(long cluster) {
+    List<Seat> joined = Seats.joined(knowledge.held().get());
     long sure =
-        able.stream()
-            .filter(
-                id ->
-                    isTooOldToVouch(id)
-                        ? !Handovers.needed(configuration, knowledge.syncedFacts()::finished)
-                            .contains(cluster)
-                        : hasReleased(replies.get(id), cluster))
+        joined.stream()
+            .filter(seat -> hasReleased(replies.get(seat.getClusterId()), cluster))
             .count();
-    return sure > 0 && 2 * sure >= able.size();
+    return 2 * sure >= joined.size();
   }
 
   private boolean hasReleased(@Nullable SurveyReply reply, long cluster) {

@@ -4,12 +4,15 @@ import io.tenure.core.controller.raft.Consensus;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.HostQuery;
 import io.tenure.core.wire.HostReport;
+import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,6 +37,17 @@ final class Census {
   record Result(List<HostReport> hosts, List<Address> silent) {
     List<String> names() {
       return hosts.stream().map(HostReport::getName).distinct().toList();
+    }
+
+    void requireNoneRefusedBy(Release own) {
+      List<String> older =
+          hosts.stream()
+              .filter(host -> own.refuses(new Release(host.getRelease())))
+              .map(HostReport::getName)
+              .toList();
+      if (!older.isEmpty()) {
+        throw new Refusal(ErrorCode.CONFLICT, own.refusalOf(String.join(", ", older)));
+      }
     }
   }
 

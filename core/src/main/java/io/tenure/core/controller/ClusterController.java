@@ -80,25 +80,16 @@ public final class ClusterController implements Controller {
       int votersWanted,
       List<Member> hosts,
       @Nullable String problem,
-      @Nullable String release) {
-    /** The release of the host that gave this, which an older one shows by what it leaves out. */
-    public String releaseOfItsHost() {
-      if (release != null) {
-        return release;
-      }
-      boolean namesReleases = hosts.stream().allMatch(host -> host.release() != null);
-      return (namesReleases ? Release.V0_3 : Release.V0_2).toString();
-    }
-  }
+      @Nullable String release) {}
 
-  /** A host on the roster. A cluster whose leader runs 0.2.0 gives no {@code release}. */
+  /** A host on the roster. */
   public record Member(
       String name,
       String address,
       boolean up,
       Map<String, String> tags,
       boolean voter,
-      @Nullable String release) {}
+      String release) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterController.class);
   private static final String REBUILD =
@@ -109,6 +100,7 @@ public final class ClusterController implements Controller {
   private final StateMachines machines;
   private final RosterMachine roster;
   private final ReleaseFloor floor;
+  private final Upgrade upgrade;
   private final Strain strain;
   private final Graces graces;
   private final Contacts contacts;
@@ -141,12 +133,14 @@ public final class ClusterController implements Controller {
     floor = new ReleaseFloor(ports.release());
     machines = new StateMachines(ports.scheduler(), floor);
     roster = new RosterMachine(ports.self());
+    upgrade = new Upgrade(ports, roster, floor);
     strain = new Strain(ports.scheduler());
     messenger.allowGrace(strain::graceNanos);
     graces = new Graces(ports.scheduler(), strain, roster);
     contacts = new Contacts(ports, seeds, identity, roster);
     consensus = new Consensus(ports, messenger, identity.disk(), machines, new Surroundings());
-    proposer = new Proposer(ports.scheduler(), messenger, identity, consensus, machines, roster);
+    proposer =
+        new Proposer(ports.scheduler(), messenger, identity, consensus, machines, roster, upgrade);
     var follower = new LogFollower(ports, messenger, identity, machines);
     link =
         new LeaderLink(
@@ -166,6 +160,9 @@ public final class ClusterController implements Controller {
     var raiseFloor = register(ReleaseFloor.NAME, floor, none, none, none);
     var noRebuild = PendingRebuild.getDefaultInstance();
     noteRebuild = register(RebuildMachine.NAME, rebuild, noRebuild, noRebuild, noRebuild);
+    Runnable checkRelease = () -> upgrade.stopIfTooEarly(link.followed());
+    link.onChange(checkRelease);
+    machines.onApplied(checkRelease);
     machines.onApplied(rebuild::announce);
     machines.onApplied(roster::announce);
     machines.onApplied(floor::announce);
@@ -340,8 +337,10 @@ public final class ClusterController implements Controller {
           .formatted(ports.self(), REBUILD);
     } else if (link.leader() == null) {
       return ports.self() + " reaches no leader of its cluster's controller";
+    } else if (!roster.admitted()) {
+      return ports.self() + " is joining its cluster";
     }
-    return roster.admitted() ? null : ports.self() + " is joining its cluster";
+    return upgrade.isUnfinished() ? upgrade.obstacle() : null;
   }
 
   /** Forms a cluster from the running hosts, unless any of them belongs to one. */

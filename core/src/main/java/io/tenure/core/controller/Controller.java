@@ -139,7 +139,7 @@ public interface Controller {
   /** On a voter: stands for election soon, unless that leader is heard from first. */
   void suspectLeader(Address leader);
 
-  /** On the leader: invites a voter to take over. Only once the cluster runs 0.3. */
+  /** On the leader: invites a voter to take over. */
   void handOver(String voter);
 
   /** On the leader: how much later than usual that host may be, before replacing it would help. */

@@ -103,10 +103,8 @@ final class Formation {
               var founding =
                   ControlFounding.newBuilder()
                       .setEra(founder.eraAfter(0))
-                      .setShardCount(request.getShardCount());
-              if (oldestRelease(found).atLeast(Release.V0_3_1)) {
-                founding.setFirstPosition(Ids.firstPosition(clusterId));
-              }
+                      .setShardCount(request.getShardCount())
+                      .setFirstPosition(Ids.firstPosition(clusterId));
               return founder.found(clusterId, founding.build(), enrol(found), found);
             })
         .map(
@@ -130,11 +128,7 @@ final class Formation {
               .setRelease(report.getRelease());
       batch.addCommands(RosterMachine.command(RosterCommand.newBuilder().setAdmit(host)));
     }
-    Release oldest = oldestRelease(found);
-    if (oldest.atLeast(Release.V0_3)) {
-      batch.addCommands(ReleaseFloor.command(oldest));
-    }
-    return batch;
+    return batch.addCommands(ReleaseFloor.command(oldestRelease(found)));
   }
 
   private static Release oldestRelease(Census.Result found) {
@@ -151,6 +145,7 @@ final class Formation {
                 .formatted(host.getCluster(), host.getName()));
       }
     }
+    found.requireNoneRefusedBy(ports.release());
     for (Address seed : contacts.seeds()) {
       if (found.silent().contains(seed)) {
         throw new Refusal(

@@ -174,6 +174,10 @@ final class HostWatch {
     if (!release.atLeast(floor.get())) {
       return floor.tooOld(release);
     }
+    if (ports.release().refuses(release)) {
+      return "it runs %1$s, and its leader runs %2$s, which needs %3$s or later; start it with %2$s"
+          .formatted(release, ports.release(), Release.OLDEST_PEER);
+    }
     Roster.Host first = roster.host(from.name());
     if (first != null && stillThere(first.peer(), from)) {
       // If nothing listens there, this brings the refused connection that says so.

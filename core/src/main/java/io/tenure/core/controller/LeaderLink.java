@@ -42,7 +42,7 @@ final class LeaderLink {
   private final Set<Address> triedThisBeat = new LinkedHashSet<>();
   private @Nullable Address leader;
   private int term;
-  private String lastLeaderName = "";
+  private @Nullable Peer lastLeader;
   private long heardNanos;
   private long allowedRestNanos;
   private long sentNanos;
@@ -108,6 +108,11 @@ final class LeaderLink {
     return leader;
   }
 
+  /** The process that this host follows; null if there is none, or it leads itself. */
+  @Nullable Peer followed() {
+    return lastLeader != null && lastLeader.address().equals(leader) ? lastLeader : null;
+  }
+
   /** See {@link Vetting#doubt}. */
   @Nullable String doubt() {
     return vetting.doubt();
@@ -115,7 +120,9 @@ final class LeaderLink {
 
   /** For how long a host that led before this one has been silent; 0 for any other. */
   long silenceOfLastLeader(String name) {
-    return name.equals(lastLeaderName) ? ports.scheduler().nowNanos() - heardNanos : 0;
+    return lastLeader != null && name.equals(lastLeader.name())
+        ? ports.scheduler().nowNanos() - heardNanos
+        : 0;
   }
 
   void onChange(Runnable listener) {
@@ -158,7 +165,7 @@ final class LeaderLink {
       follow(ports.self().address(), consensus.leadingTerm());
     } else {
       // Should this host be elected again, its predecessor's silence ended long ago.
-      lastLeaderName = "";
+      lastLeader = null;
       drop();
     }
   }
@@ -207,7 +214,7 @@ final class LeaderLink {
    * meanwhile, their dialling would hold up the election.
    */
   private boolean awaitsSuccessor() {
-    return !lastLeaderName.isEmpty()
+    return lastLeader != null
         && ports.scheduler().nowNanos() - heardNanos < Timings.SUCCESSION_NANOS;
   }
 
@@ -306,7 +313,7 @@ final class LeaderLink {
         || (leader != null && itsTerm < term)) {
       return;
     }
-    lastLeaderName = from.name();
+    lastLeader = from;
     heardNanos = ports.scheduler().nowNanos();
     if (!from.address().equals(leader) || itsTerm != term) {
       follow(from.address(), itsTerm);

@@ -34,6 +34,7 @@ final class Proposer {
   private final Consensus consensus;
   private final StateMachines machines;
   private final Roster roster;
+  private final Upgrade upgrade;
   private final CommandQueue queue = new CommandQueue();
   private final Paced rounds;
   private int openBatches;
@@ -46,18 +47,23 @@ final class Proposer {
       Identity identity,
       Consensus consensus,
       StateMachines machines,
-      Roster roster) {
+      Roster roster,
+      Upgrade upgrade) {
     this.scheduler = scheduler;
     this.identity = identity;
     this.consensus = consensus;
     this.machines = machines;
     this.roster = roster;
+    this.upgrade = upgrade;
     rounds = new Paced(scheduler, this::flush);
     messenger.serve(ControlSubmit.class, Scope.CLUSTER, this::serve);
     consensus.onLeadership(this::refuseWaiting);
   }
 
   Async<ByteString> submit(ControlCommand command) {
+    if (upgrade.holdsBack(command)) {
+      return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, upgrade.obstacle(), 1_000));
+    }
     rounds.request();
     return queue.add(command, scheduler.nowNanos());
   }

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,20 +46,15 @@ public final class Bypasses implements Messenger.Paths {
   private final Ports ports;
   private final Messenger messenger;
   private final Roster roster;
-  private final BooleanSupplier allowed;
   private final Map<Address, Bypass> bypasses = new HashMap<>();
   private final Set<Address> underReview = new HashSet<>();
   private final Map<Address, Roster.Host> neighbours = new HashMap<>();
   private long neighboursTried;
 
-  /**
-   * @param allowed whether every host knows how to pass a packet on
-   */
-  public Bypasses(Ports ports, Messenger messenger, Roster roster, BooleanSupplier allowed) {
+  public Bypasses(Ports ports, Messenger messenger, Roster roster) {
     this.ports = ports;
     this.messenger = messenger;
     this.roster = roster;
-    this.allowed = allowed;
     messenger.serve(PathProbe.class, Messenger.Scope.GROUP, (_, probe) -> Async.of(probe));
     roster.onChange(neighbours::clear);
   }
@@ -78,7 +72,7 @@ public final class Bypasses implements Messenger.Paths {
 
   @Override
   public void unanswered(Address to, Class<? extends Message> request) {
-    if (covers(to, request) && allowed.getAsBoolean() && underReview.add(to)) {
+    if (covers(to, request) && underReview.add(to)) {
       review(to, nextNeighbour(to));
     }
   }

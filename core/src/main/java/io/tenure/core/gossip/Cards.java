@@ -21,9 +21,14 @@ public final class Cards {
   private static final Comparator<ClusterCard> LATER =
       Comparator.comparingLong(ClusterCard::getRevision).thenComparingLong(Fingerprints::of);
 
+  private final Release own;
   private final Map<Long, ClusterCard> cards = new TreeMap<>();
   private Configuration configuration = Configuration.getDefaultInstance();
   private @Nullable Long hash;
+
+  Cards(Release own) {
+    this.own = own;
+  }
 
   public @Nullable ClusterCard get(long id) {
     return cards.get(id);
@@ -38,9 +43,20 @@ public final class Cards {
     return new Release(cards.getOrDefault(id, ClusterCard.getDefaultInstance()).getRelease());
   }
 
+  /**
+   * Why this host has no dealings with a cluster, but to trade cards; null if it has. To both it is
+   * a partition, which ends when that cluster's card shows it upgraded.
+   */
+  public @Nullable String whyRefused(long id) {
+    ClusterCard card = cards.get(id);
+    return card != null && own.refuses(new Release(card.getRelease()))
+        ? own.refusalOf("hosts of cluster " + card.getName())
+        : null;
+  }
+
   /** Shares nothing that changes. */
   public Cards copy() {
-    var copy = new Cards();
+    var copy = new Cards(own);
     copy.cards.putAll(cards);
     copy.configuration = configuration;
     return copy;

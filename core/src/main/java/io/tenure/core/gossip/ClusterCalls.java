@@ -49,6 +49,10 @@ public final class ClusterCalls {
 
   public <R extends Message> Async<R> call(
       long cluster, Message request, Class<R> replyType, long timeoutNanos) {
+    String refused = cluster == controller.clusterId() ? null : cards.whyRefused(cluster);
+    if (refused != null) {
+      return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, refused));
+    }
     return call(cluster, door -> messenger.call(door, request, replyType, timeoutNanos));
   }
 

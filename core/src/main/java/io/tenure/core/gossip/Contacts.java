@@ -38,8 +38,11 @@ public final class Contacts {
     messenger.onDisconnect(this::failed);
   }
 
-  /** The same host each time for as long as it answers; null if none is known. */
+  /** The same host each time for as long as it answers; null if none may be used. */
   public @Nullable Address forTraffic(long cluster) {
+    if (cards.whyRefused(cluster) != null) {
+      return null;
+    }
     for (Address contact : dealt(cluster)) {
       if (failedAtNanos.isEmpty() || shunnedForNanos(contact, scheduler.nowNanos()) == 0) {
         return contact;

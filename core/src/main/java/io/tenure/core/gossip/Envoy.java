@@ -190,6 +190,7 @@ public final class Envoy {
     private HostList hosts = HostList.getDefaultInstance();
     private long hostsHash;
     private int misses;
+    private boolean refused;
 
     Link(ClusterCard card) {
       id = card.getId();
@@ -225,6 +226,11 @@ public final class Envoy {
         outlookChanged();
       }
       misses = 0;
+      String why = knowledge.cards().whyRefused(id);
+      if (why != null && !refused) {
+        LOG.warn("{}", why);
+      }
+      refused = why != null;
       if (reply.hasHosts()) {
         hosts = reply.getHosts();
         hostsHash = Fingerprints.of(hosts);

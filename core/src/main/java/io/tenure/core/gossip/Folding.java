@@ -1,7 +1,6 @@
 package io.tenure.core.gossip;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.FoldedChains;
 import io.tenure.core.wire.KeeperList;
@@ -12,17 +11,13 @@ import java.util.LinkedHashMap;
 /**
  * Folds together the chains of a retired seat that has been handed over. Pointers name the seat for
  * ever, so it cannot be dropped, but its classes have only a few different lists between them.
- *
- * <p>A spare or retired cluster may stay on release 0.2, which would overlook folded chains and so
- * miss their objects. Its hosts are sent every chain spelled out, and whoever hears of the version
- * from them folds it again, to the same bytes.
  */
 public final class Folding {
   private record Fold(int seat, KeeperList list) {}
 
   private Folding() {}
 
-  /** The form in which hosts of this release keep a configuration. */
+  /** The form in which hosts keep a configuration. One that was stored may be spelled out. */
   public static Configuration fold(Configuration spelled) {
     if (spelled.getUpgradedVersion() == 0 || spelled.getFoldedCount() > 0) {
       return spelled;
@@ -47,20 +42,5 @@ public final class Folding {
                     .setList(fold.list())
                     .setTables(ByteString.copyFrom(tables.toByteArray()))));
     return folded.build();
-  }
-
-  /** The configuration in a form that a host of that release reads whole. */
-  public static Configuration spelledFor(Release reader, Configuration configuration) {
-    return isLegible(reader, configuration)
-        ? configuration
-        : configuration.toBuilder()
-            .clearFolded()
-            .clearChains()
-            .addAllChains(new ChainIndex(configuration).all())
-            .build();
-  }
-
-  static boolean isLegible(Release reader, Configuration configuration) {
-    return configuration.getFoldedCount() == 0 || reader.atLeast(Release.V0_3);
   }
 }

@@ -9,7 +9,6 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -80,6 +79,11 @@ public final class Gossip {
 
     messenger.serve(GossipDigest.class, Messenger.Scope.GROUP, (from, digest) -> answer(digest));
     messenger.on(GossipNews.class, Messenger.Scope.GROUP, (from, news) -> receive(news));
+    messenger.screenOtherClusters(
+        packet ->
+            packet.body() instanceof GossipDigest || packet.body() instanceof GossipNews
+                ? null
+                : knowledge.cards().whyRefused(packet.clusterId()));
     messenger.onNewerVersion(this::sawNewer);
     if (settings.forwardOnReceipt()) {
       held.onChange(() -> queue(GossipNews.newBuilder().setConfiguration(held.get()).build()));
@@ -106,9 +110,9 @@ public final class Gossip {
     absorb(news);
     if (settings.forwardOnReceipt()) {
       for (ClusterCard card : knowledge.cards().all()) {
-        if (card.getId() != controller.clusterId()) {
-          GossipNews addressed =
-              address(news.toBuilder(), card.getId(), new Release(card.getRelease()));
+        if (card.getId() != controller.clusterId()
+            && knowledge.cards().whyRefused(card.getId()) == null) {
+          GossipNews addressed = news.toBuilder().setTo(card.getId()).build();
           contacts.doors(card.getId()).stream()
               .limit(DOORS_TOLD)
               .forEach(door -> messenger.send(door, addressed));
@@ -150,14 +154,6 @@ public final class Gossip {
               }
               return reply;
             });
-  }
-
-  /** An older host sees the version on the packet, and asks for it in a form that it can read. */
-  private static GossipNews address(GossipNews.Builder news, long cluster, Release oldest) {
-    if (!Folding.isLegible(oldest, news.getConfiguration())) {
-      news.clearConfiguration();
-    }
-    return news.setTo(cluster).build();
   }
 
   private void compareWithNeighbour() {
@@ -230,11 +226,7 @@ public final class Gossip {
   }
 
   private void forward() {
-    GossipNews news =
-        address(
-            unsent.setGroup(held.get().getGroup()),
-            controller.clusterId(),
-            controller.leastRelease());
+    GossipNews news = unsent.setGroup(held.get().getGroup()).setTo(controller.clusterId()).build();
     unsent = GossipNews.newBuilder();
     if (news.getFactsCount() > 0 && !factsJustSent) {
       factsJustSent = true;

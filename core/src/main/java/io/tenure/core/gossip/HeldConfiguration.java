@@ -3,7 +3,6 @@ package io.tenure.core.gossip;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -16,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +28,6 @@ public final class HeldConfiguration {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Supplier<Release> oldestReader;
   private final List<Runnable> listeners = new ArrayList<>();
   private final Map<Async<Done>, Long> waiters = new LinkedHashMap<>();
   private final TreeMap<Long, Long> heldSinceNanos = new TreeMap<>();
@@ -38,8 +35,7 @@ public final class HeldConfiguration {
   private Configuration newest;
   private Runnable disowned = () -> {};
 
-  HeldConfiguration(Ports ports, Messenger messenger, Supplier<Release> oldestReader) {
-    this.oldestReader = oldestReader;
+  HeldConfiguration(Ports ports, Messenger messenger) {
     this.ports = ports;
     this.messenger = messenger;
     newest = Folding.fold(GossipFiles.load(ports.disk(), FILE).getConfiguration());
@@ -129,8 +125,7 @@ public final class HeldConfiguration {
 
   private void sync() {
     Configuration next = newest;
-    var contents =
-        GossipNews.newBuilder().setConfiguration(Folding.spelledFor(oldestReader.get(), next));
+    var contents = GossipNews.newBuilder().setConfiguration(next);
     GossipFiles.save(ports.disk(), FILE, contents, () -> reveal(next));
   }
 

@@ -13,7 +13,6 @@ import io.tenure.core.wire.GossipNews;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,18 +30,16 @@ public final class Knowledge {
   private final HeldConfiguration held;
   private final DrainedFacts facts = new DrainedFacts();
   private final DrainedFacts syncedFacts = new DrainedFacts();
-  private final Cards cards = new Cards();
+  private final Cards cards;
   private final Coalesced save;
   private final List<Consumer<GossipNews>> listeners = new ArrayList<>();
   private long settled;
 
-  /**
-   * @param oldestReader the earliest release that this host may still be rolled back to
-   */
-  public Knowledge(Ports ports, Messenger messenger, Supplier<Release> oldestReader) {
+  public Knowledge(Ports ports, Messenger messenger) {
     disk = ports.disk();
     release = ports.release();
-    held = new HeldConfiguration(ports, messenger, oldestReader);
+    held = new HeldConfiguration(ports, messenger);
+    cards = new Cards(release);
     save = new Coalesced(ports.scheduler(), SAVE_DELAY_NANOS, this::save);
     held.onChange(this::follow);
     follow();
@@ -109,8 +106,10 @@ public final class Knowledge {
         theirs.hasLastRebuild()
             && held.get().getRebuildsCount() > 0
             && theirs.getLastRebuild() != Lineage.lastRebuild(held.get());
-    if (held.version() > theirs.getVersion() || mayBeForked) {
-      news.setConfiguration(Folding.spelledFor(new Release(theirs.getRelease()), held.get()));
+    // A host that is refused could misread the configuration.
+    if ((held.version() > theirs.getVersion() || mayBeForked)
+        && !release.refuses(new Release(theirs.getRelease()))) {
+      news.setConfiguration(held.get());
     }
     if (settled > theirs.getSettled()) {
       news.setSettled(settled);

@@ -62,6 +62,12 @@ public final class Messenger {
     default void unanswered(Address to, Class<? extends Message> request) {}
   }
 
+  /** Decides which packets of other clusters are turned away. */
+  public interface Screen {
+    /** Null lets it through. */
+    @Nullable String objection(Packet packet);
+  }
+
   /** A packet's sender, and the host that passed it on, if one did. */
   private record Origin(Peer peer, @Nullable Address via) {}
 
@@ -101,6 +107,7 @@ public final class Messenger {
   private LongSupplier graceNanos = () -> 0;
   private Paths paths = new Paths() {};
   private NamedGroup namedGroup = new NamedGroup(null);
+  private Screen screen = _ -> null;
   private long lastCall;
   private long group;
   private long clusterId;
@@ -160,6 +167,10 @@ public final class Messenger {
 
   public void route(Paths chooser) {
     paths = chooser;
+  }
+
+  public void screenOtherClusters(Screen chosen) {
+    screen = chosen;
   }
 
   public void onDisconnect(Consumer<Address> listener) {
@@ -360,8 +371,18 @@ public final class Messenger {
       return;
     }
     Handler handler = handlers.get(packet.body().getClass());
-    if (handler != null && (handler.scope() == Scope.GROUP || inThisCluster(from, packet))) {
+    if (handler == null) {
+      return;
+    }
+    if (inThisCluster(from, packet)) {
       handler.action().accept(origin, packet);
+    } else if (handler.scope() == Scope.GROUP) {
+      String objection = screen.objection(packet);
+      if (objection == null) {
+        handler.action().accept(origin, packet);
+      } else {
+        reply(origin, packet.call(), new Refusal(ErrorCode.UNAVAILABLE, objection).failure());
+      }
     }
   }
 

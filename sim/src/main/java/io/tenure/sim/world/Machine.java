@@ -206,8 +206,9 @@ public final class Machine<T> {
   }
 
   /**
-   * The release that the next process says it runs. The code stays today's, but while one host
-   * claims an older release, all must keep to what that release understands.
+   * The release that the next process says it runs. The code stays today's, but keeps to what
+   * {@link Release#OLDEST_PEER} understands while a host claims that. An older claim leaves the
+   * release floor low.
    */
   public void install(Release next) {
     release = next;

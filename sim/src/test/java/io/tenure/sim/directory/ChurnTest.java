@@ -54,7 +54,7 @@ class ChurnTest {
             seed,
             CLUSTERS.substring(0, joined),
             CLUSTERS.substring(joined),
-            upgrades ? CLUSTERS : "");
+            upgrades ? Release.V0_2 : Release.CURRENT);
     double loss = dice.nextDouble(0.3);
     rig.drop(call -> dice.nextDouble() < (call.is(Step.LEARN) && !call.isShipped() ? 0.9 : loss));
     rig.world.network().duplication(0.02);
@@ -71,12 +71,7 @@ class ChurnTest {
         trouble(rig);
       }
       if (upgrades && step == STEPS / 3) {
-        Rig.names(CLUSTERS)
-            .forEach(
-                cluster -> {
-                  rig.host(cluster).install(Release.V0_3);
-                  rig.host(cluster).restart();
-                });
+        rig.upgrade();
       }
     }
     rig.world.network().heal();

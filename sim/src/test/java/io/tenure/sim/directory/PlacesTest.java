@@ -354,14 +354,13 @@ class PlacesTest {
 
   @Test
   void entriesOfTheLastReleaseAreKeptWhereTheyAreOnceEveryHostIsUpgraded() {
-    var rig = new Rig(1, "abcdefg", "", "c");
+    var rig = new Rig(1, "abcdefg", "", Release.V0_2);
     NAMES.forEach(name -> rig.homeOf("a", name, 1));
     rig.retire("a", "g");
     rig.awaitRest("a");
     assertThat(rig.world.probe("directory_entry_shipped")).isZero();
 
-    rig.host("c").install(Release.V0_3);
-    rig.host("c").restart();
+    rig.upgrade();
     rig.run(10);
     long kept = NAMES.stream().filter(name -> rig.keepers(name).contains("f")).count();
     rig.retire("a", "f");

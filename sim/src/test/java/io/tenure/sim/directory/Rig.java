@@ -53,18 +53,24 @@ final class Rig {
   }
 
   Rig(String joined, String spare) {
-    this(1, joined, spare, "");
+    this(1, joined, spare, Release.CURRENT);
   }
 
-  /** The clusters named in {@code old} run release 0.2. */
-  Rig(long seed, String joined, String spare, String old) {
+  /** Under release 0.2, changes make lists of the kind that its data still has. */
+  Rig(long seed, String joined, String spare, Release release) {
     world = new World(seed);
     group = new SimGroup(world, Settings.DEFAULTS);
     names(joined + spare).forEach(cluster -> group.addCluster(cluster, 1, 1));
-    names(old).forEach(cluster -> host(cluster).install(Release.V0_2));
+    group.hosts().forEach(host -> host.install(release));
     group.init(1);
     group.found(names(joined), List.of());
     run(3);
+  }
+
+  /** Stops every host, and starts it with this release. */
+  void upgrade() {
+    group.hosts().forEach(host -> host.install(Release.CURRENT));
+    group.hosts().forEach(Machine::restart);
   }
 
   static List<String> names(String letters) {

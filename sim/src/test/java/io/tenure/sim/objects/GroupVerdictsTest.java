@@ -3,17 +3,12 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
-import io.tenure.core.Settings;
 import io.tenure.core.config.GroupStatus;
 import io.tenure.core.config.change.Change;
-import io.tenure.core.port.Release;
 import io.tenure.core.wire.ClusterRequest;
-import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
-import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -102,27 +97,6 @@ class GroupVerdictsTest {
     stage.run(2);
 
     assertThat(status(stage, "a").safeToSwitchOff()).isEmpty();
-  }
-
-  @Test
-  void aClusterOfAnOlderReleaseIsNotTakenAtItsWord() {
-    var group = new SimGroup(new World(1), Settings.DEFAULTS);
-    List<String> clusters = List.of("a", "b", "c", "d");
-    clusters.forEach(cluster -> group.addCluster(cluster, 3, 3));
-    group.site("a", "b", "c").forEach(host -> host.install(Release.V0_3));
-    group.init(2);
-    group.found(clusters, List.of(SimGroup.INVENTORY, SimGroup.ESCROW));
-    Function<String, GroupStatus> status =
-        cluster -> group.world().await(group.node(cluster).group().operator().status());
-    group.change("d", new Change.Retire(List.of("d"), false, "a"));
-    group.world().runFor(Duration.ofSeconds(40));
-
-    GroupStatus atTheRetired = status.apply("d");
-    assertThat(atTheRetired.unfinished()).isEmpty();
-    assertThat(atTheRetired.unprotected()).containsExactly("escrow");
-    assertThat(atTheRetired.safeToSwitchOff()).isEmpty();
-    assertThat(atTheRetired.clusters().getFirst().notes()).anyMatch(note -> note.contains("0.3.1"));
-    assertThat(status.apply("a").safeToSwitchOff()).as("by its own disk").containsExactly("d");
   }
 
   private static GroupStatus status(Stage stage, String cluster) {

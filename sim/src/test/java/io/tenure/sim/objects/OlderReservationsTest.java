@@ -22,20 +22,17 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An id that is reserved while a host of its cluster, which then goes dark, runs release 0.3.0. */
+/** An id that is reserved under release 0.3.0, whose standbys took it for an object. */
 class OlderReservationsTest {
   private final World world = new World(1);
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
-  private final Machine<Node> older;
   private final String id;
 
   OlderReservationsTest() {
     List<String> clusters = List.of("a", "b", "c");
     clusters.forEach(name -> group.addCluster(name, 4, 4));
-    older = group.host("a/h4");
-    older.install(Release.V0_3);
+    group.hosts().forEach(each -> each.install(Release.V0_3));
     group.init(2);
     group.found(clusters, List.of(SimGroup.ESCROW));
     world.runFor(ofSeconds(90));
@@ -51,18 +48,10 @@ class OlderReservationsTest {
 
   @Test
   void doesNotComeToExistOnceTheClusterIsUpgraded() {
-    older.install(Release.CURRENT);
-    older.restart();
+    group.hosts().forEach(host -> host.install(Release.CURRENT));
+    group.hosts().forEach(Machine::restart);
     world.runFor(ofMinutes(2));
 
-    assertNoObjectAfterAnOutage();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "reservation-while-mixed: a host of 0.3.0 may have minted it, so standbys keep it",
-      withExceptions = AssertionError.class)
-  void norDoesItBefore() {
     assertNoObjectAfterAnOutage();
   }
 

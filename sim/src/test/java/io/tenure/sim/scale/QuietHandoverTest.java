@@ -247,6 +247,7 @@ class QuietHandoverTest {
     group.hosts("big").forEach(host -> host.install(release));
     group.init(shards);
     SMALL.forEach(cluster -> group.addCluster(cluster, 3, 3));
+    group.hosts().forEach(host -> host.install(release));
     group.init(shardsElsewhere);
     group.found(group.clusters(), List.of(SimGroup.INVENTORY, escrow));
     world.runFor(Duration.ofSeconds(3));

@@ -9,7 +9,6 @@ import io.tenure.client.Holding;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.sim.group.SimClient;
@@ -33,7 +32,7 @@ class ProtectedWhileHeldTest {
 
   @Test
   void anOwnerOnHttpStopsBeforeTheHeirGrants() {
-    start(ofSeconds(10), Release.CURRENT);
+    start(ofSeconds(10));
     Holding old = hold(group.client("a").likeHttp());
     group.change("b", PROTECT);
     world.runFor(ofSeconds(20));
@@ -47,7 +46,7 @@ class ProtectedWhileHeldTest {
 
   @Test
   void aSessionOnHttpThatIsNewerThanTheProtectionKeepsItsOtherObjectsWhenCutOff() {
-    start(ofSeconds(10), Release.CURRENT);
+    start(ofSeconds(10));
     Holding held = hold(group.client("a").likeHttp());
     group.isolate(group.site("a"));
     world.runFor(ofSeconds(60));
@@ -56,21 +55,21 @@ class ProtectedWhileHeldTest {
 
   @Test
   void soDoesOneThatIsOlderThanAClassWhichWasAlwaysProtected() {
-    start(ofSeconds(10), Release.CURRENT);
+    start(ofSeconds(10));
     group.change("b", apply("guild", false));
     assertKeptWhenCutOffAfter(apply("mail", true));
   }
 
   @Test
   void soDoesOneThatIsOlderThanAnotherClassesProtection() {
-    start(ofSeconds(10), Release.CURRENT);
+    start(ofSeconds(10));
     group.change("b", apply("mail", false));
     assertKeptWhenCutOffAfter(apply("mail", true));
   }
 
   @Test
   void soDoesOneThatHadLetGoOfThatClassesObjects() {
-    start(ofSeconds(10), Release.CURRENT);
+    start(ofSeconds(10));
     group.change("b", apply("mail", false));
     SimClient owner = group.client("a").likeHttp();
     Holding held = hold(owner);
@@ -88,7 +87,7 @@ class ProtectedWhileHeldTest {
       value = "older-http-session-evicted: its whole lease is cut to the standing",
       withExceptions = AssertionError.class)
   void soDoesOneThatHeldOneOfThemAtTheTime() {
-    start(ofSeconds(10), Release.CURRENT);
+    start(ofSeconds(10));
     group.change("b", apply("mail", false));
     SimClient owner = group.client("a").likeHttp();
     Holding held = hold(owner);
@@ -103,7 +102,7 @@ class ProtectedWhileHeldTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 5, 11, 12, 13, 30})
   void anEarlyGrantIsNotOverlookedAfterRestarts(int seconds) {
-    start(ofSeconds(10), Release.CURRENT);
+    start(ofSeconds(10));
     Holding old = hold(group.client("a").likeHttp());
     group.change("b", PROTECT);
     world.runFor(ofSeconds(seconds));
@@ -144,7 +143,7 @@ class ProtectedWhileHeldTest {
 
   @Test
   void aLeaseFromBeforeTheChangeThatOutlastsStandingIsNotGrantedOver() {
-    start(Duration.ofMinutes(2), Release.CURRENT);
+    start(Duration.ofMinutes(2));
     SimClient owner = group.client("a");
     Holding old = hold(owner);
     group.isolate(List.of(owner.machine()));
@@ -164,7 +163,7 @@ class ProtectedWhileHeldTest {
   /** The heir has long outwaited the standing when the owner's cluster first hears of it all. */
   @Test
   void aWriteAfterALateReturnDoesNotLetTheHeirPassItsOwner() {
-    start(Duration.ofMinutes(2), Release.CURRENT);
+    start(Duration.ofMinutes(2));
     SimClient owner = group.client("a");
     Holding old = hold(owner);
     var cut = group.isolate(group.site("a"));
@@ -190,7 +189,7 @@ class ProtectedWhileHeldTest {
 
   @Test
   void aClaimThatWaitedAcrossTheChangeIsToldThatItNeedsStanding() {
-    start(Duration.ofMinutes(2), Release.CURRENT);
+    start(Duration.ofMinutes(2));
     SimClient owner = group.client("a");
     Holding first = hold(owner);
     Async<Holding> waiter = group.client("a").activate("inventory", "p", Claim.WAIT);
@@ -202,15 +201,7 @@ class ProtectedWhileHeldTest {
     assertThat(world.await(waiter).grant().getNeedsStanding()).isTrue();
   }
 
-  @Test
-  void noClassIsProtectedWhileAHostWouldNotTellItsOwners() {
-    start(ofSeconds(10), Release.V0_3);
-    assertThatExceptionOfType(Refusal.class)
-        .isThrownBy(() -> world.await(group.inject(group.host("b/h1"), PROTECT)))
-        .withMessageContaining("finish upgrading a");
-  }
-
-  private void start(Duration sessionTtl, Release oneHost) {
+  private void start(Duration sessionTtl) {
     Settings usual = Settings.DEFAULTS;
     group =
         new SimGroup(
@@ -224,7 +215,6 @@ class ProtectedWhileHeldTest {
                 true));
     List<String> clusters = List.of("a", "b", "c");
     clusters.forEach(name -> group.addCluster(name, 3, 3));
-    group.host("a/h3").install(oneHost);
     group.init(2);
     group.found(clusters, List.of(SimGroup.INVENTORY, SimGroup.ESCROW));
     world.runFor(ofSeconds(8));
