@@ -4,11 +4,11 @@
 
 **Cause.** A close had been [left out on purpose](bug-client-evicted-by-other-cluster.md) when other calls were made to say `UNAVAILABLE`.
 
-**Fix.** Both HTTP calls now check whose session it is, and name its cluster.
+**Fix.** A host checks whose session it is, and names its cluster.
 
-**Not taken.** The same check in the gateway, for the binary protocol too. The Java client of 0.3.0 repeats a close until it has a verdict, and opens no session until then,
-so one that had wandered to another cluster would be stuck. There the answer stays `SESSION_EXPIRED`. Today's clients send nothing to another cluster.
+At first only the two HTTP calls did. The Java client of 0.3.0 repeats a close until it has a verdict, and opens no session until then, so the binary protocol went on saying `SESSION_EXPIRED`.
+That was a false answer kept for an old program's sake, and the check has moved to the gateway, which both protocols pass.
 
-**Cost.** None.
+**Cost.** A client of 0.3.0 that has wandered to another cluster waits until it reaches its own. Later clients send nothing to another cluster.
 
-**Test.** `LabTest.anotherClusterDoesNotSayThatASessionHasEnded`.
+**Tests.** `LabTest.anotherClusterDoesNotSayThatASessionHasEnded`, `WrongClusterTest.anotherClusterDoesNotCallASessionExpired`.

@@ -1,19 +1,37 @@
-# A late copy of a claim is granted by the next primary
+# A late copy of a claim was granted by the next primary
 
-**Open** as `stray-grant`. Release 0.3.0 has it too, and [docs/ownership.md](../docs/ownership.md#calls) says so.
-
-**How it shows.** A client withdraws a claim, or is granted it and lets go. The shard changes primary, and a delayed copy of the claim arrives. It is granted, and the client does not know.
-`fail` claims are `OWNED` until the session's renewal has listed the grant as `doubted`, and any other claim clears it at once. With `create`, an empty object is left. Nothing acknowledged is lost, and there is one owner.
+**How it showed.** A client withdrew a claim, or was granted it and let go. The shard changed primary, and a delayed copy of the claim arrived. It was granted, and the client did not know.
+`fail` claims were `OWNED` until a renewal listed the grant as `doubted`, and with `create` an empty object was left. Nothing acknowledged was lost, and there was one owner.
+The same needed no failover once the host had seen 65,536 later activations end.
 
 **Cause.** A record names only its last activation. Earlier and withdrawn ones are in the primary's memory (`EndedActivations`).
 
-**The attempt.** A withdrawal committed a mark in the record's head, which kept the last four, and a grant looked there first. That passed the first of the three tests below, and failed the others:
-a name with no record at this cluster has no head, and a claim that was granted and released is never withdrawn. It was not kept, as it changed the stored head and made each withdrawal a commit, for a part of a fault that clears itself.
+**Fix.** Endings stay in memory, and the host knows where that memory begins. Each attempt carries the latest position of the controller's log that its session has heard of.
+A primary refuses one from before it took the shard over, or from before what it has forgotten, and gives its own position. A live claimant repeats with that; a late copy cannot.
 
-| Not tried | Why |
+**Why it holds.** A client sends every copy before it withdraws or releases. The old primary can confirm that only before the next term is recorded as open, so every copy's position is below that record.
+For forgetting, the host commits an empty command when a generation is full, and refuses below that entry when it drops the generation, one generation later.
+
+| Way | Outcome |
 |---|---|
-| Mark every ended claim, and make a record for each absent name | The next primary cannot tell a late copy from a first attempt by anything else. But a copy may be late by any number of grants, so heads would grow for as long as their sessions live |
-| Have claims name the primary's term | That would fence them, but released clients and HTTP send none, and every claim after a failover would be refused once |
-| Doubt every grant of a new primary | A doubt also makes an idle owner with an unknown write give way, with no claimant, just when such writes are commonest |
+| The last four withdrawals in the record's head | Built earlier. It passed one test of three: an absent name has no head, and a claim that was granted and released is never withdrawn |
+| Mark every ended claim on disk | Not built. Heads would grow for as long as their sessions live |
+| Doubt every grant of a new primary | Not built. A doubt also makes an idle owner with an unknown write give way |
+| Use `routes_position`, which the Java client already sends | Not built. It would cover clients of 0.3.1, but a forwarding host overwrites it, it is zero until the first routes come, and it moves only with the routes. So each client would be refused, and fetch a whole table, whenever any host forgot a generation |
+| **A field of its own, from leases and refusals** | Chosen. Forwarding leaves it alone, and renewals keep it fresh |
+| Date a generation by the host's own position, with no commit | Fails `norOnceItsPrimaryHasForgottenIt`: on an idle log a late copy has that same position. It is a planted bug |
 
-**Tests.** `LateClaimTest.norByTheNextPrimary`, `norDoesItCreateAnObjectThere` and `norIsOneThatWasGrantedAndReleased` are expected to fail.
+**Three more holes,** found while working out the argument above.
+
+- A copy that has passed the test may be fetching its object while its withdrawal is forgotten. Testing it again would throw sound waiters out of their line, so endings of claims under way are kept instead.
+- The Java client asks who owns an object with a second copy of a waiting claim. If that went unanswered and the wait was refused, nothing was withdrawn. The client withdraws there too.
+- A withdrawal was remembered only if its record could be read. It is remembered first. This one has no test of its own.
+
+**Measured.** On four real hosts, 64 claims were withdrawn over HTTP and three hosts were killed and started in turn. Of 32 late copies without a position 25 were granted, and of 32 with one, none.
+On three hosts, 415,243 activations in 70 s filled 13 generations, and no claim was sent back. In 30 seeds with faults, 245 attempts were, among 86,596 calls.
+
+**Cost.** One more round trip inside the cluster for a claim that crosses a failover, 8 bytes on each claim, and one entry in the controller's log for 32,768 activations.
+
+**What remains.** A caller that sends no position is as it was, and so is everyone until the cluster's last host is upgraded: over HTTP a host of 0.3.1 would refuse the key.
+
+**Tests.** `LateClaimTest`, `LateCopiesTest`, `LabTest.refusesAClaimThatIsOlderThanItsPrimary`, and `datesEachClaim…` in the conformance suite.
