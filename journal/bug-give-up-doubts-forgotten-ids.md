@@ -19,4 +19,4 @@ damaged records therefore carries their digests, and covers only the ids that ma
 **Cost.** 64 characters in `backup.json` for each record that was ever given up, and each rule that it is in.
 A rule asks for any one of its digests. So where a holder and a standby both gave up records of one shard, an id that was restored from its standbys, then deleted and forgotten, is `LOST` in the other group.
 
-**Tests.** `ForgottenBesideARuinTest`, and `RuinBesideAMoveTest.aNameWhoseCreationTheGiveUpCutShortIsNotLost`.
+**Tests.** `ForgottenBesideARuinTest`, and `RuinBesideAMoveTest.aNameWhoseCreationTheGiveUpCutShortIsNotLost`. On a real host 20 forgotten ids were `NOT_FOUND` and the damaged one `LOST`, at home and in another group. So they were when 0.3.1 had made the give-up.

@@ -76,12 +76,6 @@ public final class Rebuilds {
         .anyMatch(rebuild -> rebuild.getKeptTablesList().contains(table));
   }
 
-  /** Whether any cluster has gone on from older copies of the table. */
-  public static boolean keptAny(ConfigurationOrBuilder configuration, int table) {
-    return configuration.getRebuildsList().stream()
-        .anyMatch(rebuild -> rebuild.getKeptTablesList().contains(table));
-  }
-
   /** Whether an object may have left for that seat while the survivors were away. */
   public static boolean mayHaveSentTo(Rebuild rebuild, int table, Seat seat) {
     long wholeIn = rebuild.getPartialTablesList().contains(table) ? 0 : rebuild.getKnownVersion();
