@@ -26,4 +26,5 @@ A lease that is passed on is one of those, and is counted from when the question
 **What remains.** If every host of the cluster restarts at once, nobody knows of the parting. Its `survive: cluster` owners then have what is left of their 20 s. A host of 0.3.1 does not pass a parting on.
 
 **Tests.** That test and `orItStaysRetiredAndTheyRestartAfterItsOwnStanding`, on 20 seeds each. Both then cut the owner off, and check that it has stopped by the next grant.
-`hostsThatRestartWhileCutOffDoNotLengthenIt` has the hosts pass the lease round while the heir waits it out.
+`hostsThatRestartWhileCutOffDoNotLengthenIt` has the hosts pass the lease round while the heir waits it out. At first it watched only the owner, and missed the planted bug
+`parting-grows-as-it-is-passed-on`, since the owner's lease lapsed just before its host got a false one. So it also demands that no host has any lease left after the next grant.

@@ -317,6 +317,7 @@ class MinuteToSaveTest {
     SimGroup group = SimGroup.serving(seed, List.of("a", "b", "c"));
     World world = group.world();
     Holding held = world.await(group.client("a").activate("escrow", "x", Claim.FAIL.orCreate()));
+    int seat = group.node("a").group().seat().getId();
     group.change("b", new Change.Retire(List.of("a"), false, "b"));
     addAgain(group);
     world.runFor(ofSeconds(seed));
@@ -326,6 +327,7 @@ class MinuteToSaveTest {
     restartInTurn(group);
 
     assertThat(world.await(next)).isEqualTo(GRANTED);
+    assertThat(group.hosts("a")).allMatch(host -> host.get().group().owningLeftNanos(seat) == 0);
     group.check();
   }
 
