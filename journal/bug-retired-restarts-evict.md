@@ -28,3 +28,5 @@ A lease that is passed on is one of those, and is counted from when the question
 **Tests.** That test and `orItStaysRetiredAndTheyRestartAfterItsOwnStanding`, on 20 seeds each. Both then cut the owner off, and check that it has stopped by the next grant.
 `hostsThatRestartWhileCutOffDoNotLengthenIt` has the hosts pass the lease round while the heir waits it out. At first it watched only the owner, and missed the planted bug
 `parting-grows-as-it-is-passed-on`, since the owner's lease lapsed just before its host got a false one. So it also demands that no host has any lease left after the next grant.
+
+On real hosts the leader was elected again in one run each: 0.3.1 lost the owner's standing at 27 s, and with the fix its save at 45 s was acknowledged. Both had a `session-ttl` of 18 s, as a restart took 11 s on the busy machine.
