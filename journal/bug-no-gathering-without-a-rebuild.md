@@ -1,13 +1,26 @@
-# A shard that is split over a rack is lost if the controller outlives the other two
+# A shard that was split over a rack was lost if the controller outlived the other two
 
-**Open.** Found by two testers, both models, by reading, and then shown in the simulator. The loss is told, and no answer is older.
+**Fixed.** Found by two testers, both models, by reading, and then shown in the simulator and on real hosts. The loss was told, and no answer was older.
 
-**How it shows.** A rack is away while objects are claimed. A rack-mate stands in, and has yet to be filled when the shard's other two racks are destroyed. The controller's majority is in further racks.
-The shard is `LOST`, though the rack's two disks together have every write. The only ways out are a disk that comes back, and `config give-up`.
+**How it showed.** A rack is away while objects are claimed. A rack-mate stands in, and has yet to be filled when the shard's other two racks are destroyed. The controller's majority is in further racks.
+The shard is `LOST`, though the rack's two disks together have every write. The only ways out were a disk that came back, and `config give-up`.
 
 **Cause.** Those disks lack grants, releases and departures. A shard may [do without them](bug-rebuild-loses-shard-split-over-rack.md) only after a rebuild, which ends every session, takes a new seat and
 asks the others about each object. Without those an object could have two owners. And `--rebuild` is refused while the controller works.
 
-**What would end it.** A rebuild of some shards under a working controller. That was not attempted. Release 0.3.0 admitted this case as a limit.
+**Options.** Only the last was built.
 
-**Test.** `SplitOverARackTest.theRackHasEveryWriteEvenIfTheControllerOutlivesTheOthers`, which is expected to fail.
+| Option | |
+|---|---|
+| Gather in a failover, or in a give-up | The gaps hide grants and departures, so it could give two owners |
+| Rebuild only the lost shards | It needs the new seat and the end of the sessions all the same, so it is a second mechanism that saves little |
+| Accept `--rebuild` while the controller works | A command from a stale plan would end every session. And its lost hosts would cast doubt on sound shards, where they span three racks |
+| An option of its own, `--gather`, which loses no host | Chosen |
+
+**Fix.** `cluster recover --gather` rebuilds the controller whether it works or not. It is refused while a host is missing, so the working controller strikes those off first,
+and the rebuild has no lost host to doubt. `status` and the dry run of `give-up` name it.
+
+**Cost.** An operator must ask. Every session of the cluster ends, an era is used, and its sound shards wait with the rest.
+A real `give-up` does not insist that gathering was tried.
+
+**Tests.** `SplitOverARackTest.theRackHasEveryWriteEvenIf…`, `alsoInAGroupOfOne` and `gathering…`. In one run on ten real hosts, 8 lost shards came back with all 32 objects.

@@ -15,6 +15,7 @@ import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.ShardState;
 import io.tenure.sim.group.SimClient;
@@ -30,8 +31,8 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The racks are r1, r2, r3 and r3. Copies from h3 to h4 finish while the shards are not spread as
- * their rules demand. One rack is then all that survives, before anything more has been copied.
+ * The racks are r1, r2, r3 and r3. Copies finish while the shards are not spread as their rules
+ * demand. The earlier copies must stay, since one rack may soon be all that survives.
  */
 @ParameterizedClass
 @ValueSource(longs = {1, 2, 3})
@@ -51,26 +52,31 @@ class ReturningRackTest {
 
   @Test
   void aRackThatWasOffAsADrainEndedHasEveryWrite() {
-    saveAll();
+    saveAll(SimGroup.INVENTORY);
     drainWhile(host("h1")::powerOff);
 
-    assertThat(shownAfterLosingAllBut("h1")).containsOnly("sword");
+    returnAndOutliveTheRest("h1");
+
+    assertThat(shown()).containsOnly("sword");
   }
 
   @Test
   void alsoIfAnEarlierReleaseTookThoseTermsForSettled() {
     host("h2").install(Release.V0_3_1);
-    saveAll();
+    saveAll(SimGroup.INVENTORY);
     drainWhile(host("h1")::powerOff);
     assertThat(shards()).anyMatch(shard -> !shard.getFormerList().contains("h1"));
 
-    assertThat(shownAfterLosingAllBut("h1")).containsOnly("sword");
+    returnAndOutliveTheRest("h1");
+
+    assertThat(shown()).containsOnly("sword");
   }
 
   @Test
   void theDrainEndsOnlyOnceThatRackIsBack() {
-    saveAll();
+    saveAll(SimGroup.INVENTORY);
     drainWhile(host("h1")::powerOff);
+    assertThat(shards()).allMatch(shard -> shard.getFormerList().contains("h1"));
     assertThat(leftOnTheDrainedHost()).isPositive();
 
     host("h1").start();
@@ -81,31 +87,44 @@ class ReturningRackTest {
   }
 
   @Test
-  void aDrainedHostKeepsItsCopiesIfItsSuccessorMovesToAnotherRack() {
-    saveAll();
-    world.await(group.persist(() -> group.node("a").layout().drain("h4")));
-    world.runFor(ofSeconds(30));
-    world.await(group.persist(() -> group.node("a").layout().undrain("h4")));
-    drainWhile(
-        () -> {
-          host("h3").powerOff();
-          group.tags(host("h4")).put("rack", "r2");
-          host("h4").restart();
-        });
-    assertThat(shards()).anyMatch(shard -> shard.getFormerList().contains("h3"));
-    // If the horizon passed these grants, h3 would have to give up all that it has.
+  void threeCopiesInOneRackReplaceNoOther() {
+    retreatToOneRack();
+
+    returnAndOutliveTheRest("h1");
+    group.change("a", new Change.KeepOlder("a", group.node("a").controller().clusterId()));
+    world.runFor(ofMinutes(2));
+
+    assertThat(shown()).containsOnly("sword");
+  }
+
+  /** If the horizon passed these grants, h1 would have to give up all that it has. */
+  @Test
+  void norDoesTheirHorizonPassIt() {
+    retreatToOneRack();
     SimClient game = group.client("a");
     IDS.forEach(id -> world.await(game.activate("inventory", id, Claim.FAIL).then(game::release)));
     world.runFor(ofMinutes(25));
 
-    assertThat(shownAfterLosingAllBut("h3")).containsOnly("sword");
+    world.network().drop(flight -> flight.body() instanceof CopyRequest);
+    host("h1").start();
+    world.runFor(ofSeconds(10));
+
+    assertThat(shards()).allMatch(shard -> Terms.hosts(shard.getOpen()).contains("h1"));
+    assertThat(
+            host("h1").get().store().replicas().stream()
+                .filter(copy -> ShardId.unpack(copy.id()).table() != ShardId.DIRECTORY)
+                .mapToLong(Store.Replica::records)
+                .sum())
+        .isGreaterThanOrEqualTo(IDS.size());
   }
 
   @Test
   void aTermSettlesOnceTheRuleThatItBrokeIsTakenBack() {
-    saveAll();
-    var impossible = new ClassSpec("inventory", 3, false, List.of("rack = r9"));
+    saveAll(SimGroup.INVENTORY);
+    var impossible =
+        new ClassSpec("inventory", 3, false, List.of("at most 1 per rack", "rack != r1"));
     drainWhile(() -> apply(impossible));
+    assertThat(shards()).allMatch(shard -> shard.getCompleteList().contains("h4"));
     assertThat(leftOnTheDrainedHost()).isPositive();
 
     apply(SimGroup.INVENTORY);
@@ -113,6 +132,15 @@ class ReturningRackTest {
 
     assertThat(leftOnTheDrainedHost()).isZero();
     assertThat(host("h3").get().shards().replicasHeld()).isZero();
+  }
+
+  /** With no rule, three copies may be in one rack. They take no saves there. */
+  private void retreatToOneRack() {
+    group.addHost("a", Map.of("rack", "r3"));
+    saveAll(new ClassSpec("inventory", 3, false, List.of()));
+    List.of("h1", "h2").forEach(name -> host(name).powerOff());
+    world.runFor(ofMinutes(2));
+    assertThat(shards()).allMatch(shard -> shard.getCompleteCount() == 3);
   }
 
   private void apply(ClassSpec form) {
@@ -125,9 +153,9 @@ class ReturningRackTest {
         .replicasLeft();
   }
 
-  private void saveAll() {
+  private void saveAll(ClassSpec form) {
     group.init(8);
-    group.found(List.of("a", "b", "c"), List.of(SimGroup.INVENTORY));
+    group.found(List.of("a", "b", "c"), List.of(form));
     SimClient game = group.client("a");
     for (String id : IDS) {
       Holding held = world.await(game.activate("inventory", id, Claim.FAIL.orCreate()));
@@ -149,7 +177,7 @@ class ReturningRackTest {
     world.runFor(ofSeconds(90));
   }
 
-  private List<String> shownAfterLosingAllBut(String survivor) {
+  private void returnAndOutliveTheRest(String survivor) {
     SimNetwork.Fault held = world.network().drop(flight -> flight.body() instanceof CopyRequest);
     host(survivor).start();
     world.runFor(ofSeconds(10));
@@ -167,6 +195,9 @@ class ReturningRackTest {
                     .recover(lost, true, RecoveryOption.SWITCHED_OFF, RecoveryOption.UNCHANGED)));
     List.of("r2", "r3").forEach(rack -> group.addHost("a", Map.of("rack", rack)).start());
     world.runFor(ofMinutes(2));
+  }
+
+  private List<String> shown() {
     SimClient game = group.client("a");
     return IDS.stream()
         .map(id -> game.activate("inventory", id, Claim.FAIL))
@@ -178,7 +209,7 @@ class ReturningRackTest {
   }
 
   private List<ShardState> shards() {
-    return host("h2").get().shards().map().states().stream()
+    return group.node("a").shards().map().states().stream()
         .filter(shard -> shard.getPlacement().getTable() != ShardId.DIRECTORY)
         .toList();
   }
