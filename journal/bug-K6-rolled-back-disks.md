@@ -11,16 +11,44 @@
 Each primary's host also tells the voters how far it has committed (`shard.terms.Receipts`): at once after a rest, and waiting for no answer. A disk that is
 behind such a receipt counts as one without the shard, which is then lost. A receipt goes into the controller's log only once it has shown a disk up.
 
-Where the voters are put back too, another cluster can tell (`config.Rollbacks`). Each request for standing carries the controller's position, and a leader that is
-behind what it once reported stops its cluster for a rebuild. Opening a session moves that position; a write does not.
+Each voter also writes its receipts to a file, 2 s after hearing one. In memory alone they were gone after a power cut, so a shard whose every member had lost its newest file and both marks served the older state.
 
-**Why not the rest.** In one run a cluster is idle, loses power and restarts, and must serve. In another it takes a write, and every host restarts from a copy made
-just before. All disks are the same in both, and no other cluster has heard of it. The same holds for the last 250 ms of commits. Only a record of each commit outside the cluster,
-made before the answer, could tell them apart.
+## A whole cluster
 
-**Not done.** For `survive: cluster` a standby is such a record, but each first grant after a restart would have to ask it. Receipts in the controller's log would outlast
-a restart, but would send every shard's progress to every host.
+Where the voters are put back too, another cluster can tell (`config.Rollbacks`). Each request for standing says how far the cluster has come, and a leader that is
+behind what it once reported stops its cluster for a rebuild.
 
-**Cost.** A choice by disk waits for the slowest member that is up. A busy host sends each voter four messages a second, and fewer from 25 hosts on.
+At first the request carried the end of the controller's log, and the other leader kept it in memory. That had four holes.
 
-**Tests.** `RolledBackShardTest`, `RolledBackTest.soDoCommits…` and `SuccessionTest.aThirdDiskThatIsUp…`. `RolledBackTest.anOlderStateIsNotGranted`, whose cluster has one host, is expected to fail.
+| Hole | Fix | Test |
+|---|---|---|
+| A save does not move the log | If the leader has heard a receipt, or the log has moved, it logs a **milestone** an eighth of a period before the next renewal. Logging it at the renewal would double the blind time, and waiting for it would let a slow disk cost the standing | `RolledBackTest.anOlderStateIsNotGranted…`, at eight points of a period |
+| A restart does move it, so a put-back cluster soon passed what it had reported. The first test needed 20 sessions to show anything, which should have warned us. One more entry for each renewal would not have closed this | The request carries the last milestone's position, and none is logged before the cluster has had standing | `restartsWhileItIsCutOff…` |
+| The other leader's restart or loss erased it, and a restore leaves plenty of time for one | It goes into that cluster's log, in the same entry as its own milestone. Such an entry does not count as work, or idle clusters would answer each other for ever | `theOtherClusterRemembers…`, `MilestoneCostTest` |
+| Only grants need standing. Before its first answer, a put-back cluster sent the older state to any cluster that claimed it. One that had heard of its retirement never asked at all, and handed every older state to its heir (6 of 6 runs) | A host that knows of no standing serves no record until half of the joined clusters have answered its report. A retired cluster's leader reports too. Refusing only the requests that come in, which we tried first, left 3 of 6: a retired cluster sends its records unasked | `PutBackAmongOthersTest` |
+
+## What is left
+
+In one run a cluster is idle, loses power and restarts. In another it takes a write, and every host restarts from a copy made
+just before. All disks are the same in both. So it goes unnoticed if no other cluster had heard: in a lone cluster, in one that was cut off from the snapshot to the end, and for the last 3 s.
+
+| Option, reasoned about and not built | Why not |
+|---|---|
+| An operator's word after every cold start | It ends all of that, but every power cut would wait for a person. It is asked for only [in a group of two with the other dark](bug-K7-restored-disk-reverts.md). Whoever puts disks back knows it, and has [a runbook](../docs/runbooks.md#putting-disks-back) |
+| A record of each commit outside the cluster, before the answer | A round trip between regions for each save, which is what `survive: rack` is chosen to avoid |
+| For `survive: cluster`, asking the standby | Each first grant after a restart would pay that round trip |
+| Receipts in the controller's log | Every shard's progress would go to every host |
+
+## Cost
+
+| In steady operation | Busy | Idle |
+|---|---|---|
+| Entries in each cluster's log | One for each renewal: 28 to 31 a minute, both with 3 hosts saving one object and with 24 saving 100 (`MilestoneCostTest`, simulated). A lone cluster logs none | 0 |
+| Their size | About 15 bytes, and 20 for each other cluster that worked | |
+| Syncs on each voter, of which there are five at most | Those of that entry, and one replacement of the receipts' file every 2 s. It has about 15 bytes for each shard that has committed | 0 |
+| Syncs on other hosts, and waits in a save | 0 | 0 |
+
+Like any entry, a milestone is pushed to every host. A busy host sends each voter four messages a second, and fewer from 25 hosts on.
+A choice by disk waits for the slowest member that is up. A cluster request that reaches a host before its first standing waits for a round trip between regions, once.
+
+**Other tests.** `RolledBackShardTest`, `RolledBackTest.soDoCommits…` and `SuccessionTest.aThirdDiskThatIsUp…`.

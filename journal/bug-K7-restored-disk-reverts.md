@@ -1,4 +1,4 @@
-# A cluster whose only voter was put back acts on an older configuration
+# A cluster whose disks were put back acted on an older configuration
 
 **Found by** the models that first built it, who listed it as a limit.
 
@@ -6,16 +6,40 @@
 
 **Cause.** Half of the joined clusters give standing, and here that is itself.
 
-**Fix.** In part. In a group of one or two every version needs each cluster's vote. One that hears of a version for which it holds no vote was put back. It stops with an alarm, and the rebuild that starts it again takes every class for one that [may be older](bug-recover-serves-older.md).
+## After contact
 
-A folder that was copied file by file is noticed before any contact, since its `FORMAT` has another creation time (`gossip.FolderOrigin`). In a group of two such a host
-shows no version, and as leader has no standing, until the other cluster has answered once.
+In a group of one or two every version needs each cluster's vote. One that hears of a version for which it holds no vote was put back. It stops with an alarm, and the rebuild that starts it again takes every class for one that [may be older](bug-recover-serves-older.md).
 
-**Why not the rest.** In one run the cluster restarts while the other is dark. In another it is retired, put back as an image of the device, and cut off. Its disk is the
-same, bit for bit, and it hears nothing in either. It must serve in the first, or a group of two would stop whenever one half restarts without the other.
+## Before contact: what failed
 
-**Not taken.** The file's change time, which a `chown` at every start of a container would alter; and its inode's number, which is given out again.
+A folder that was copied file by file was noticed by the creation time of its `FORMAT`. (Its change time would not do, as a `chown` at every start of a container alters it; nor its inode's number, which is given out again.)
+That missed an image of the device, and a folder put back in place by a tool that skips unchanged files. It also [stopped a cluster](bug-moved-folder-stops-cluster.md) for a folder that was only moved.
 
-**Cost.** A cluster that was put back needs an operator. A folder that is moved while the other cluster is dark waits, until that answers or `files/origin` is deleted.
+We called the rest unfixable. In one run the cluster restarts while the other is dark; in another it is retired, put back as an image, and cut off. Its disks are the same, bit for bit.
+That is true, but we had taken for granted that the first run must serve. It may wait.
 
-**Tests.** `RolledBackTest.aVoteThatItForgotStopsIt…` and `aFolderThatWasCopiedBack…`. `norIsAnOlderConfigurationActedOn` is expected to fail.
+## Fix
+
+No disk is believed, only a running process (`config.ColdStart`). In a group of two, a cluster's own word counts for standing, and for whether a version is the latest, only after one of these:
+
+| | Why it is enough |
+|---|---|
+| The other cluster has granted standing once | It voted on any later version, and remembers the [last milestone](bug-K6-rolled-back-disks.md) |
+| A host that has had standing is still running, and has seen no later milestone than the asker | Memory is not put back. Restarted hosts already asked each other [when standing last ended](bug-restart-while-cut-off.md), so this took no new message |
+| An operator says `cluster recover --current` | Only a person knows whether a snapshot was restored. The word is kept in memory: on a disk it could be put back too |
+
+The doubt travels in the answer to a survey. With it only in the asking host, a spare cluster that restarted beside the put-back one would take its word for the version.
+
+The command shows the version on the disks and the time of their last milestone, which a restart does not move. An operator who sees "yesterday" there, of a cluster that served an hour ago, needs no other clue.
+
+| Option, reasoned about and not built | Why not |
+|---|---|
+| Standing from both clusters, always | One dark cluster would stop the other, which could then not even retire it |
+| Standing that has lapsed is never regained alone | It also covers a host that ran on out of touch. But any stop of the controller for 20 s, beside a dark cluster, would need an operator |
+| The operator's word after every cold start, in any group | Three or more clusters need another's answer anyway. A lone one would wait for a person after every power cut |
+
+**Cost.** One command, if a whole cluster restarts while the only other is dark. Otherwise a cold start in a group of two takes a round trip more. Nothing in steady operation.
+
+**What is left.** A wrong `--current`. Disks from when the cluster was the only one joined. A host that ran on, but was out of touch from the moment of the snapshot, vouches for the voters that were put back to it.
+
+**Tests.** `RolledBackTest.aVoteThatItForgotStopsIt…` and `norIsAnOlderConfigurationActedOn`, `ColdStartTest`, and `PutBackTest` on real processes.

@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
  * of the clusters is one alone. But disks that were put back look just like a restart, and may be
  * from before the cluster was retired. So it needs the other cluster's answer, a running host that
  * remembers its standing, or an operator's word.
+ *
+ * <p>In a group of any size, it gives out no record until it has asked what the others remember.
  */
 public final class ColdStart {
   private static final Logger LOG = LoggerFactory.getLogger(ColdStart.class);
@@ -29,6 +31,8 @@ public final class ColdStart {
 
   /** In memory only: on a disk, the operator's word could be put back too. */
   private boolean declaredCurrent;
+
+  private @Nullable Async<Done> check;
 
   ColdStart(Parts parts, HostLease lease, Rollbacks rollbacks) {
     this.parts = parts;
@@ -46,6 +50,27 @@ public final class ColdStart {
         && !lease.knowsOfStanding()
         && Seats.joined(configuration).size() == 2
         && Seats.of(configuration, parts.clusterId()) != null;
+  }
+
+  /** How many of that configuration's clusters must vouch for this one. */
+  int quorum(Configuration configuration) {
+    return needsBoth(configuration) ? 2 : (Seats.joined(configuration).size() + 1) / 2;
+  }
+
+  /** See {@link Group#disksChecked}. Standing proves it, but a retired cluster has none. */
+  Async<Done> disksChecked() {
+    if (lease.knowsOfStanding()) {
+      return Async.DONE;
+    }
+    if (check == null || (check.isDone() && !check.succeeded())) {
+      Configuration held = parts.held().get();
+      var answers =
+          Seats.joined(held).stream()
+              .map(seat -> rollbacks.report(seat, held.getVersion()))
+              .toList();
+      check = Async.first(quorum(held), answers).map(_ -> Done.DONE);
+    }
+    return check;
   }
 
   /** Why this host's cluster waits, as a clause; null if it does not. */

@@ -61,6 +61,16 @@ public interface Group {
   /** Whether this host may grant: its cluster is joined, and its lease and the standing hold. */
   boolean active();
 
+  /** Why this host is not {@link #active}, as a clause about it. */
+  String whyInactive();
+
+  /**
+   * Completes once half of the joined clusters have said, since this cluster last started cold,
+   * that they remember no later work of it than its disks have. Until then its records may be old
+   * ones.
+   */
+  Async<Done> disksChecked();
+
   /** How much standing this host can vouch for on behalf of a seat; 0 if none. */
   long standingLeftNanos(int seat);
 

@@ -207,7 +207,12 @@ public final class GroupMember implements Group {
     return lease.active();
   }
 
-  /** Why this host is not {@link #active}, as a clause about it. */
+  @Override
+  public Async<Done> disksChecked() {
+    return coldStart.disksChecked();
+  }
+
+  @Override
   public String whyInactive() {
     return requireNonNullElseGet(coldStart.reason(), lease::whyInactive);
   }

@@ -53,6 +53,11 @@ record Parts(
         .toList();
   }
 
+  boolean everJoined() {
+    return held().get().getSeatsList().stream()
+        .anyMatch(seat -> seat.getClusterId() == clusterId());
+  }
+
   void count(String event) {
     ports.probe().count(event);
   }

@@ -54,7 +54,7 @@ final class PastStanding {
 
   /** Asks the next few hosts for whatever this one may have missed. */
   void learn() {
-    if (standing.latest().seat() == 0 && everJoined()) {
+    if (standing.latest().seat() == 0 && parts.everJoined()) {
       ask(PastStandingRequest.getDefaultInstance());
     }
     for (Seat seat : Parting.unfinished(parts.held().get())) {
@@ -92,11 +92,6 @@ final class PastStanding {
       standing.extend(reply.getSeat(), sentNanos - reply.getOverForNanos());
       parting.extend(reply.getSeat(), sentNanos + reply.getPartingLeftNanos());
     }
-  }
-
-  private boolean everJoined() {
-    return parts.held().get().getSeatsList().stream()
-        .anyMatch(seat -> seat.getClusterId() == parts.clusterId());
   }
 
   private PastStandingReply answer(PastStandingRequest request) {

@@ -7,6 +7,8 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Milestone;
 import io.tenure.core.wire.MilestoneCommand;
 import io.tenure.core.wire.MilestoneState;
+import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.StandingReply;
 import io.tenure.core.wire.StandingRequest;
 import io.tenure.core.wire.VoteCommand;
 import java.util.function.Function;
@@ -55,6 +57,27 @@ final class Rollbacks {
   /** Some shard has committed, which the controller's log does not show. */
   void noteShardCommit() {
     shardsCommitted = true;
+  }
+
+  /** Asks a cluster for standing. Refused if it has heard of a later milestone than this host. */
+  Async<StandingReply> report(Seat seat, long version) {
+    var request =
+        StandingRequest.newBuilder()
+            .setTo(seat.getClusterId())
+            .setVersion(version)
+            .setEra(parts.controller().era())
+            .setPosition(position())
+            .build();
+    return parts
+        .calls()
+        .call(seat.getClusterId(), request, StandingReply.class)
+        .map(
+            reply -> {
+              if (isBehind(request.getEra(), reply.getFurthest())) {
+                throw Round.objection(seat, "has heard of later commits");
+              }
+              return reply;
+            });
   }
 
   /** Gives the furthest position that the asker's controller has reported in its era. */

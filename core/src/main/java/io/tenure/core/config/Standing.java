@@ -71,6 +71,10 @@ final class Standing {
 
   void renew() {
     ask(0);
+    // A retired cluster asks for no standing, but only its leader can stop it if it was put back.
+    if (parts.everJoined() && Seats.of(acceptor.configuration(), parts.clusterId()) == null) {
+      var _ = coldStart.disksChecked();
+    }
   }
 
   private void ask(int retries) {
@@ -83,7 +87,7 @@ final class Standing {
     long end = parts.nowNanos() + LeaseSettings.standing(configuration).toNanos();
     List<Async<StandingReply>> grants =
         Seats.joined(configuration).stream().map(seat -> ask(seat, askedVersion)).toList();
-    Async.first(coldStart.needsBoth(configuration) ? 2 : (grants.size() + 1) / 2, grants)
+    Async.first(coldStart.quorum(configuration), grants)
         .whenDone(
             enough -> lease.extend(own.getId(), end),
             tooFew -> {
@@ -95,20 +99,10 @@ final class Standing {
   }
 
   private Async<StandingReply> ask(Seat seat, long version) {
-    var request =
-        StandingRequest.newBuilder()
-            .setTo(seat.getClusterId())
-            .setVersion(version)
-            .setEra(parts.controller().era())
-            .setPosition(rollbacks.position());
-    return parts
-        .calls()
-        .call(seat.getClusterId(), request.build(), StandingReply.class)
+    return rollbacks
+        .report(seat, version)
         .map(
             reply -> {
-              if (rollbacks.isBehind(request.getEra(), reply.getFurthest())) {
-                throw Round.objection(seat, "has heard of later commits");
-              }
               if (reply.getGranted()) {
                 return reply;
               }

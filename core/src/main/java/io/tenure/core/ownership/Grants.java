@@ -72,9 +72,7 @@ public final class Grants {
       throw Refusals.superseded();
     }
     if (!configView.group().active()) {
-      throw Refusals.unavailable(
-          "this host may not grant: it has lost touch with its controller, or its cluster with the"
-              + " other clusters");
+      throw Refusals.unavailable("this host may not grant: " + configView.group().whyInactive());
     }
     return seat;
   }

@@ -207,7 +207,12 @@ public final class ClusterRpc {
 
   private Async<ClusterAnswer> receive(ClusterRequest request) {
     return Refusals.harmless(
-        group.catchUp(request.getVersion()).then(caughtUp -> deliverWhenServed(request)));
+        group
+            .catchUp(request.getVersion())
+            // A cluster that has just joined takes a round trip for that, and should refuse nothing
+            // meanwhile.
+            .then(_ -> group.disksChecked().recover(refusedAtTheShard -> Async.DONE))
+            .then(_ -> deliverWhenServed(request)));
   }
 
   /** One that a player waits for sees a change of primary out, as a client's call does. */

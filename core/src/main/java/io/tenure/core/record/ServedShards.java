@@ -90,6 +90,11 @@ public final class ServedShards {
     if (controller.isLeftBehind()) {
       throw Refusals.unavailable("this host's cluster is being rebuilt, or was rebuilt without it");
     }
+    if (!group.disksChecked().succeeded()) {
+      throw Refusals.unavailable(
+          "%s has restarted, and waits for other clusters to confirm that its cluster's disks were not put back; see `tenure status` there"
+              .formatted(ports.self()));
+    }
     if (served.leastVersion() > group.configuration().getVersion()) {
       group.catchUp(served.leastVersion());
       throw Refusals.unavailable("this host is catching up with the configuration");

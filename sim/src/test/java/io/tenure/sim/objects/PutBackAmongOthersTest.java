@@ -1,0 +1,94 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Claim;
+import io.tenure.core.Node;
+import io.tenure.core.config.change.Change;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.StandingRequest;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cluster c's disks are put back to when an object's state was "old", and cluster a wants it. */
+class PutBackAmongOthersTest {
+  private static final String REFUSED = "refused";
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void itSendsNoObjectBeforeItHasAskedWhatTheOthersRemember(long seed) {
+    Stage stage = putBack(seed);
+    SimNetwork.Fault unasked = dropItsReports(stage);
+    stage.group.hosts("c").forEach(Machine::start);
+    stage.run(10);
+    assertThat(granted(stage)).isEqualTo(REFUSED);
+
+    unasked.heal();
+    assertStopsUntilAnOperatorKeepsTheOlder(stage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void norHandsOneOverIfItWasRetiredMeanwhile(long seed) {
+    Stage stage = putBack(seed);
+    SimNetwork.Fault unasked = dropItsReports(stage);
+    stage.run(10);
+    stage.group.change("a", new Change.Retire(List.of("c"), true, "a"));
+    stage.group.hosts("c").forEach(Machine::start);
+    stage.run(30);
+    assertThat(stage.group.node("c").group().seat()).isNull();
+
+    unasked.heal();
+    assertStopsUntilAnOperatorKeepsTheOlder(stage);
+  }
+
+  /** Leaves c switched off. */
+  private static Stage putBack(long seed) {
+    var stage = new Stage(new World(seed), 3, List.of("a", "b", "c"));
+    stage.group.skipComparingMaps();
+    List<Machine<Node>> hosts = stage.group.hosts("c");
+    stage.put("c", "inventory", "p", "old");
+    stage.run(5);
+    List<SimDisk.Snapshot> images = hosts.stream().map(host -> host.disk().snapshot()).toList();
+    stage.put("c", "inventory", "p", "new");
+    stage.run(3);
+    hosts.forEach(Machine::powerOff);
+    hosts.forEach(host -> host.disk().restore(images.get(hosts.indexOf(host))));
+    return stage;
+  }
+
+  private static SimNetwork.Fault dropItsReports(Stage stage) {
+    return stage
+        .world
+        .network()
+        .drop(sent -> sent.body() instanceof StandingRequest && sent.from().cluster().equals("c"));
+  }
+
+  private static void assertStopsUntilAnOperatorKeepsTheOlder(Stage stage) {
+    stage.run(20);
+    assertThat(granted(stage)).isEqualTo(REFUSED);
+    assertThat(stage.group.hosts("c")).anyMatch(host -> host.get().controller().isLeftBehind());
+
+    var controller = stage.group.node("c").controller();
+    stage.world.await(controller.recover(List.of(), true));
+    stage.run(60);
+    assertThat(granted(stage)).isEqualTo(REFUSED);
+    stage.group.change("c", new Change.KeepOlder("c", controller.clusterId()));
+    stage.run(20);
+    assertThat(granted(stage)).isEqualTo("old");
+  }
+
+  private static String granted(Stage stage) {
+    return stage.world.await(
+        stage
+            .client("a")
+            .activate("inventory", "p", Claim.FAIL)
+            .map(Stage::text)
+            .recover(_ -> Async.of(REFUSED)));
+  }
+}
