@@ -1,5 +1,6 @@
 package io.tenure.cli.host;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.cli.file.Size;
 import io.tenure.host.lab.LabConditions;
 import java.util.List;
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The options of {@link HostCommand} as a file, and two sections that have no option. */
 public record HostFile(
-    @Nullable String group,
+    // A lab writes this file, and may then start a release that lacks the key.
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String group,
     @Nullable String cluster,
     @Nullable String name,
     @Nullable String data,
