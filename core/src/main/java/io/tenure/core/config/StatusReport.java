@@ -117,7 +117,11 @@ final class StatusReport {
               + " any change, such as 'tenure config inject' with the present list");
     }
     String refused = survey.knowledge().cards().whyRefused(id);
-    if (refused != null && !handovers.safeToSwitchOff(id)) {
+    if (refused != null && id == asker) {
+      notes.add(
+          "has older data, and waits until every host is upgraded and running; `tenure cluster"
+              + " recover` names those that do not answer");
+    } else if (refused != null && !handovers.safeToSwitchOff(id)) {
       notes.add("is left out: " + refused);
     }
     if (reply.getHoldsVote()) {
