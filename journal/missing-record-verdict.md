@@ -24,7 +24,7 @@ An object on its way needs no rule of its own any more: it arrives as any other 
 
 Safety rests on one relation: a seat's loss is never less than any of its lists'. An heir leaves a record missing where a list may have lost it, and the seat must then not call the id new.
 `MissingRecordTest` checks that for each of its 35 histories.
-No seeded run gives up a damaged record, so `RandomRuinsTest` does, amid unfinished moves, copies and handovers. Its first 120 seeds passed.
+No seeded run gives up a damaged record, so `RandomRuinsTest` does, amid unfinished moves, copies and handovers. Its first 120 seeds passed. It is a weak net for needless losses: 0.3.1 fails only one of its first 12.
 
 **A trap.** A narrower verdict is unsafe for old give-ups. An heir of 0.3.1 passed over records by the wider rule, and relied on the seat to say `LOST` at the first claim. After an upgrade
 those would have been `NOT_FOUND`. This was found by reading. So a give-up says whether every host judged it by name (`judged_by_name`), and one that does not keeps the two wider rules: a standby's digests are not believed,
