@@ -18,7 +18,8 @@ final class RebuildText {
       Was the cluster left alone while the survivors were down, or cut off from the lost hosts?
       That is: nobody added, replaced or retagged a host or changed a class, even for a while,
       and nobody made a version of the configuration %s.
-      If the survivors were with the lost hosts until those failed, the answer is yes.
+      If the survivors were with the lost hosts until those failed, and no such change
+      was under way then, the answer is yes.
       """;
 
   private RebuildText() {}

@@ -4,6 +4,7 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.core.controller.ClusterController.RecoveryPlan;
+import io.tenure.core.controller.RebuildFacts;
 import io.tenure.host.api.ClusterRoutes;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,7 +128,10 @@ final class RecoverCommand implements Runnable {
 
   private void answerLate() {
     var consent = new ClusterRoutes.Consent();
-    if (switchedOff) {
+    RebuildFacts facts = host.client().get(PATH, RecoveryPlan.class).facts();
+    // An earlier try of both words may have got as far as the first.
+    boolean onlySecond = unchanged && facts != null && !facts.awaitsSwitchedOff();
+    if (switchedOff && !onlySecond) {
       host.client().post("/v1/cluster/switched-off", consent, ClusterRoutes.Consent.class);
     }
     String next = "`tenure status` shows when the cluster is open.";

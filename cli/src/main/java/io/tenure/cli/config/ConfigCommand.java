@@ -221,7 +221,7 @@ public final class ConfigCommand implements Subcommand {
       })
   static final class GiveUp extends Step {
     static final String GATHER_FIRST =
-        "Where `tenure status` names `tenure cluster recover --gather`, try that first: it may bring lost shards back whole.";
+        "Where `tenure status` names `tenure cluster recover --gather` or `--unchanged`, see to that first: it may bring lost shards back whole.";
 
     @Parameters(paramLabel = "CLUSTER", description = "The cluster of the host that is asked.")
     String cluster;

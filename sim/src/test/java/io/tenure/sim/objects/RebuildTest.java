@@ -151,8 +151,10 @@ class RebuildTest {
         .allMatch(each -> stage.refusal(claim("b", "inventory", each.id())) == ErrorCode.OWNED);
   }
 
-  @Test
-  void soDoesOneThatCameAndWentInATermThatNoOtherClusterHeardOf() {
+  /** A wrong word may undo writes, but must not give the object a second owner. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatCameAndWentInATermThatNoOtherClusterHeardOf(boolean wronglyUnchanged) {
     beginWithObjectsThatOnlyPointersLeadTo();
     stage.drop(ClusterRequest.KindCase.RECEIVED, (from, to) -> to.equals("b"));
     List<Machine<Node>> known = others();
@@ -166,10 +168,14 @@ class RebuildTest {
     }
     destroyTheOthers();
     survivor.start();
-    somethingWasChanged();
-    recoverWithout(known);
-    stage.run(10);
-    keepOlder();
+    if (wronglyUnchanged) {
+      recoverWithout(known);
+    } else {
+      somethingWasChanged();
+      recoverWithout(known);
+      stage.run(10);
+      keepOlder();
+    }
 
     assertThat(IDS).map(id -> stage.shown("b", "inventory", id)).containsOnly("OWNED");
   }
