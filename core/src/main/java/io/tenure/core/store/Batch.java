@@ -23,6 +23,7 @@ final class Batch {
 
   final Segment segment;
   final int offset;
+  private final Echoes echoes;
   private ByteBuffer buffer;
   private Parity parity;
 
@@ -33,7 +34,8 @@ final class Batch {
   private boolean hasEntries;
   private boolean hasMeta;
 
-  Batch(Segment segment, int offset, ByteBuffer buffer) {
+  Batch(Segment segment, int offset, ByteBuffer buffer, Echoes echoes) {
+    this.echoes = echoes;
     this.segment = segment;
     this.offset = offset;
     this.buffer = buffer.clear();
@@ -165,7 +167,9 @@ final class Batch {
     hasEntries |= frame.op() == Frame.Op.APPEND;
     hasMeta |= frame.op() == Frame.Op.META;
     reserve(FrameCodec.bytes(frame.entry()));
-    FrameCodec.encode(frame, segment.tag(offset + buffer.position()), buffer);
+    int at = buffer.position();
+    FrameCodec.encode(frame, segment.tag(offset + at), buffer);
+    echoes.add(frame, Segment.address(segment.number(), offset + at), buffer, at);
   }
 
   /** With room for the parity, so that a full batch is not doubled for that. */

@@ -44,7 +44,7 @@ final class CommitMarks {
   void sync(Runnable synced) {
     if (asked.end() != log.end()) {
       rollCall.writeIfMarkIsFull();
-      rollCall.writeLedgerIfDue();
+      rollCall.writeSecondCopies();
       asked = new Mark(LOG, log.end(), rollCall.forMark());
     }
     Mark own = asked;

@@ -21,7 +21,9 @@ import java.util.List;
  * among them would have to be moved again to free it.
  */
 final class Compaction {
-  private static final int FRAME_ROWS = 1024;
+  /** An {@link Echo} must be twice as wide as a frame. */
+  static final int FRAME_ROWS = 128;
+
   private static final int REPLICA_COST_BYTES = 512;
   private static final int LOOK_COST_BYTES = 8;
   private static final int LEAST_STEP_BYTES = 16 << 10;
@@ -40,6 +42,7 @@ final class Compaction {
   private final Scheduler scheduler;
   private final WorkScheduler work;
   private final Log log;
+  private final RollCall rollCall;
   private final Segments segments;
   private final Deque<LogReplica> unmoved;
   private final Deque<LogReplica> replicas;
@@ -67,6 +70,7 @@ final class Compaction {
       Scheduler scheduler,
       WorkScheduler work,
       Log log,
+      RollCall rollCall,
       Segments segments,
       List<LogReplica> replicas,
       List<Segment> condemned,
@@ -75,6 +79,7 @@ final class Compaction {
     this.scheduler = scheduler;
     this.work = work;
     this.log = log;
+    this.rollCall = rollCall;
     this.segments = segments;
     this.replicas = new ArrayDeque<>(replicas);
     boolean moves = condemned.stream().anyMatch(segment -> segment.liveBytes > 0);
@@ -114,6 +119,7 @@ final class Compaction {
         inReplica = false;
       }
     }
+    rollCall.writeSecondCopies();
     ownBytes += log.appendedBytes() - before;
     restingSince = scheduler.nowNanos();
     appendedAtRest = log.appendedBytes();

@@ -37,6 +37,7 @@ final class Compactor {
   private final Ports ports;
   private final WorkScheduler work;
   private final Log log;
+  private final RollCall rollCall;
   private final Segments segments;
   private final Collection<LogReplica> replicas;
 
@@ -69,11 +70,13 @@ final class Compactor {
       Ports ports,
       WorkScheduler work,
       Log log,
+      RollCall rollCall,
       Segments segments,
       Collection<LogReplica> replicas) {
     this.ports = ports;
     this.work = work;
     this.log = log;
+    this.rollCall = rollCall;
     this.segments = segments;
     this.replicas = replicas;
     sweptThrough = log.replayFrom();
@@ -239,7 +242,10 @@ final class Compactor {
     return bytes;
   }
 
-  /** Every segment that is nearly empty, and more until enough is freed or too much must move. */
+  /**
+   * Every segment that is nearly empty, and more until enough is freed or too much must move. Then
+   * those that are sound only in memory.
+   */
   private static List<Segment> sparsest(List<Segment> sealed, long freeBytes, long movableBytes) {
     var candidates = new ArrayList<>(sealed);
     candidates.sort(Comparator.comparingDouble(Compactor::fullness));
@@ -253,6 +259,13 @@ final class Compactor {
       }
       freed += segment.garbageBytes();
       chosen.add(segment);
+    }
+    moved = chosen.stream().mapToLong(segment -> segment.liveBytes).sum();
+    for (Segment segment : candidates.subList(chosen.size(), candidates.size())) {
+      if (segment.restored && moved + segment.liveBytes <= movableBytes) {
+        moved += segment.liveBytes;
+        chosen.add(segment);
+      }
     }
     return chosen;
   }
@@ -294,6 +307,7 @@ final class Compactor {
             ports.scheduler(),
             work,
             log,
+            rollCall,
             segments,
             List.copyOf(replicas),
             condemned,
@@ -305,6 +319,9 @@ final class Compactor {
 
   /** What a compaction writes even if it moves nothing. */
   private long checkpointBytes() {
-    return 4L * FrameCodec.HEADER_BYTES * replicas.size() + segments.checkpointBytes();
+    long frames = 4L * FrameCodec.HEADER_BYTES * replicas.size() + segments.checkpointBytes();
+    long rows = segments.rows() * Row.BYTES;
+    long echoedWhole = frames - rows - segments.tailBytes();
+    return frames + echoedWhole + Echoes.bytesForRows(rows);
   }
 }

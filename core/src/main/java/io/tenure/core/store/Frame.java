@@ -21,7 +21,10 @@ record Frame(
     MERGE(2),
     /** An entry for the tail that the next {@link #RESET} or {@link #SNAPSHOT} sets. */
     STAGE(3),
-    /** A record in its new place, which means nothing until {@link #ROWS} point at it. */
+    /**
+     * A record in its new place, which means nothing until {@link #ROWS} point at it; or an {@link
+     * Echo}.
+     */
     MOVED(4),
     /** Begins a replica. The key is the secret of its hash. */
     CREATE(5),

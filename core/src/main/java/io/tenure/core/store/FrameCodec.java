@@ -87,6 +87,11 @@ final class FrameCodec {
     seal(out, at);
   }
 
+  /** Undoes {@link #openBatch}, but for the checksum. */
+  static void clearBatchMark(ByteBuffer out, int at) {
+    out.put(at + FLAGS, (byte) (out.get(at + FLAGS) & (KIND_MASK | BODY_LOST)));
+  }
+
   /** Whether a frame starts here with a sound header, key and head. The methods below need that. */
   static boolean startsAt(ByteBuffer in, int at, int tag) {
     if (in.limit() - at < HEADER_BYTES || in.getInt(at + TAG) != tag) {

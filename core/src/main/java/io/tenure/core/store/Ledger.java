@@ -14,8 +14,14 @@ import java.util.List;
  * bodies of {@link RollCall}s, which earlier releases pass over.
  */
 final class Ledger {
+  private record Pending(Listed line, long frontEnd, ReplicaState state) {
+    boolean isDueAt(long address) {
+      return Segment.endsInPageBefore(frontEnd, address);
+    }
+  }
+
   /** The frames that no later page lists yet, in order. */
-  private final List<Listed> pending = new ArrayList<>();
+  private final List<Pending> pending = new ArrayList<>();
 
   /** The replicas that have committed since their last frame. */
   private final Long2ObjectMap<ReplicaState> committers = new Long2ObjectLinkedOpenHashMap<>(4);
@@ -23,26 +29,38 @@ final class Ledger {
   /** How many of the pending frames are listed in their own page. */
   private int listedNearby;
 
-  /** After the state has applied it. Frames of other kinds are few, and cost their replica. */
+  /** After the state has applied it. Frames of other kinds have only their {@link Echo}. */
   void add(Frame frame, long address, ReplicaState state) {
     committers.remove(frame.replica());
     long replica = frame.replica();
     ShardEntry entry = frame.entry();
+    long frontEnd = address + FrameCodec.frontBytes(entry);
     switch (frame.op()) {
       case APPEND, MERGE ->
           pending.add(
-              new Listed(
-                  frame.op() == Frame.Op.APPEND ? What.APPEND : What.MERGE,
-                  replica,
-                  address,
-                  frame.previous(),
-                  frame.committed(),
-                  entry.getKind(),
-                  entry.getPosition(),
-                  state.lastKey()));
-      case META ->
+              new Pending(
+                  new Listed(
+                      frame.op() == Frame.Op.APPEND ? What.APPEND : What.MERGE,
+                      replica,
+                      address,
+                      frame.previous(),
+                      frame.committed(),
+                      entry.getKind(),
+                      entry.getPosition(),
+                      state.lastKey()),
+                  frontEnd,
+                  state));
+      case META, ROWS ->
           pending.add(
-              Listed.keyless(What.META, replica, address, frame.previous(), frame.committed()));
+              new Pending(
+                  Listed.keyless(
+                      frame.op() == Frame.Op.META ? What.META : What.ROWS,
+                      replica,
+                      address,
+                      frame.previous(),
+                      frame.committed()),
+                  frontEnd,
+                  state));
       default -> {}
     }
   }
@@ -63,7 +81,7 @@ final class Ledger {
 
   /** Whether a frame that is still to be listed is in an earlier page than the address. */
   boolean isDueAt(long address) {
-    return !pending.isEmpty() && isPageBefore(pending.getFirst(), address);
+    return !pending.isEmpty() && pending.getFirst().isDueAt(address);
   }
 
   /**
@@ -72,12 +90,19 @@ final class Ledger {
    * @param resting whether no later page may come for long, so that this one must do meanwhile
    */
   ByteString take(long address, boolean resting) {
-    List<Listed> due = pending.subList(0, countBefore(address));
-    var lines = new ArrayList<>(due);
+    List<Pending> due = pending.subList(0, countBefore(address));
+    var lines = new ArrayList<Listed>();
+    for (Pending each : due) {
+      lines.add(each.line());
+      if (each.line().what() == What.APPEND && each.line().position() <= each.state().committed()) {
+        // It gets no echo, and all that tells of its commit so far may be in its own page.
+        committers.putIfAbsent(each.line().replica(), each.state());
+      }
+    }
     listedNearby = Math.max(0, listedNearby - due.size());
     due.clear();
     if (resting) {
-      lines.addAll(pending.subList(listedNearby, pending.size()));
+      pending.subList(listedNearby, pending.size()).forEach(each -> lines.add(each.line()));
       listedNearby = pending.size();
     }
     for (Long2ObjectMap.Entry<ReplicaState> each : committers.long2ObjectEntrySet()) {
@@ -91,13 +116,9 @@ final class Ledger {
 
   private int countBefore(long address) {
     int count = 0;
-    while (count < pending.size() && isPageBefore(pending.get(count), address)) {
+    while (count < pending.size() && pending.get(count).isDueAt(address)) {
       count++;
     }
     return count;
-  }
-
-  private static boolean isPageBefore(Listed line, long address) {
-    return line.address() / Batch.PAGE_BYTES < address / Batch.PAGE_BYTES;
   }
 }

@@ -31,7 +31,12 @@ record Listed(
     MERGE(1),
     META(2),
     /** Not a frame: the replica has committed further since its frame at the address. */
-    COMMIT(3);
+    COMMIT(3),
+    /**
+     * Stored as a {@link #COMMIT} whose {@code previous} is not its address. That is true of the
+     * frame, and release 0.3.1 would stop at a new code.
+     */
+    ROWS(3);
 
     private static final List<What> BY_CODE = List.of(values());
 
@@ -99,7 +104,8 @@ record Listed(
     long previous = address - in.readUInt64();
     long committed = in.readUInt64();
     if (!what.hasEntry()) {
-      return keyless(what, replica, address, previous, committed);
+      boolean rows = what == What.COMMIT && previous != address;
+      return keyless(rows ? What.ROWS : what, replica, address, previous, committed);
     }
     long position = committed + in.readSInt64();
     var key = new Digest(in.readFixed64(), in.readFixed64());

@@ -38,11 +38,12 @@ final class Log {
   /** One being written, one that ends its segment and one that begins the next. */
   private static final int LARGE_SPARES = 3;
 
-  /** A mark that has a copy of this much need not wait for it to sync. */
-  static final int MOST_COPIED_BYTES = 8 << 10;
+  /** A mark that has a copy of this much need not wait for it to sync. Half may be echoes. */
+  static final int MOST_COPIED_BYTES = 16 << 10;
 
   private record Waiter(long end, Runnable action) {}
 
+  final Echoes echoes;
   private final Ports ports;
   private final Segments segments;
   private final Deque<Batch> atDisk = new ArrayDeque<>(2);
@@ -73,7 +74,8 @@ final class Log {
   private boolean quick;
   private boolean pumpScheduled;
 
-  Log(Ports ports, Segments segments) {
+  Log(Ports ports, Segments segments, Echoes echoes) {
+    this.echoes = echoes;
     this.ports = ports;
     this.segments = segments;
     writeBeganNanos = ports.scheduler().nowNanos();
@@ -195,6 +197,7 @@ final class Log {
   void anchor(long segmentNumber, Runnable synced) {
     replayFrom = segmentNumber;
     beginSegment();
+    echoes.writeAll(this);
     sync(synced);
   }
 
@@ -307,7 +310,7 @@ final class Log {
 
   private Batch beginBatch(Segment segment, int offset) {
     ByteBuffer buffer = spareBuffers.isEmpty() ? ByteBuffer.allocate(0) : spareBuffers.pop();
-    var batch = new Batch(segment, offset, buffer);
+    var batch = new Batch(segment, offset, buffer, echoes);
     unwritten.add(batch);
     unawaited.request();
     return batch;

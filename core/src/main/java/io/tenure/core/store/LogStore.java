@@ -56,9 +56,9 @@ public final class LogStore implements Store {
     var markFiles = new MarkFiles(ports.disk(), "mark-");
     Mark mark = markFiles.recover(CommitMarks.LOG);
     segments = new Segments(ports.disk(), SegmentEnds.of(mark));
-    log = new Log(ports, segments);
-    compactor = new Compactor(ports, work, log, segments, replicas.values());
+    log = new Log(ports, segments, new Echoes(this::committed));
     rollCall = new RollCall(log, markFiles);
+    compactor = new Compactor(ports, work, log, rollCall, segments, replicas.values());
     scrub = new Scrub(ports.scheduler(), work, replicas.values());
     log.onNewSegment(
         () -> {
@@ -167,7 +167,7 @@ public final class LogStore implements Store {
   }
 
   private Recovery recover(@Nullable Mark mark, boolean marksLost) {
-    var recovery = new Recovery(ports.probe(), rollCall.ledger, this::newState);
+    var recovery = new Recovery(ports.probe(), rollCall.ledger, log.echoes, this::newState);
     log.resumeAfter(recovery.replay(segments, log.replayFrom(), mark, marksLost));
     inDoubt = recovery.endsTorn() || segments.foundBadHeader();
     recovery.replicas().forEach(this::add);
@@ -182,10 +182,15 @@ public final class LogStore implements Store {
       // Otherwise a later roll call, which does not name it, would clear it of doubt.
       log.append(Frame.loose(Frame.Op.DROP, id, ShardEntry.getDefaultInstance()));
     }
-    if (recovery.metDamage()) {
+    if (recovery.metDamage() || log.echoes.areMissing()) {
       compactor.want();
     }
     return recovery;
+  }
+
+  private long committed(long id) {
+    LogReplica replica = replicas.get(id);
+    return replica == null ? 0 : replica.committed();
   }
 
   private ReplicaState newState(long id, KeyHash hash) {

@@ -20,13 +20,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Rebuilds the replicas by replaying the log from the start of the last finished compaction. A
  * replica that may have lost a frame is given up: absent, it is copied again, while an older one
- * could be believed. But where the {@link Ledger} knows the frame, only its record is damaged.
+ * could be believed. That takes damage in two places: an {@link Echo} restores most frames, and for
+ * the rest the {@link Ledger} tells which one record is damaged.
  */
 final class Recovery implements SegmentReader.Visitor {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
   private final Probe probe;
   private final Ledger ledger;
+  private final Echoes echoes;
   private final BiFunction<Long, KeyHash, ReplicaState> newState;
   private final Long2ObjectLinkedOpenHashMap<ReplicaState> states =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -53,9 +55,11 @@ final class Recovery implements SegmentReader.Visitor {
   /** The commit mark, until replay has reached its place in the log. */
   private @Nullable Mark mark;
 
-  Recovery(Probe probe, Ledger ledger, BiFunction<Long, KeyHash, ReplicaState> newState) {
+  Recovery(
+      Probe probe, Ledger ledger, Echoes echoes, BiFunction<Long, KeyHash, ReplicaState> newState) {
     this.probe = probe;
     this.ledger = ledger;
+    this.echoes = echoes;
     this.newState = newState;
   }
 
@@ -63,7 +67,7 @@ final class Recovery implements SegmentReader.Visitor {
   long replay(Segments segments, long firstSegment, @Nullable Mark commitMark, boolean marksLost) {
     mark = commitMark;
     long markedEnd = commitMark == null ? 0 : commitMark.end();
-    var reader = new SegmentReader(segments, this, commitMark, marksLost);
+    var reader = new SegmentReader(segments, echoes, this, commitMark, marksLost);
     long end = 0;
     for (Segment segment : segments.all()) {
       long number = segment.number();
@@ -154,12 +158,20 @@ final class Recovery implements SegmentReader.Visitor {
     reach(frame.address());
     long id = frame.replica();
     ReplicaState state = states.get(id);
+    if (frame.what() == Listed.What.ROWS && partial.contains(id)) {
+      // Rows can be done without only where replay has them from earlier frames.
+      return;
+    }
     // Otherwise it has lost another frame too, which its next one or a roll call will show.
     if (state != null && state.lastFrame() == frame.previous()) {
       probe.count("store_frame_ruined");
       state.standIn(frame);
       doubted.remove(id);
-      (frame.what() == Listed.What.META ? withoutMeta : withRuins).add(id);
+      if (frame.what() == Listed.What.META) {
+        withoutMeta.add(id);
+      } else if (frame.what().hasEntry()) {
+        withRuins.add(id);
+      }
     }
   }
 
@@ -192,6 +204,13 @@ final class Recovery implements SegmentReader.Visitor {
   public void corrected(long address) {
     LOG.warn("A wrong bit in segment {} of the log is corrected", Segment.numberOf(address));
     probe.count("store_bit_corrected");
+    metDamage = true;
+  }
+
+  @Override
+  public void restored(Segment segment) {
+    LOG.warn("Damaged frames in segment {} of the log are restored", segment.number());
+    probe.count("store_frames_restored");
     metDamage = true;
   }
 

@@ -14,6 +14,9 @@ import java.util.Map;
  * proves that the last change had synced, in case its mark is damaged too.
  */
 final class RollCall {
+  /** The {@link #since} of a call that only carries lines of the ledger. */
+  static final long NEVER = Long.MAX_VALUE;
+
   /** With one proof, a second flipped bit could make damage look like a torn write. */
   private static final int PROOFS = 2;
 
@@ -84,10 +87,12 @@ final class RollCall {
     }
     if (log.isSynced()) {
       proofsOwed--;
+      log.echoes.writeAll(log);
     }
     ShardEntry arguments = take(beforeLast, Integer.MAX_VALUE);
     beforeLast = last;
     last = append(arguments, true);
+    writeSecondCopies();
     callsEnd = log.appendedBytes();
     changedSinceLast = 0;
   }
@@ -99,10 +104,16 @@ final class RollCall {
     }
   }
 
-  /** In a call that names nobody, and speaks for no stretch of the log. */
-  void writeLedgerIfDue() {
-    if (log.appendedBytes() != callsEnd && ledger.isDueAt(log.end())) {
-      append(Frame.arguments(Long.MAX_VALUE, ByteString.EMPTY, ByteString.EMPTY), false);
+  /**
+   * Leaves only the last page, which a mark copies, without its echo and its lines in the ledger.
+   */
+  void writeSecondCopies() {
+    for (long end = 0; end != log.end(); ) {
+      end = log.end();
+      log.echoes.writeDue(log);
+      if (ledger.isDueAt(log.end())) {
+        append(Frame.arguments(NEVER, ByteString.EMPTY, ByteString.EMPTY), false);
+      }
     }
   }
 

@@ -22,6 +22,9 @@ final class Segment {
   /** The compaction under way is emptying it. */
   boolean condemned;
 
+  /** Some of it was restored from an {@link Echo}, which is not read once replay starts later. */
+  boolean restored;
+
   /** Mended bytes that the file may not show yet. */
   private final List<Parity.Patch> patches = new ArrayList<>(0);
 
@@ -44,6 +47,13 @@ final class Segment {
 
   static int offsetOf(long address) {
     return (int) (address & ((1 << OFFSET_BITS) - 1));
+  }
+
+  /**
+   * Whether no one bad page can take both the bytes before {@code end} and those at the address.
+   */
+  static boolean endsInPageBefore(long end, long address) {
+    return (end - 1) / Batch.PAGE_BYTES < address / Batch.PAGE_BYTES;
   }
 
   long number() {
@@ -73,6 +83,13 @@ final class Segment {
     patches.addAll(Parity.mend(contents, header.salt()));
     unsettled.addAll(patches);
     return !patches.isEmpty();
+  }
+
+  /** Only in memory: a write could garble the page's other frames, or fail on a bad sector. */
+  void restore(ByteBuffer contents, Parity.Patch front) {
+    front.applyTo(contents);
+    patches.add(front);
+    restored = true;
   }
 
   /**

@@ -30,11 +30,17 @@ final class SegmentReader {
     /** The frame that is told next had one wrong bit, and still has it on the disk. */
     void corrected(long address);
 
+    /**
+     * Some of the frames to come were taken from an {@link Echo}, and are still bad on the disk.
+     */
+    void restored(Segment segment);
+
     /** The segment's last write had bad bytes, which are now right. */
     void mended(Segment segment);
   }
 
   private final Segments segments;
+  private final Echoes echoes;
   private final Visitor visitor;
   private final long markedEnd;
   private final boolean marksLost;
@@ -46,9 +52,14 @@ final class SegmentReader {
    * @param marksLost whether any of the log may have been acknowledged, for all that is known
    */
   SegmentReader(
-      Segments segments, Visitor visitor, MarkFiles.@Nullable Mark mark, boolean marksLost) {
+      Segments segments,
+      Echoes echoes,
+      Visitor visitor,
+      MarkFiles.@Nullable Mark mark,
+      boolean marksLost) {
     this.marksLost = marksLost;
     this.segments = segments;
+    this.echoes = echoes;
     this.visitor = visitor;
     markedEnd = mark == null ? 0 : mark.end();
     markedEnds = SegmentEnds.of(mark);
@@ -136,13 +147,19 @@ final class SegmentReader {
         break;
       }
       if (sound) {
-        visitor.frame(FrameCodec.decode(in, at, body), address);
+        Frame frame = FrameCodec.decode(in, at, body);
+        visitor.frame(frame, address);
+        echoes.addAgain(frame, address, in, at);
         at += FrameCodec.bytesAt(in, at);
+      } else if (search == null) {
+        search = new LedgerSearch(segments, segment, in);
+        if (search.restoreBelow(syncedEnd)) {
+          visitor.restored(segment);
+        }
       } else {
         // The mark's roll call accounts only for what is lost below it, so a gap ends there.
         int marked = markedOffset(segment);
         int next = Math.min(segment.seek(in, at), at < marked ? marked : Integer.MAX_VALUE);
-        search = search == null ? new LedgerSearch(segments, segment, in) : search;
         search.between(at, Math.min(next, end)).forEach(visitor::ruined);
         visitor.gap(address);
         at = next;

@@ -159,7 +159,7 @@ class StoreDamageTest {
     each.rest();
     ShardEntry record = each.put(1, 7, BODY_BYTES);
     // Or the mark's copy would mend the record.
-    ShardEntry filler = each.put(3, 7, 8192);
+    ShardEntry filler = each.put(3, 7, 16_384);
     each.sync();
     spoilParity(each, filler);
     badOffsets.apply(endOf(each, record)).forEach(at -> each.machine.disk().flip(LOG, at, bits));
@@ -195,7 +195,8 @@ class StoreDamageTest {
     rig.sync();
     var records = new ArrayList<ShardEntry>();
     var synced = new ArrayList<ShardEntry>();
-    while (synced.size() < 100) {
+    // So many that the last write's parity, which is carried on for 32 KiB, cannot mend it.
+    while (synced.size() < 400) {
       ShardEntry record = rig.put(1, 2 + records.size(), 100);
       records.add(record);
       rig.store().sync(() -> synced.add(record));

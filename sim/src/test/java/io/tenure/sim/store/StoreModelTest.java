@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
+import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreModelTest {
   private static final int SEEDS = Integer.getInteger("store.seeds", 50);
+  private static final int PAGE = 4096;
 
   /**
    * What a restart recovered outlives the next crash too. Only where a crash garbles pages can it
@@ -66,6 +68,7 @@ class StoreModelTest {
   void afterDamageAReplicaIsAbsentOrAnswersRightlyOrRefuses(boolean onlyBits, int keptPerLost) {
     long lost = 0;
     long kept = 0;
+    long met = 0;
     for (int seed = 0; seed < 4 * SEEDS; seed++) {
       var rig = new Rig(seed, 4L << (20 + seed % 4));
       var traffic = new Traffic(rig);
@@ -84,8 +87,48 @@ class StoreModelTest {
         rig.rest();
       }
       lost += rig.world.probe("store_replica_lost");
+      met += rig.world.probe("store_log_gap");
     }
-    assertThat(lost).isPositive().isLessThan(kept / keptPerLost);
+    assertThat(met).isPositive();
+    assertThat(lost).isGreaterThanOrEqualTo(onlyBits ? 0 : 1).isLessThan(kept / keptPerLost);
+  }
+
+  /** A segment's first page is left out: both copies of its header are there. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noOneBadPageCostsAReplica(boolean rested) {
+    long restored = 0;
+    for (int seed = 0; seed < 4 * SEEDS; seed++) {
+      var rig = new Rig(seed, 16L << (20 + seed % 4));
+      var traffic = new Traffic(rig);
+      run(rig, traffic, List.of(), 200 + rig.random.nextInt(3000));
+      rig.sync();
+      // What follows a copied tail in one write is echoed only by the next.
+      rig.put(Traffic.REPLICAS, 1, 10);
+      rig.sync();
+      if (rested) {
+        rig.rest();
+      }
+      rig.machine.kill();
+      SimDisk disk = rig.machine.disk();
+      List<String> files =
+          disk.list().stream()
+              .filter(name -> name.startsWith("log-") && disk.contents(name).size() > PAGE)
+              .toList();
+      String file = files.get(rig.random.nextInt(files.size()));
+      long page = rig.random.nextInt(1, disk.contents(file).size() / PAGE);
+      disk.spoil(file, page * PAGE, PAGE, SimDisk.Spoiling.GARBLED);
+      for (int life = 0; life < 2; life++) {
+        rig.machine.restart();
+        assertThat(rig.world.probe("store_replica_lost")).as("seed %d", seed).isZero();
+        for (var each : traffic.models.entrySet()) {
+          assertNothingWrong(rig.replica(each.getKey()), each.getValue(), seed);
+        }
+        rig.rest();
+      }
+      restored += rig.world.probe("store_frames_restored");
+    }
+    assertThat(restored).isGreaterThan(SEEDS / 2);
   }
 
   /**

@@ -1,0 +1,120 @@
+package io.tenure.core.store;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.core.wire.ShardEntry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A frame from which the fronts of earlier ones, their headers, keys and heads, can be restored. It
+ * lists them, and has their bytes end to end, folded by XOR to a fixed width. So it is a plain copy
+ * of a few fronts and the parity of many, and either way restores all that one bad stretch took.
+ *
+ * <p>It is written as a {@code MOVED} frame at position zero, where no record can be. Every release
+ * passes over that.
+ */
+final class Echo {
+  /** The longest bad stretch of the log that is sure to be restored. */
+  private static final int STRETCH_BYTES = 4 * Batch.PAGE_BYTES;
+
+  /** The checksum is listed, and the tag follows from the address, so neither is folded. */
+  private static final int FOLDED_FROM = FrameCodec.TAG + Integer.BYTES;
+
+  private static final int PLACE_BYTES = 16;
+
+  /** A frame without its body, as it was before it could be marked as opening a batch. */
+  record Front(long address, ByteBuffer bytes) {
+    long end() {
+      return address + bytes.limit();
+    }
+  }
+
+  /** Where a front is in the log, and in the fold. */
+  private record Place(long address, int bytes, int checksum, int foldedAt) {}
+
+  private final List<Place> places = new ArrayList<>();
+  private final ByteString fold;
+
+  Echo(ByteString body) {
+    ByteBuffer in = body.asReadOnlyByteBuffer();
+    for (int left = in.getInt(), foldedAt = 0; left > 0; left--) {
+      places.add(new Place(in.getLong(), in.getInt(), in.getInt(), foldedAt));
+      foldedAt += places.getLast().bytes() - FOLDED_FROM;
+    }
+    fold = ByteString.copyFrom(in);
+  }
+
+  static boolean is(Frame frame) {
+    return frame.op() == Frame.Op.MOVED && frame.entry().getPosition() == 0;
+  }
+
+  /** A bad stretch also takes the rest of the fronts at both of its ends. */
+  static int widthFor(int longestFront) {
+    return STRETCH_BYTES + 2 * longestFront;
+  }
+
+  static Frame of(List<Front> fronts) {
+    var sizes =
+        fronts.stream().mapToInt(each -> each.bytes().limit() - FOLDED_FROM).summaryStatistics();
+    var fold = new byte[(int) Math.min(sizes.getSum(), widthFor(sizes.getMax()))];
+    var out = ByteBuffer.allocate(Integer.BYTES + fronts.size() * PLACE_BYTES + fold.length);
+    out.putInt(fronts.size());
+    int foldedAt = 0;
+    for (Front front : fronts) {
+      ByteBuffer bytes = front.bytes();
+      out.putLong(front.address()).putInt(bytes.limit()).putInt(bytes.getInt(FrameCodec.CHECKSUM));
+      foldIn(fold, foldedAt, bytes);
+      foldedAt += bytes.limit() - FOLDED_FROM;
+    }
+    ByteString body = UnsafeByteOperations.unsafeWrap(out.put(fold).array());
+    return Frame.loose(Frame.Op.MOVED, 0, ShardEntry.newBuilder().setBody(body).build());
+  }
+
+  List<Long> addresses() {
+    return places.stream().map(Place::address).toList();
+  }
+
+  /** The fronts that the log has lost, as far as they pass their own checksums again. */
+  List<Front> restore(Segments segments) {
+    byte[] left = fold.toByteArray();
+    var lost = new ArrayList<Place>();
+    for (Place place : places) {
+      Segment segment = segments.at(place.address());
+      if (segment != null) {
+        int offset = Segment.offsetOf(place.address());
+        var bytes = ByteBuffer.allocate(place.bytes());
+        segment.read(offset, bytes);
+        if (FlippedBit.soundOrCorrected(bytes, 0, segment.tag(offset))) {
+          FrameCodec.clearBatchMark(bytes, 0);
+          foldIn(left, place.foldedAt(), bytes);
+        } else {
+          lost.add(place);
+        }
+      }
+    }
+    var restored = new ArrayList<Front>();
+    for (Place place : lost) {
+      int tag =
+          Objects.requireNonNull(segments.at(place.address()))
+              .tag(Segment.offsetOf(place.address()));
+      var bytes = ByteBuffer.allocate(place.bytes()).putInt(place.checksum()).putInt(tag);
+      for (int at = place.foldedAt(); bytes.hasRemaining(); at++) {
+        bytes.put(left[at % left.length]);
+      }
+      if (FrameCodec.startsAt(bytes, 0, tag)) {
+        restored.add(new Front(place.address(), bytes.flip()));
+      }
+    }
+    return restored;
+  }
+
+  private static void foldIn(byte[] fold, int foldedAt, ByteBuffer front) {
+    for (int from = FOLDED_FROM, to = foldedAt % fold.length; from < front.limit(); from++) {
+      fold[to] ^= front.get(from);
+      to = to + 1 == fold.length ? 0 : to + 1;
+    }
+  }
+}
