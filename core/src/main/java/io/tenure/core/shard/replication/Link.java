@@ -27,6 +27,12 @@ final class Link {
   /** More may be under way if all fit in one batch's bytes: a change then waits for no answer. */
   private static final int SMALL_WINDOW = 16;
 
+  /**
+   * And more still if all together are cheap to repeat. Where a sync takes a second, a few saves
+   * would otherwise fill the window, and each of their three rounds would wait for a place in it.
+   */
+  private static final int CHEAP_WINDOW = 64;
+
   private static final int BATCH_BYTES = 1 << 20;
 
   /** A larger batch is more likely queued than lost, and repeating it would lengthen the queue. */
@@ -277,6 +283,9 @@ final class Link {
   }
 
   private boolean hasRoom() {
+    if (flightBytes <= CHEAP_BYTES) {
+      return flights.size() < CHEAP_WINDOW;
+    }
     return flights.size() < (flightBytes < BATCH_BYTES ? SMALL_WINDOW : WINDOW);
   }
 
