@@ -28,7 +28,7 @@ class LastWriteTest extends OnSpareHosts {
   private static final String REFUSED = "refused";
 
   /** Takes what is before it out of what the mark has a copy of. */
-  private static final String FILLER = "x".repeat(8192);
+  private static final String FILLER = "x".repeat(16_384);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -27,7 +27,7 @@ class LogEndTest {
     rig.put(1, 7, 100);
     rig.sync();
     rig.restart();
-    ShardEntry record = rig.put(1, 7, 10_000);
+    ShardEntry record = rig.put(1, 7, 20_000);
     rig.sync();
     disk.spoil("log-2", 0, 512, how);
     assertKeptForGood(record);
