@@ -85,15 +85,15 @@ class EchoTest {
 
   @Test
   void aReplicaWhoseRowsAndTheirEchoAreRuinedIsDropped() {
-    rig.put(1, 1, 10);
+    IntStream.range(0, 2_000).forEach(key -> rig.put(1, key, 10));
     compact();
     rig.put(2, 1, 20_000);
     rig.rest();
-    ruin(LogBytes.frames(disk, 1, LogBytes.ROWS));
-    ruin(LogBytes.frames(disk, 0, LogBytes.ECHO));
+    ruinEchoes();
+    spoilPagesFrom(LogBytes.frames(disk, 1, LogBytes.ROWS).get(4), 1);
     rig.restart();
 
-    assertThat(rig.store().replicas()).extracting(Store.Replica::id).doesNotContain(1L);
+    assertThat(rig.store().replicas()).extracting(Store.Replica::id).containsExactly(2L, 9L);
   }
 
   /** As one that an earlier release wrote. */
@@ -104,8 +104,7 @@ class EchoTest {
     rig.put(2, 1, 20_000);
     rig.put(2, 2, 10);
     rig.rest();
-    LogBytes.frames(disk, 0, LogBytes.ECHO)
-        .forEach(echo -> disk.corrupt(echo.file(), echo.offset() + LogBytes.HEADER_BYTES));
+    ruinEchoes();
     long before = rig.world.probe("store_swept");
     for (int life = 0; life < 3; life++) {
       rig.restart();
@@ -166,9 +165,8 @@ class EchoTest {
         SimDisk.Spoiling.GARBLED);
   }
 
-  /** In two sectors, which is too much for a write's parity. */
-  private void ruin(List<Found> frames) {
-    frames.forEach(
-        frame -> disk.spoil(frame.file(), frame.offset(), 1024, SimDisk.Spoiling.GARBLED));
+  private void ruinEchoes() {
+    LogBytes.frames(disk, 0, LogBytes.ECHO)
+        .forEach(echo -> disk.corrupt(echo.file(), echo.offset() + LogBytes.HEADER_BYTES));
   }
 }

@@ -112,7 +112,20 @@ class LedgerTest {
   }
 
   @Test
-  void aReplicaWhoseLatestMetadataIsRuinedIsDropped() {
+  void aCommitThatWasNotedInItsChangesOwnPageOutlastsThatPage() {
+    rig.put(2, 1, 4_500);
+    ShardEntry hit = rig.put(1, 7, 100);
+    rig.rest();
+    rig.put(2, 1, 20_000);
+    rig.rest();
+    disk.spoil("log-1", 4096, 4096, SimDisk.Spoiling.ZEROED);
+    rig.restart();
+
+    assertOnlyThisIsDamaged(hit);
+  }
+
+  @Test
+  void aReplicaWhoseLatestMetadataIsRuinedWithItsEchoIsDropped() {
     ByteString meta = rig.bytes(20);
     rig.replica(1).setMeta(Rig.key(1));
     rig.replica(1).setMeta(meta);
